@@ -1,0 +1,105 @@
+package dev.baton.core.api;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The whole realm, as one node serves it to clients. */
+public interface Broker {
+  /** The outcome of a read. With {@code OK} and no batches, the reader should ask again. */
+  record Reading(Status status, List<Batch> batches, long startOffset, long endOffset) {}
+
+  /** Ends a {@link #watch}. */
+  interface Watch {
+    void cancel();
+  }
+
+  /** Topics. Each change is answered once this node's own catalog shows it. */
+  interface Topics {
+    /** {@code replicas} is raised to 3 where three nodes exist; -1 asks for the default. */
+    void create(
+        String name,
+        int partitions,
+        int replicas,
+        Map<String, String> configs,
+        Consumer<Reply> done);
+
+    void grow(Topic topic, int partitions, Consumer<Reply> done);
+
+    void configure(Topic topic, Map<String, String> set, List<String> unset, Consumer<Reply> done);
+
+    /** Answered once every partition has its final seal, and the name is free again. */
+    void delete(Topic topic, Consumer<Reply> done);
+
+    /** Brings the catalog up to date through a quorum. After {@code OK}, absence is a fact. */
+    void confirm(Consumer<Reply> done);
+  }
+
+  NodeInfo self();
+
+  Scheduler scheduler();
+
+  Catalog catalog();
+
+  Topics topics();
+
+  /** The nodes of all clusters that now serve clients, as far as this node can tell. */
+  List<NodeInfo> brokers();
+
+  /** Any known node of a cluster that is not retired, alive or not. */
+  @Nullable NodeInfo node(int id);
+
+  /** Never null for a partition that the catalog shows. */
+  @Nullable Route route(PartitionId partition);
+
+  /** Whether a move is taking everything away from this node's cluster, or has done so. */
+  boolean isVacating();
+
+  /** Whether this node can reach too few of its cluster's nodes to know anything. */
+  boolean isCutOff();
+
+  /** An id that the realm has never issued, or none while this node waits for a new block. */
+  OptionalLong nextProducerId();
+
+  /**
+   * Sends a request to the partition's leader, on this node or any other. While there is none, as
+   * during a handoff, the request is held for up to 2 s. Requests to one partition keep their
+   * order.
+   */
+  void call(PartitionId partition, Request request, Consumer<Reply> done);
+
+  /** The end of the committed records in this node's replica, or -1 if it has no replica. */
+  long endOffset(PartitionId partition);
+
+  /**
+   * Reads committed records through this node's replica, whether it leads, follows or shadows, and
+   * fetches from other nodes what it lacks. The first batch holds the offset and may exceed {@code
+   * maxBytes}. {@code NO_LEADER} means that there is no replica here. {@code OFFSET_OUT_OF_RANGE}
+   * is given only as a fact.
+   */
+  void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done);
+
+  /**
+   * Gives the first batch that ends after an offset and has a record at or after a timestamp, or
+   * {@code OK} with no batch if there is none. {@code Long.MAX_VALUE} asks for the batch with the
+   * partition's highest timestamp. Any other status means "try again".
+   */
+  void readByTime(PartitionId partition, long offset, long timestamp, Consumer<Reading> done);
+
+  /** Runs the listener whenever the partition's end offset here, or its route, changes. */
+  Watch watch(PartitionId partition, Runnable listener);
+
+  /** Reports how many client connections would suffer if this node went away for good. */
+  void setDependentClients(int connections);
+}

@@ -1,0 +1,21 @@
+package dev.baton.core.api;
+
+import dev.baton.core.proto.Topic;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of the realm's topics. It may lag, so absence proves nothing by itself. */
+public interface Catalog {
+  /** The same for all clusters of a realm. Kafka's cluster id and topic ids derive from it. */
+  long realmId();
+
+  /** Rises whenever a topic changes. */
+  long version();
+
+  /** The users' topics, without those being deleted. */
+  Collection<Topic> topics();
+
+  @Nullable Topic topic(String name);
+
+  @Nullable Topic topic(int number);
+}

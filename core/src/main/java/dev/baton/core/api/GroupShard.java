@@ -1,0 +1,49 @@
+package dev.baton.core.api;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Reply;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** One term of leadership of a group shard, as its coordinator sees it. */
+public interface GroupShard {
+  /** Runs a shard's groups from the start of a term until its end. */
+  interface Coordinator {
+    /**
+     * Answers a {@code Request.group}. {@code NO_LEADER} says that the request had no effect, and
+     * sends it on to the next coordinator.
+     */
+    void handle(ByteString request, Consumer<Reply> done);
+
+    /**
+     * The term is over: the shard was sealed, or its leader deposed. Every append and barrier has
+     * been answered, and no request follows. Requests in progress must still be answered.
+     */
+    void close();
+  }
+
+  /** Starts a coordinator, once the term's first entry has committed. */
+  interface CoordinatorFactory {
+    Coordinator open(GroupShard shard);
+  }
+
+  int index();
+
+  /** The shard's leader epoch. It rises with every term, across clusters too. */
+  int epoch();
+
+  /** The committed state: the last value of each key, in order of last write. */
+  SequencedMap<ByteString, ByteString> state();
+
+  /** Appends in order. After any reply but {@code OK}, the term is about to end. */
+  void append(KeyedWrite write, Consumer<Reply> done);
+
+  /** Confirms through a quorum that the term has not ended. */
+  void barrier(Consumer<Reply> done);
+
+  Broker broker();
+
+  RandomGenerator random();
+}

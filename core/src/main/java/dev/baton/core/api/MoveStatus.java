@@ -1,0 +1,25 @@
+package dev.baton.core.api;
+
+/**
+ * A move's progress, as counts of partitions in each phase, internal ones included.
+ *
+ * @param state running, paused or cancelled
+ * @param confirmed false if the catalog was out of reach, so that a later move may exist
+ */
+public record MoveStatus(
+    long id,
+    String from,
+    String to,
+    String state,
+    boolean confirmed,
+    long startedMs,
+    int planned,
+    int shadowing,
+    int sealed,
+    int draining,
+    int released) {
+
+  public int total() {
+    return planned + shadowing + sealed + draining + released;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.baton.core.api;
+
+import dev.baton.core.proto.Reply;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** What an operator can ask of any node. A reply other than {@code OK} has a one-line reason. */
+public interface Operator {
+  /** Zero for a limit asks for its default. No topics means everything. */
+  record MoveRequest(
+      String from,
+      String to,
+      List<String> topics,
+      int handoffsPerSecond,
+      long copyBytesPerSecond) {}
+
+  /**
+   * Starts this node's cluster, once, on the nodes that are connected now. Only the cluster's first
+   * seed accepts it. With a link, the cluster joins that realm. Repeating it is harmless.
+   */
+  void init(Consumer<Reply> done);
+
+  /** This node's present view. It asks nobody, so it answers even when much is down. */
+  RealmStatus status();
+
+  /** Answered once the move is durable. It takes over from a move the other way. */
+  void startMove(MoveRequest request, Consumer<Reply> done);
+
+  void pauseMove(Consumer<Reply> done);
+
+  void resumeMove(Consumer<Reply> done);
+
+  void cancelMove(Consumer<Reply> done);
+
+  void moveBack(Consumer<Reply> done);
+
+  /** The latest move, if there has been one. */
+  void moveStatus(Consumer<Optional<MoveStatus>> done);
+
+  /** {@code OK} only when the cluster may be switched off for good. */
+  void retire(String cluster, Consumer<Reply> done);
+}

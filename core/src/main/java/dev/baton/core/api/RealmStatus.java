@@ -1,0 +1,35 @@
+package dev.baton.core.api;
+
+import java.util.List;
+
+/**
+ * The realm as one node sees it.
+ *
+ * @param node the node that answered
+ * @param stage that node's stage: starting, admitted, serving or retired
+ * @param partitions the users' partitions; the other counts include internal ones
+ * @param unavailable partitions with no live leader
+ * @param degraded partitions with a member that is down, not yet renewed, or short of history
+ * @param problems the first 100 of those partitions, the unavailable ones first
+ */
+public record RealmStatus(
+    int node,
+    String stage,
+    List<ClusterStatus> clusters,
+    int topics,
+    int partitions,
+    int unavailable,
+    int degraded,
+    List<Problem> problems) {
+
+  /** {@code controller} is the node that leads the cluster's control partition, or zero. */
+  public record ClusterStatus(
+      String name, String store, boolean retired, int controller, List<NodeStatus> nodes) {}
+
+  /** {@code stage} is a node's own, or "down". */
+  public record NodeStatus(
+      int id, String zone, String kafka, String admin, String stage, int leads, int seats) {}
+
+  /** {@code remedy} says what an operator can do, and is empty if Baton needs no help. */
+  public record Problem(String partition, String cause, String remedy) {}
+}

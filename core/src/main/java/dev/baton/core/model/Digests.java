@@ -1,0 +1,31 @@
+package dev.baton.core.model;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.proto.Batch;
+import java.util.zip.CRC32C;
+
+/** Fingerprints of history that do not depend on a store format. */
+public final class Digests {
+  private Digests() {}
+
+  public static int checksum(ByteString payload) {
+    var crc = new CRC32C();
+    crc.update(payload.asReadOnlyByteBuffer());
+    return (int) crc.getValue();
+  }
+
+  /** A batch's share of its chunk's digest. Shares are added, so their order does not matter. */
+  public static long of(Batch batch, int checksum) {
+    long digest = mix(batch.getBaseOffset());
+    digest = mix(digest + ((long) batch.getCount() << 32 | batch.getLeaderEpoch()));
+    digest = mix(digest + batch.getMaxTimestamp());
+    return mix(digest + checksum);
+  }
+
+  /** The finaliser of SplitMix64. Digests are stored, so it must never change. */
+  private static long mix(long value) {
+    long mixed = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ mixed >>> 27) * 0x94D049BB133111EBL;
+    return mixed ^ mixed >>> 31;
+  }
+}

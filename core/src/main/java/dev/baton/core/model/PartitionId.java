@@ -1,0 +1,63 @@
+package dev.baton.core.model;
+
+/** A partition, by its topic's number in the catalog. Ids are never used again in a realm. */
+public record PartitionId(int topic, int index) implements Comparable<PartitionId> {
+  public static final int CONTROL_TOPIC = 0;
+  public static final int CATALOG_TOPIC = 1;
+  public static final int GROUPS_TOPIC = 2;
+  public static final int FIRST_USER_TOPIC = 16;
+  public static final int GROUP_SHARDS = 32;
+  public static final PartitionId CATALOG = new PartitionId(CATALOG_TOPIC, 0);
+
+  /** The catalog refuses a cluster whose name would give it another's control partition. */
+  public static PartitionId control(String cluster) {
+    return new PartitionId(CONTROL_TOPIC, cluster.hashCode() & Integer.MAX_VALUE);
+  }
+
+  public static PartitionId shardOf(String group) {
+    return new PartitionId(GROUPS_TOPIC, Math.floorMod(group.hashCode(), GROUP_SHARDS));
+  }
+
+  public static PartitionId unpack(long packed) {
+    return new PartitionId((int) (packed >>> 32), (int) packed);
+  }
+
+  /** The form used in messages and files. */
+  public long packed() {
+    return (long) topic << 32 | index;
+  }
+
+  public boolean isControl() {
+    return topic == CONTROL_TOPIC;
+  }
+
+  public boolean isData() {
+    return topic >= FIRST_USER_TOPIC;
+  }
+
+  @Override
+  public int compareTo(PartitionId other) {
+    return Long.compare(packed(), other.packed());
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof PartitionId id && id.topic == topic && id.index == index;
+  }
+
+  /** Topics and indexes are both small and dense, so a record's own hash would collide a lot. */
+  @Override
+  public int hashCode() {
+    return topic * 0x9E3779B1 + index;
+  }
+
+  @Override
+  public String toString() {
+    return switch (topic) {
+      case CONTROL_TOPIC -> "control";
+      case CATALOG_TOPIC -> "catalog";
+      case GROUPS_TOPIC -> "groups-" + index;
+      default -> "topic" + topic + "-" + index;
+    };
+  }
+}

@@ -1,0 +1,16 @@
+package dev.baton.core.model;
+
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Request;
+
+/** The common kinds of {@link Request}. */
+public final class Requests {
+  public static final Request BARRIER =
+      Request.newBuilder().setBarrier(Request.Barrier.getDefaultInstance()).build();
+
+  private Requests() {}
+
+  public static Request write(Entry.Builder entry) {
+    return Request.newBuilder().setWrite(entry).build();
+  }
+}

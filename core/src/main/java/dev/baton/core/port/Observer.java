@@ -1,0 +1,48 @@
+package dev.baton.core.port;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Standing;
+
+/** Hears what the core does, for logs, metrics and the simulator's checks. It changes nothing. */
+public interface Observer {
+  /** A step worth counting. Some are rare, and the simulator shows that it reached them. */
+  enum Event {
+    ELECTED,
+    ELECTED_BY_ALL_MEMBERS,
+    STEPPED_DOWN,
+    INHERITED_SEAL,
+    SEALED,
+    RENEWED,
+    RELEASED,
+    TAIL_REPLACED,
+    SNAPSHOT_INSTALLED,
+    TAUGHT_LEG,
+    REFUSED_BELOW_FLOOR,
+    REPLICA_DROPPED,
+    HISTORY_COPIED,
+    HISTORY_PROXIED,
+    DIGEST_MISMATCH,
+    CALL_FORWARDED,
+    CALL_TIMED_OUT,
+    BATCH_PARKED,
+    MEMBER_REPLACED,
+    CHECKPOINTED
+  }
+
+  default void on(Event event, PartitionId partition) {}
+
+  /** Something that an operator would want in the log. */
+  default void log(String message) {}
+
+  /** The node has begun to lead a term of a leg. */
+  default void leading(PartitionId partition, long leg, long term) {}
+
+  /** The node has folded a committed entry into its state, live or in recovery. */
+  default void applied(PartitionId partition, long index, Entry entry) {}
+
+  default void stageChanged(Standing.Stage stage) {}
+
+  /** The node can never serve, for the given reason, and the process should end. */
+  default void refused(String reason) {}
+}

@@ -1,0 +1,52 @@
+package dev.baton.core.port;
+
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Committed records, by partition and offset.
+ *
+ * <p>A partition's offsets may have holes, which are filled later and in any order. All that is
+ * stored is a fact, so a crash may bring back what was removed and may lose what was not flushed.
+ * Every offset given to a method that removes records is a boundary between batches.
+ */
+public interface RecordStore {
+  /** Adds a batch, unless it is already held. It can be read at once. */
+  void add(PartitionId partition, Batch batch);
+
+  /** The first offset at or after the given one that is not held. */
+  long firstMissing(PartitionId partition, long offset);
+
+  /**
+   * Gives consecutive batches from the one that holds the offset: at least one, and beyond that
+   * only as many as fit in {@code maxBytes} of payload. It may give fewer, and gives none if the
+   * offset is not held. The callback runs inside this call if the batches are in memory.
+   *
+   * <p>Damaged records are never given. They stop being held, and {@link #onDamage} is told.
+   */
+  void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done);
+
+  /**
+   * Skips forward from an offset, over held batches whose records are all older than a timestamp.
+   * It may stop early. The callback may run inside this call.
+   */
+  void skipOlder(PartitionId partition, long offset, long timestamp, LongConsumer done);
+
+  /**
+   * Adds up {@link Digests#of} for the held batches in a range, off the protocol loop. Checksums
+   * are computed afresh from the files, for all batches that have been flushed.
+   */
+  void digest(PartitionId partition, long fromOffset, long toOffset, LongConsumer done);
+
+  /** Stops holding a range, and frees its space in time. It can be added again afterwards. */
+  void remove(PartitionId partition, long fromOffset, long toOffset);
+
+  /** Runs the action once every batch added so far is fsynced. Close calls share one flush. */
+  void flush(Runnable done);
+
+  void onDamage(Consumer<PartitionId> listener);
+}

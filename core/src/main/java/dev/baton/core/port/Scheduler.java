@@ -1,0 +1,20 @@
+package dev.baton.core.port;
+
+/** Time, and work for later. */
+public interface Scheduler {
+  /** A pending action. Cancelling one that has run does nothing. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Monotonic time, from an arbitrary origin that is not negative. */
+  long nowMs();
+
+  /** Epoch time. It may jump, so it is only for timestamps and retention. */
+  long wallClockMs();
+
+  Timer after(long delayMs, Runnable action);
+
+  /** Runs the action after the events that are ready now, so that their output is batched. */
+  void soon(Runnable action);
+}
