@@ -19,8 +19,11 @@ import java.util.random.RandomGenerator;
  * One node's protocol core. The host replays the journal into it, starts it, and then passes it
  * what arrives, all on the protocol loop.
  */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Node {
   /**
+   * What a node is told at its start.
+   *
    * @param self this run's identity, with a fresh random incarnation; neither id is zero
    * @param seeds peer addresses in the node's own cluster, the same list on all its nodes
    * @param link peer addresses in a cluster whose realm this one joins, or none
