@@ -1,0 +1,175 @@
+package dev.baton.bench;
+
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.CompressionType;
+
+/**
+ * What the clients of a run do.
+ *
+ * @param warmUp how long the load runs, checked but not timed, once every group has settled
+ * @param seed fixes the keys, the sizes and the schedule; values are new in every run
+ * @param clientProperties extra settings for every client, which win over the bench's own
+ */
+public record Load(
+    Topics topics,
+    Producers producers,
+    Groups groups,
+    Duration warmUp,
+    long seed,
+    Map<String, String> clientProperties) {
+
+  /** The smallest value that can carry a message's identity and checksum. */
+  public static final int MIN_VALUE_BYTES = 24;
+
+  /** Stays under the stock producer's request limit of 1 MiB. */
+  public static final int MAX_VALUE_BYTES = 1_000_000;
+
+  public Load {
+    require(!warmUp.isNegative(), "the warm-up must not be negative");
+    clientProperties = Map.copyOf(clientProperties);
+  }
+
+  /** The reference load. Its clients need about ten cores. */
+  public static Load depot() {
+    return new Load(
+        new Topics(30, 1_200, Topics.DEFAULT_REPLICAS),
+        new Producers(300, 20_000, 200, 1_000, "none", Producers.DEFAULT_LINGER_MS),
+        new Groups(30, 2, 0, Protocol.CLASSIC, CommitStyle.MIXED, 1_000),
+        Duration.ofSeconds(30),
+        1,
+        Map.of());
+  }
+
+  /** Suits two cores, and has a little of everything: both protocols and a lagging group. */
+  public static Load small() {
+    return new Load(
+        new Topics(4, 48, Topics.DEFAULT_REPLICAS),
+        new Producers(8, 500, 200, 1_000, "none", Producers.DEFAULT_LINGER_MS),
+        new Groups(4, 2, 1, Protocol.MIXED, CommitStyle.MIXED, 1_000),
+        Duration.ofSeconds(3),
+        1,
+        Map.of());
+  }
+
+  public Load with(Topics topics) {
+    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+  }
+
+  public Load with(Producers producers) {
+    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+  }
+
+  public Load with(Groups groups) {
+    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+  }
+
+  public Load withWarmUp(Duration warmUp) {
+    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+  }
+
+  public Load withSeed(long seed) {
+    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+  }
+
+  public Load withClientProperties(Map<String, String> clientProperties) {
+    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+  }
+
+  /** Names the client properties without their values, which may be secret. */
+  @Override
+  public String toString() {
+    return "Load[%s, %s, %s, warmUp=%s, seed=%d, clientProperties=%s]"
+        .formatted(topics, producers, groups, warmUp, seed, clientProperties.keySet());
+  }
+
+  /**
+   * The topics that a run creates.
+   *
+   * @param partitions the total over all topics
+   */
+  public record Topics(int count, int partitions, int replicas) {
+    /** Leaves the replication factor to the brokers. */
+    public static final int DEFAULT_REPLICAS = -1;
+
+    public Topics {
+      requireRange("topics", count, 1, 100_000);
+      requireRange("partitions (the total over all topics)", partitions, count, 1_000_000);
+      if (replicas != DEFAULT_REPLICAS) {
+        requireRange("replicas", replicas, 1, Short.MAX_VALUE);
+      }
+    }
+  }
+
+  /**
+   * Idempotent producers.
+   *
+   * @param messagesPerSecond the total over all producers, probes apart
+   */
+  public record Producers(
+      int count,
+      int messagesPerSecond,
+      int minValueBytes,
+      int maxValueBytes,
+      String compression,
+      int lingerMs) {
+    /** The stock producer's own default. */
+    public static final int DEFAULT_LINGER_MS = 5;
+
+    public Producers {
+      requireRange("producers", count, 1, 10_000);
+      requireRange("the rate", messagesPerSecond, 1, 10_000_000);
+      requireRange("the smallest value", minValueBytes, MIN_VALUE_BYTES, MAX_VALUE_BYTES);
+      requireRange("the largest value", maxValueBytes, minValueBytes, MAX_VALUE_BYTES);
+      requireRange("the linger", lingerMs, 0, 60_000);
+      compression = CompressionType.forName(compression).name;
+    }
+  }
+
+  /**
+   * Consumer groups.
+   *
+   * @param count groups that keep up; between them they read every topic
+   * @param lagging further groups, of one member, that stay far behind until the load stops
+   */
+  public record Groups(
+      int count,
+      int members,
+      int lagging,
+      Protocol protocol,
+      CommitStyle commitStyle,
+      int commitIntervalMs) {
+    public Groups {
+      requireRange("groups", count, 1, 10_000);
+      requireRange("members", members, 1, 1_000);
+      requireRange("lagging groups", lagging, 0, 1_000);
+      requireRange("the commit interval", commitIntervalMs, 1, 60_000);
+    }
+  }
+
+  /** The group protocol. Mixed alternates from group to group. */
+  public enum Protocol {
+    CLASSIC,
+    CONSUMER,
+    MIXED
+  }
+
+  /** How members commit. Mixed gives each style to half of the groups. */
+  public enum CommitStyle {
+    SYNC,
+    ASYNC,
+    MIXED
+  }
+
+  private static void requireRange(String name, int value, int min, int max) {
+    require(
+        value >= min && value <= max,
+        "%s must be from %d to %d, not %d".formatted(name, min, max, value));
+  }
+
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}
