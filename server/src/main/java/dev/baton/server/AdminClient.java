@@ -1,0 +1,178 @@
+package dev.baton.server;
+
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.server.AdminException.Kind;
+import dev.baton.server.admin.Bodies;
+import dev.baton.server.admin.HttpCall;
+import dev.baton.server.admin.HttpCall.Answer;
+import dev.baton.server.admin.NodeSearch;
+import dev.baton.server.admin.Route;
+import dev.baton.server.net.Address;
+import dev.baton.server.net.Secret;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Asks a realm's nodes what {@link Operator} describes, and waits for the answer.
+ *
+ * <p>A call asks each node at most once, those that serve first. Whether to call again is for the
+ * caller to decide, by {@link AdminException#kind}. Any thread may use a client.
+ */
+public final class AdminClient {
+  private static final byte[] NO_BODY = {};
+
+  /** After this many nodes have said "try again", the rest would only say the same. */
+  private static final int MAX_OPINIONS = 3;
+
+  /** A little longer than a node takes to answer that it has given up. */
+  private static final long MAX_ANSWER_WAIT_MS = 12_000;
+
+  private final List<Address> nodes;
+  private final String secret;
+  private final Duration timeout;
+
+  /**
+   * Throws {@link IllegalArgumentException} for a malformed address or secret.
+   *
+   * @param addresses admin ports, each as HOST:PORT
+   * @param timeout for one whole call, over all nodes
+   */
+  public AdminClient(List<String> addresses, String secret, Duration timeout) {
+    if (addresses.isEmpty()) {
+      throw new IllegalArgumentException("no admin address was given");
+    }
+    this.nodes = addresses.stream().map(String::strip).map(Address::parse).distinct().toList();
+    this.secret = secret.strip();
+    this.timeout = timeout;
+    Secret.check(this.secret);
+  }
+
+  /** Only a cluster's first seed accepts this, so it goes on after a refusal too. */
+  public void init() throws AdminException {
+    call(Route.INIT, NO_BODY);
+  }
+
+  public RealmStatus status() throws AdminException {
+    return read(call(Route.STATUS, NO_BODY), RealmStatus.class);
+  }
+
+  public void startMove(MoveRequest request) throws AdminException {
+    call(Route.START_MOVE, Bodies.write(request));
+  }
+
+  public void pauseMove() throws AdminException {
+    call(Route.PAUSE_MOVE, NO_BODY);
+  }
+
+  public void resumeMove() throws AdminException {
+    call(Route.RESUME_MOVE, NO_BODY);
+  }
+
+  public void cancelMove() throws AdminException {
+    call(Route.CANCEL_MOVE, NO_BODY);
+  }
+
+  /** Never sent twice if its outcome is unknown, as a second one could undo the first. */
+  public void moveBack() throws AdminException {
+    call(Route.MOVE_BACK, NO_BODY);
+  }
+
+  public Optional<MoveStatus> moveStatus() throws AdminException {
+    Answer answer = call(Route.MOVE_STATUS, NO_BODY);
+    return answer.code() == HTTP_NO_CONTENT
+        ? Optional.empty()
+        : Optional.of(read(answer, MoveStatus.class));
+  }
+
+  public void retire(String cluster) throws AdminException {
+    call(Route.RETIRE, Bodies.write(new Bodies.Retire(cluster)));
+  }
+
+  private Answer call(Route route, byte[] body) throws AdminException {
+    var search = new NodeSearch(nodes, timeout.toMillis());
+    AdminException failure = null;
+    int opinions = 0;
+    while (opinions < MAX_OPINIONS || route == Route.INIT) {
+      Address node = next(search).orElse(null);
+      if (node == null) {
+        break;
+      }
+      Answer answer;
+      try {
+        long waitMs = Math.min(search.remainingMs(), MAX_ANSWER_WAIT_MS);
+        answer = HttpCall.send(node, route, secret, body, waitMs);
+      } catch (IOException e) {
+        if (route == Route.MOVE_BACK) {
+          throw new AdminException(
+              Kind.TRY_AGAIN,
+              node + " did not answer, so the move may or may not have turned back");
+        }
+        search.failed(node, e);
+        continue;
+      }
+      if (answer.code() == HTTP_OK || answer.code() == HTTP_NO_CONTENT) {
+        return answer;
+      }
+      AdminException latest = failure(node, answer);
+      if (!isWorthAnotherNode(route, answer.code())) {
+        throw latest;
+      }
+      if (failure == null || failure.kind() == Kind.REFUSED) {
+        failure = latest;
+      }
+      opinions++;
+    }
+    throw failure != null
+        ? failure
+        : new AdminException(Kind.UNREACHABLE, "cannot reach " + search.failures());
+  }
+
+  private static boolean isWorthAnotherNode(Route route, int code) {
+    return switch (route) {
+      case INIT -> code != HTTP_UNAUTHORIZED;
+      case MOVE_BACK -> code == HTTP_UNAVAILABLE;
+      default -> code >= HTTP_INTERNAL_ERROR;
+    };
+  }
+
+  private static Optional<Address> next(NodeSearch search) throws AdminException {
+    try {
+      return search.next();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new AdminException(Kind.UNREACHABLE, "interrupted while looking for a node");
+    }
+  }
+
+  private static AdminException failure(Address node, Answer answer) {
+    if (answer.code() == HTTP_UNAUTHORIZED) {
+      return new AdminException(Kind.REFUSED, node + " does not accept this secret");
+    }
+    Kind kind = answer.code() >= HTTP_INTERNAL_ERROR ? Kind.TRY_AGAIN : Kind.REFUSED;
+    try {
+      String reason = Bodies.readAnswer(answer.body(), Bodies.Outcome.class).reason();
+      return new AdminException(kind, String.valueOf(reason));
+    } catch (IOException _) {
+      return new AdminException(kind, node + " answered with HTTP status " + answer.code());
+    }
+  }
+
+  private static <T> T read(Answer answer, Class<T> type) throws AdminException {
+    try {
+      return Bodies.readAnswer(answer.body(), type);
+    } catch (IOException _) {
+      throw new AdminException(Kind.UNREACHABLE, "the answer is not that of a Baton node");
+    }
+  }
+}

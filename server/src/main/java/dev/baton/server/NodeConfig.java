@@ -1,0 +1,167 @@
+package dev.baton.server;
+
+import static dev.baton.server.Settings.either;
+import static dev.baton.server.Settings.number;
+
+import dev.baton.server.net.Address;
+import dev.baton.server.net.Secret;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A node's settings, which {@code docs/configuration.md} describes.
+ *
+ * @param store "segments" or "packs"
+ * @param clientThreads zero runs clients on the protocol loop
+ */
+public record NodeConfig(
+    int nodeId,
+    String cluster,
+    String zone,
+    String host,
+    Path dataDir,
+    String store,
+    Endpoint kafka,
+    Endpoint peer,
+    Endpoint admin,
+    Optional<InetAddress> peerConnectFrom,
+    List<Address> seeds,
+    List<Address> link,
+    Path secretFile,
+    int clientThreads,
+    long checkpointBytes) {
+
+  /** Where a listener binds, and how others should dial it. */
+  public record Endpoint(InetSocketAddress listen, Address advertise) {}
+
+  static final Set<String> KEYS =
+      Set.of(
+          "node.id",
+          "cluster",
+          "zone",
+          "host",
+          "data.dir",
+          "store",
+          "kafka.listen",
+          "kafka.advertise",
+          "kafka.allow.unauthenticated",
+          "peer.listen",
+          "peer.advertise",
+          "peer.connect.from",
+          "admin.listen",
+          "admin.advertise",
+          "seeds",
+          "link",
+          "secret.file",
+          "client.threads",
+          "checkpoint.bytes");
+
+  private static final long DEFAULT_CHECKPOINT_BYTES = 128 << 20;
+
+  /** Reads a properties file. */
+  public static NodeConfig load(Path file) throws StartupException {
+    var settings = Settings.read(file, KEYS);
+    var kafka = endpoint(settings, "kafka", 9092);
+    var peer = endpoint(settings, "peer", 9192);
+    var admin = endpoint(settings, "admin", 9292);
+    long cores = Runtime.getRuntime().availableProcessors();
+    var config =
+        new NodeConfig(
+            settings.required("node.id", number(1, Integer.MAX_VALUE)).intValue(),
+            settings.required("cluster", NodeConfig::name),
+            settings.optional("zone", NodeConfig::name).orElse("default"),
+            settings.optional("host", NodeConfig::name).orElse(peer.advertise().host()),
+            settings.required("data.dir", settings::path),
+            settings.optional("store", either("segments", "packs", s -> s)).orElse("segments"),
+            kafka,
+            peer,
+            admin,
+            settings.optional("peer.connect.from", host -> InetAddress.getAllByName(host)[0]),
+            settings.optional("seeds", NodeConfig::addresses).orElse(List.of(peer.advertise())),
+            settings.optional("link", NodeConfig::addresses).orElse(List.of()),
+            settings.required("secret.file", settings::path),
+            settings.optional("client.threads", number(0, 1024)).orElse(cores).intValue(),
+            settings
+                .optional("checkpoint.bytes", number(1 << 16, 1L << 40))
+                .orElse(DEFAULT_CHECKPOINT_BYTES));
+    config.checkTogether(settings);
+    return config;
+  }
+
+  Secret readSecret() throws StartupException {
+    try {
+      return new Secret(Settings.readText(secretFile).strip());
+    } catch (IOException | IllegalArgumentException e) {
+      throw new StartupException("secret.file", e);
+    }
+  }
+
+  private void checkTogether(Settings settings) throws StartupException {
+    boolean allowUnauthenticated =
+        settings
+            .optional("kafka.allow.unauthenticated", either("true", "false", Boolean::valueOf))
+            .orElse(false);
+    if (!kafka.listen().getAddress().isLoopbackAddress() && !allowUnauthenticated) {
+      throw settings.error(
+          "kafka.listen is beyond loopback, and clients are not authenticated;"
+              + " to accept that, set kafka.allow.unauthenticated=true");
+    }
+    if (Set.copyOf(List.of(kafka.listen(), peer.listen(), admin.listen())).size() < 3) {
+      throw settings.error("kafka.listen, peer.listen and admin.listen must all differ");
+    }
+    for (Address address : link) {
+      if (seeds.contains(address) || address.equals(peer.advertise())) {
+        throw settings.error("link: " + address + " is in this node's own cluster");
+      }
+    }
+  }
+
+  private static Endpoint endpoint(Settings settings, String name, int defaultPort)
+      throws StartupException {
+    String listenKey = name + ".listen";
+    String advertiseKey = name + ".advertise";
+    var given = settings.optional(listenKey, Address::parse);
+    var listen =
+        settings
+            .optional(listenKey, value -> Address.parse(value).resolve())
+            .orElse(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), defaultPort));
+    var advertise = settings.optional(advertiseKey, NodeConfig::dialable);
+    if (advertise.isEmpty() && listen.getAddress().isAnyLocalAddress()) {
+      throw settings.error(listenKey + " is a wildcard, so " + advertiseKey + " must be set");
+    }
+    return new Endpoint(
+        listen, advertise.or(() -> given).orElse(new Address("127.0.0.1", defaultPort)));
+  }
+
+  private static List<Address> addresses(String value) {
+    return Arrays.stream(value.split(","))
+        .map(String::strip)
+        .filter(item -> !item.isEmpty())
+        .map(NodeConfig::dialable)
+        .distinct()
+        .toList();
+  }
+
+  /** Names are not looked up here: another node's name may not exist yet. */
+  private static Address dialable(String value) {
+    var address = Address.parse(value);
+    if (address.host().matches("[0.]+|\\[[0:]+]")) {
+      throw new IllegalArgumentException("'" + value + "' is a wildcard, which nobody can dial");
+    }
+    return address;
+  }
+
+  private static String name(String value) {
+    if (!value.matches("\\p{Alnum}[\\w.-]{0,252}")) {
+      throw new IllegalArgumentException(
+          "'" + value + "' is not a name of up to 253 letters, digits, '.', '_' and '-'");
+    }
+    return value;
+  }
+}

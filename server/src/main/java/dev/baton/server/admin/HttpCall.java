@@ -1,0 +1,57 @@
+package dev.baton.server.admin;
+
+import dev.baton.server.net.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URL;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to one node. It uses {@link HttpURLConnection}, which a fresh JVM loads far sooner
+ * than Netty or the JDK's newer client.
+ */
+public final class HttpCall {
+  /** An HTTP status code and its body. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Answer(int code, byte[] body) {}
+
+  private static final int MAX_ANSWER_BYTES = 16 << 20;
+
+  private HttpCall() {}
+
+  public static Answer send(
+      Address node, Route route, @Nullable String secret, byte[] body, long timeoutMs)
+      throws IOException {
+    @SuppressWarnings("deprecation") // A URI would refuse a host name with an underscore.
+    var url = new URL("http", node.host(), node.port(), route.path);
+    var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+    try {
+      connection.setRequestMethod(route.method);
+      connection.setInstanceFollowRedirects(false);
+      connection.setConnectTimeout(Math.clamp(timeoutMs, 1, Integer.MAX_VALUE));
+      connection.setReadTimeout(connection.getConnectTimeout());
+      if (secret != null) {
+        connection.setRequestProperty("Authorization", "Bearer " + secret);
+      }
+      if (route.method.equals("POST")) {
+        connection.setRequestProperty("Content-Type", "application/json");
+        // In any other mode the JDK silently repeats a POST whose connection broke.
+        connection.setFixedLengthStreamingMode(body.length);
+        connection.setDoOutput(true);
+        connection.getOutputStream().write(body);
+      }
+      int code = connection.getResponseCode();
+      InputStream answer =
+          code < HttpURLConnection.HTTP_BAD_REQUEST
+              ? connection.getInputStream()
+              : Objects.requireNonNullElse(
+                  connection.getErrorStream(), InputStream.nullInputStream());
+      return new Answer(code, answer.readNBytes(MAX_ANSWER_BYTES));
+    } finally {
+      connection.disconnect();
+    }
+  }
+}

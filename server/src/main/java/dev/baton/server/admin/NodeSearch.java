@@ -1,0 +1,119 @@
+package dev.baton.server.admin;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.server.net.Address;
+import java.io.IOException;
+import java.net.UnknownHostException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds nodes worth asking: first those that serve, then those that only answer.
+ *
+ * <p>A frozen node accepts connections, so by waiting it cannot be told from a slow one. Probes
+ * therefore overlap: each starts when the one before has failed, or has had its head start.
+ */
+public final class NodeSearch {
+  private static final long HEAD_START_MS = 100;
+
+  /** How long a silent node is waited for, once another has answered. */
+  private static final long PATIENCE_MS = 500;
+
+  private static final int MAX_FAILURES_NAMED = 3;
+
+  private record Probe(Address node, boolean serving, @Nullable String failure) {}
+
+  private final Queue<Address> unprobed;
+  private final long deadlineNanos;
+  private final BlockingQueue<Probe> finished = new LinkedBlockingQueue<>();
+  private final Queue<Address> notServing = new ArrayDeque<>();
+  private final Map<Address, String> failures = new LinkedHashMap<>();
+  private int running;
+  private boolean anyAnswered;
+
+  public NodeSearch(List<Address> nodes, long timeoutMs) {
+    unprobed = new ArrayDeque<>(nodes);
+    deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
+    nodes.forEach(node -> failures.put(node, "no answer in time"));
+  }
+
+  public long remainingMs() {
+    return (deadlineNanos - System.nanoTime()) / 1_000_000;
+  }
+
+  /** The best node not yet given, or none when nodes or time have run out. */
+  public Optional<Address> next() throws InterruptedException {
+    while (remainingMs() > 0 && (running > 0 || !unprobed.isEmpty())) {
+      if (!unprobed.isEmpty()) {
+        start(unprobed.remove());
+      }
+      long waitMs = !unprobed.isEmpty() ? HEAD_START_MS : anyAnswered ? PATIENCE_MS : remainingMs();
+      // Half of the time is kept for asking a node that has answered.
+      Probe probe =
+          finished.poll(Math.min(waitMs, remainingMs() / (anyAnswered ? 2 : 1)), MILLISECONDS);
+      if (probe == null) {
+        if (unprobed.isEmpty()) {
+          break;
+        }
+        continue;
+      }
+      running--;
+      if (probe.failure() != null) {
+        failures.put(probe.node(), probe.failure());
+        continue;
+      }
+      anyAnswered = true;
+      if (probe.serving()) {
+        return Optional.of(probe.node());
+      }
+      notServing.add(probe.node());
+    }
+    return remainingMs() > 0 ? Optional.ofNullable(notServing.poll()) : Optional.empty();
+  }
+
+  /** Notes that a node failed after its probe. */
+  public void failed(Address node, IOException cause) {
+    failures.put(node, describe(cause));
+  }
+
+  /** Why the first few nodes could not be asked. */
+  public String failures() {
+    int unnamed = failures.size() - MAX_FAILURES_NAMED;
+    return failures.entrySet().stream()
+        .limit(MAX_FAILURES_NAMED)
+        .map(failure -> failure.getKey() + " (" + failure.getValue() + ")")
+        .collect(Collectors.joining(", ", "", unnamed > 0 ? " and " + unnamed + " more" : ""));
+  }
+
+  private void start(Address node) {
+    running++;
+    Thread.ofPlatform().daemon().name("admin-probe").start(() -> finished.add(probe(node)));
+  }
+
+  private Probe probe(Address node) {
+    try {
+      int code = HttpCall.send(node, Route.READY, null, new byte[0], remainingMs()).code();
+      boolean isNode = code == HTTP_OK || code == HTTP_UNAVAILABLE;
+      return new Probe(node, code == HTTP_OK, isNode ? null : "not a Baton admin port");
+    } catch (IOException e) {
+      return new Probe(node, false, describe(e));
+    }
+  }
+
+  private static String describe(IOException cause) {
+    return cause instanceof UnknownHostException
+        ? "unknown host"
+        : String.valueOf(cause.getMessage());
+  }
+}

@@ -1,0 +1,28 @@
+package dev.baton.server.admin;
+
+/** Every request of the admin API. */
+public enum Route {
+  HEALTH("GET", "/healthz"),
+  READY("GET", "/readyz"),
+  INIT("POST", "/v1/init"),
+  STATUS("GET", "/v1/status"),
+  MOVE_STATUS("GET", "/v1/move"),
+  START_MOVE("POST", "/v1/move/start"),
+  PAUSE_MOVE("POST", "/v1/move/pause"),
+  RESUME_MOVE("POST", "/v1/move/resume"),
+  CANCEL_MOVE("POST", "/v1/move/cancel"),
+  MOVE_BACK("POST", "/v1/move/back"),
+  RETIRE("POST", "/v1/retire");
+
+  public final String method;
+  public final String path;
+
+  Route(String method, String path) {
+    this.method = method;
+    this.path = path;
+  }
+
+  boolean needsSecret() {
+    return this != HEALTH && this != READY;
+  }
+}
