@@ -1,0 +1,35 @@
+package dev.baton.storage.disk;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+
+/**
+ * A folder of files, safe for use by many threads.
+ *
+ * <p>A power loss may undo any create, rename or delete since the folder's last {@link #syncNames},
+ * and may drop or tear any write since a file's last {@link DiskFile#sync}. A rename is atomic.
+ */
+public interface Disk {
+  /** A folder inside this one. It is created, durably, if it is missing. */
+  Disk folder(String name) throws IOException;
+
+  /** The names of the files and folders in this one, sorted. */
+  List<String> list() throws IOException;
+
+  /** Opens a file for reading and writing, or throws {@link NoSuchFileException}. */
+  DiskFile open(String name) throws IOException;
+
+  /** Like {@link #open}, but creates a file that is missing. */
+  DiskFile openOrCreate(String name) throws IOException;
+
+  /** Replaces any file that has the new name. */
+  void rename(String from, String to) throws IOException;
+
+  /** Does nothing if the file is missing. Whoever has it open can still read it. */
+  void delete(String name) throws IOException;
+
+  void syncNames() throws IOException;
+
+  long freeBytes() throws IOException;
+}

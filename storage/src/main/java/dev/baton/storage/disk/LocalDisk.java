@@ -1,0 +1,138 @@
+package dev.baton.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
+/** A folder of the real file system. */
+public final class LocalDisk implements Disk {
+  /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
+  private static final int MAX_TRANSFER_BYTES = 512 << 10;
+
+  private final Path path;
+
+  private LocalDisk(Path path) {
+    this.path = path;
+  }
+
+  /** Creates the folder and its parents, durably, where they are missing. */
+  public static LocalDisk at(Path folder) throws IOException {
+    Path path = folder.toAbsolutePath();
+    Path parent = path.getParent();
+    if (parent != null && !Files.isDirectory(path)) {
+      LocalDisk above = at(parent);
+      Files.createDirectories(path);
+      above.syncNames();
+    }
+    return new LocalDisk(path);
+  }
+
+  @Override
+  public Disk folder(String name) throws IOException {
+    return at(path.resolve(name));
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    try (var files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  @Override
+  public DiskFile open(String name) throws IOException {
+    Path file = path.resolve(name);
+    return new LocalFile(file, FileChannel.open(file, READ, WRITE));
+  }
+
+  @Override
+  public DiskFile openOrCreate(String name) throws IOException {
+    Path file = path.resolve(name);
+    return new LocalFile(file, FileChannel.open(file, READ, WRITE, CREATE));
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(path.resolve(name));
+  }
+
+  @Override
+  public void syncNames() throws IOException {
+    try (var folder = FileChannel.open(path, READ)) {
+      folder.force(true);
+    }
+  }
+
+  @Override
+  public long freeBytes() {
+    return path.toFile().getUsableSpace();
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  private record LocalFile(Path path, FileChannel channel) implements DiskFile {
+    @Override
+    public long size() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public ByteBuffer read(long position, int length) throws IOException {
+      var bytes = ByteBuffer.allocate(length);
+      while (bytes.position() < length) {
+        bytes.limit(bytes.position() + Math.min(length - bytes.position(), MAX_TRANSFER_BYTES));
+        if (channel.read(bytes, position + bytes.position()) < 0) {
+          break;
+        }
+      }
+      return bytes.flip();
+    }
+
+    @Override
+    public void write(long position, ByteBuffer bytes) throws IOException {
+      try {
+        for (int done = 0; done < bytes.remaining(); ) {
+          int length = Math.min(bytes.remaining() - done, MAX_TRANSFER_BYTES);
+          done += channel.write(bytes.slice(bytes.position() + done, length), position + done);
+        }
+      } catch (IOException failure) {
+        throw new IOException("cannot write " + path + ": " + failure.getMessage(), failure);
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      try {
+        channel.force(false);
+      } catch (IOException failure) {
+        throw new IOException("cannot sync " + path + ": " + failure.getMessage(), failure);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

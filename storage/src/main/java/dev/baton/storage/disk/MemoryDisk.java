@@ -1,0 +1,264 @@
+package dev.baton.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A disk in memory that fails as real ones do, by a seed. It is for one thread, in tests and the
+ * simulator.
+ *
+ * <p>To kill a process, drop its storage and its pending tasks, and open the disk again: unsynced
+ * writes stay visible and stay at risk. To cut the power, also call {@link #crash}. To cut it in
+ * the middle of a task, such as between a write and its sync, call {@link #failAfter} first.
+ */
+public final class MemoryDisk implements Disk {
+  private final Device device;
+  private final SortedMap<String, MemoryDisk> folders = new TreeMap<>();
+  private final SortedMap<String, MemoryFile> files = new TreeMap<>();
+  private final SortedMap<String, MemoryFile> durableFiles = new TreeMap<>();
+  private final List<Consumer<Map<String, MemoryFile>>> unsyncedNames = new ArrayList<>();
+
+  /** What all the folders of one disk share. */
+  private final class Device {
+    final SplittableRandom random;
+    long changesLeft = Long.MAX_VALUE;
+    long capacityBytes = Long.MAX_VALUE;
+    boolean failNextSync;
+
+    Device(long seed) {
+      random = new SplittableRandom(seed);
+    }
+
+    void beforeChange() throws IOException {
+      if (changesLeft-- <= 0) {
+        throw new IOException("the disk has failed");
+      }
+    }
+
+    void beforeSync() throws IOException {
+      beforeChange();
+      if (failNextSync) {
+        failNextSync = false;
+        throw new IOException("sync failed");
+      }
+    }
+
+    long freeBytes() {
+      return capacityBytes == Long.MAX_VALUE ? capacityBytes : capacityBytes - usedBytes();
+    }
+  }
+
+  public MemoryDisk(long seed) {
+    device = new Device(seed);
+  }
+
+  private MemoryDisk(Device device) {
+    this.device = device;
+  }
+
+  /**
+   * Cuts the power and restores it. Failures set by {@code failAfter} and {@code failNextSync} end.
+   */
+  public void crash() {
+    for (var change : unsyncedNames) {
+      if (device.random.nextBoolean()) {
+        change.accept(durableFiles);
+      }
+    }
+    unsyncedNames.clear();
+    files.clear();
+    files.putAll(durableFiles);
+    files.replaceAll(
+        (_, file) -> {
+          file.crash(device.random);
+          return file.copy(); // A half-kept pair of renames can leave one file under two names.
+        });
+    durableFiles.putAll(files);
+    folders.values().forEach(MemoryDisk::crash);
+    heal();
+  }
+
+  /** Lets this many more writes, syncs and changes of name succeed, and fails all later ones. */
+  public void failAfter(long changes) {
+    device.changesLeft = changes;
+  }
+
+  public void failNextSync() {
+    device.failNextSync = true;
+  }
+
+  /** Ends the failures set by {@code failAfter} and {@code failNextSync}, with no loss of power. */
+  public void heal() {
+    device.changesLeft = Long.MAX_VALUE;
+    device.failNextSync = false;
+  }
+
+  /** Fails the writes that would take the files past this size. {@code Long.MAX_VALUE} lifts it. */
+  public void limitTo(long capacityBytes) {
+    device.capacityBytes = capacityBytes;
+  }
+
+  /** An independent disk that durably holds what this one shows now: a backup, or an old disk. */
+  public MemoryDisk copy() {
+    var copy = new MemoryDisk(device.random.nextLong());
+    copyTo(copy);
+    return copy;
+  }
+
+  /** Flips a random bit of a random file whose path passes the filter, and gives that path. */
+  public Optional<String> flipBit(Predicate<String> pathFilter) {
+    var victims =
+        filesByPath("")
+            .filter(entry -> entry.getValue().size() > 0 && pathFilter.test(entry.getKey()))
+            .toList();
+    if (victims.isEmpty()) {
+      return Optional.empty();
+    }
+    var victim = victims.get(device.random.nextInt(victims.size()));
+    MemoryFile file = victim.getValue();
+    file.flipBit(device.random.nextInt(file.size()), device.random.nextInt(Byte.SIZE));
+    return Optional.of(victim.getKey());
+  }
+
+  /** The size of all the files in and below this folder. */
+  public long usedBytes() {
+    return filesByPath("").mapToLong(entry -> entry.getValue().size()).sum();
+  }
+
+  @Override
+  public MemoryDisk folder(String name) {
+    return folders.computeIfAbsent(name, _ -> new MemoryDisk(device));
+  }
+
+  @Override
+  public List<String> list() {
+    return Stream.concat(folders.keySet().stream(), files.keySet().stream()).sorted().toList();
+  }
+
+  @Override
+  public DiskFile open(String name) throws IOException {
+    return new OpenFile(existing(name));
+  }
+
+  @Override
+  public DiskFile openOrCreate(String name) throws IOException {
+    if (!files.containsKey(name)) {
+      var file = new MemoryFile();
+      changeNames(names -> names.put(name, file));
+    }
+    return open(name);
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    MemoryFile file = existing(from);
+    changeNames(
+        names -> {
+          names.remove(from);
+          names.put(to, file);
+        });
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    changeNames(names -> names.remove(name));
+  }
+
+  @Override
+  public void syncNames() throws IOException {
+    device.beforeSync();
+    unsyncedNames.forEach(change -> change.accept(durableFiles));
+    unsyncedNames.clear();
+  }
+
+  @Override
+  public long freeBytes() {
+    return device.freeBytes();
+  }
+
+  @Override
+  public String toString() {
+    return "the memory disk";
+  }
+
+  private MemoryFile existing(String name) throws NoSuchFileException {
+    MemoryFile file = files.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+
+  private void changeNames(Consumer<Map<String, MemoryFile>> change) throws IOException {
+    device.beforeChange();
+    change.accept(files);
+    unsyncedNames.add(change);
+  }
+
+  private void copyTo(MemoryDisk copy) {
+    files.forEach((name, file) -> copy.files.put(name, file.copy()));
+    copy.durableFiles.putAll(copy.files);
+    folders.forEach((name, folder) -> folder.copyTo(copy.folder(name)));
+  }
+
+  private Stream<Map.Entry<String, MemoryFile>> filesByPath(String prefix) {
+    return Stream.concat(
+        files.entrySet().stream().map(file -> Map.entry(prefix + file.getKey(), file.getValue())),
+        folders.entrySet().stream()
+            .flatMap(folder -> folder.getValue().filesByPath(prefix + folder.getKey() + "/")));
+  }
+
+  private final class OpenFile implements DiskFile {
+    private final MemoryFile file;
+
+    OpenFile(MemoryFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public long size() {
+      return file.size();
+    }
+
+    @Override
+    public ByteBuffer read(long position, int length) {
+      return file.read(position, length);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer bytes) throws IOException {
+      device.beforeChange();
+      long growth = position + bytes.remaining() - file.size();
+      if (growth > 0 && growth > device.freeBytes()) {
+        throw new IOException("No space left on device");
+      }
+      file.write(position, bytes);
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      device.beforeChange();
+      file.truncate(size);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      device.beforeSync();
+      file.sync();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

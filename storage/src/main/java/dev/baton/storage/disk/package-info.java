@@ -1,0 +1,5 @@
+/** Files and folders, real or in memory. All of storage's I/O goes through here. */
+@NullMarked
+package dev.baton.storage.disk;
+
+import org.jspecify.annotations.NullMarked;

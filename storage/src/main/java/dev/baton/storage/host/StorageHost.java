@@ -1,0 +1,31 @@
+package dev.baton.storage.host;
+
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The threads, time and chance that storage runs on. No executor may run a task inside {@code
+ * execute}. None need keep tasks in order, and no task waits for a later one, so one thread can
+ * play them all.
+ *
+ * @param protocolLoop the one thread that calls the journal and the store, and gets their callbacks
+ * @param journalWriter writes and syncs the journal
+ * @param background writes and merges the store's files, and prepares the journal's
+ * @param readers read the store's files
+ * @param random used only to draw a disk's id
+ * @param fatal told once, on any of these threads, that storage has failed and the node must stop
+ */
+public record StorageHost(
+    Executor protocolLoop,
+    Executor journalWriter,
+    Executor background,
+    Executor readers,
+    Delay delay,
+    RandomGenerator random,
+    Consumer<Throwable> fatal) {
+  /** Runs an action later, on any thread. */
+  public interface Delay {
+    void after(long delayMs, Runnable action);
+  }
+}

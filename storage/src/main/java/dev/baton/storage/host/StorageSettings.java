@@ -1,0 +1,40 @@
+package dev.baton.storage.host;
+
+/**
+ * File sizes and memory limits. They may differ from one run of a node to the next.
+ *
+ * @param journalFileBytes the size that journal files grow to, doubling from a 32nd of it
+ * @param unwrittenBytes how much may wait for the store before the journal holds back its answers
+ * @param cacheBytes how much of what the store has written stays in memory for tail reads
+ * @param blockBytes the size of a checksummed block of batches, and the spacing of index entries
+ * @param runBytes the size at which a segment, or a partition's run in a pack, is closed
+ * @param packBytes the size at which a pack is no longer merged with others
+ * @param flushGapMs the pause between one flush of the store and the next
+ */
+public record StorageSettings(
+    int journalFileBytes,
+    long unwrittenBytes,
+    long cacheBytes,
+    int blockBytes,
+    long runBytes,
+    long packBytes,
+    long flushGapMs) {
+  public static final StorageSettings DEFAULT =
+      new StorageSettings(32 << 20, 64 << 20, 32 << 20, 64 << 10, 64 << 20, 4L << 30, 250);
+
+  /** Small enough that a short simulation rolls, evicts, merges and holds back. */
+  public static final StorageSettings TINY =
+      new StorageSettings(16 << 10, 16 << 10, 4 << 10, 256, 2 << 10, 64 << 10, 20);
+
+  public StorageSettings {
+    if (journalFileBytes <= 0 || unwrittenBytes <= 0 || blockBytes <= 0) {
+      throw new IllegalArgumentException("journal, unwritten and block sizes must be positive");
+    }
+    if (runBytes <= 0 || packBytes <= 0) {
+      throw new IllegalArgumentException("run and pack sizes must be positive");
+    }
+    if (cacheBytes < 0 || flushGapMs < 0) {
+      throw new IllegalArgumentException("the cache size and the flush gap must not be negative");
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.baton.storage.host;
+
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Passes work between the host's threads. After the first failure, or a stop, nothing more is run,
+ * so nothing more is acknowledged.
+ */
+public final class Workers {
+  /** Work whose failure is fatal to the node. */
+  public interface Task {
+    void run() throws IOException;
+  }
+
+  private final StorageHost host;
+  private final AtomicBoolean stopped = new AtomicBoolean();
+
+  public Workers(StorageHost host) {
+    this.host = host;
+  }
+
+  public void onLoop(Runnable action) {
+    submit(host.protocolLoop(), action::run);
+  }
+
+  public void onLoopAfter(long delayMs, Runnable action) {
+    submit(task -> host.delay().after(delayMs, task), () -> onLoop(action));
+  }
+
+  public void onJournalWriter(Task task) {
+    submit(host.journalWriter(), task);
+  }
+
+  public void inBackground(Task task) {
+    submit(host.background(), task);
+  }
+
+  public void onReader(Task task) {
+    submit(host.readers(), task);
+  }
+
+  /** Long tasks ask between their steps. */
+  public boolean isStopped() {
+    return stopped.get();
+  }
+
+  public void stop() {
+    stopped.set(true);
+  }
+
+  private void submit(Executor executor, Task task) {
+    try {
+      executor.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException shuttingDown) {
+      stop();
+    }
+  }
+
+  private void runGuarded(Task task) {
+    if (isStopped()) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (IOException | RuntimeException | Error failure) {
+      if (!stopped.getAndSet(true)) {
+        host.fatal().accept(failure);
+      }
+    }
+  }
+}
