@@ -1,0 +1,101 @@
+package dev.baton.cli;
+
+import dev.baton.cli.console.Failure;
+import dev.baton.cli.console.Quantities;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The {@code baton} command. It exits with 1 on a failure, and 2 on a mistake in its arguments. */
+@Command(
+    name = "baton",
+    description = "A Kafka-protocol broker that moves live partitions between clusters.",
+    versionProvider = Baton.Version.class,
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      DemoCommand.class,
+      LocalCommand.class,
+      NodeCommand.class,
+      InitCommand.class,
+      StatusCommand.class,
+      MoveCommand.class,
+      RetireCommand.class,
+      LocalBenchCommand.class
+    })
+public final class Baton {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  private Baton() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Baton())
+        .registerConverter(Duration.class, converter(Quantities::parseTime))
+        .registerConverter(Size.class, converter(text -> new Size(Quantities.parseBytes(text))))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpLongOptionsMaxWidth(28)
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler(Baton::onMistake)
+        .setExecutionExceptionHandler(Baton::onFailure);
+  }
+
+  private static <T> ITypeConverter<T> converter(ITypeConverter<T> parser) {
+    return text -> {
+      try {
+        return parser.convert(text);
+      } catch (IllegalArgumentException malformed) {
+        throw new TypeConversionException(malformed.getMessage());
+      }
+    };
+  }
+
+  private static int onMistake(ParameterException mistake, String[] args) {
+    CommandLine command = mistake.getCommandLine();
+    if (command.getParseResult() != null
+        && !command.getSubcommands().isEmpty()
+        && command.getUnmatchedArguments().isEmpty()) {
+      command.usage(command.getErr());
+    }
+    command
+        .getErr()
+        .printf(
+            "baton: %s (see '%s --help')%n",
+            Failure.describe(mistake), command.getCommandSpec().qualifiedName());
+    return ExitCode.USAGE;
+  }
+
+  private static int onFailure(Exception failure, CommandLine command, ParseResult parsed) {
+    if (System.getenv("BATON_DEBUG") != null) {
+      failure.printStackTrace(command.getErr());
+    }
+    command.getErr().println("baton: " + Failure.describe(failure));
+    return ExitCode.SOFTWARE;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"baton " + Baton.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

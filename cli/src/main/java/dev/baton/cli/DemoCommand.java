@@ -1,0 +1,46 @@
+package dev.baton.cli;
+
+import dev.baton.bench.Limits;
+import dev.baton.bench.Load;
+import dev.baton.bench.Report;
+import dev.baton.cli.console.Failure;
+import dev.baton.cli.demo.Demo;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = "Move a loaded cluster on this machine, and check that nothing was lost.")
+final class DemoCommand implements Callable<Integer> {
+  enum Preset {
+    SMALL,
+    DEPOT
+  }
+
+  @Option(
+      names = "--load",
+      paramLabel = "LOAD",
+      description = "small (default) suits two cores; depot needs about thirty.")
+  Preset preset = Preset.SMALL;
+
+  @Option(names = "--keep", description = "Leave the folder, with the nodes' logs, afterwards.")
+  boolean keep;
+
+  @Mixin final Output output = new Output();
+
+  @Override
+  public Integer call() throws Exception {
+    Load load = preset == Preset.DEPOT ? Load.depot() : Load.small();
+    Report report = Demo.run(load, keep, output.commentary());
+    output.printEither(report.toJson(Limits.PLANNED), "\n" + report.toText(Limits.PLANNED));
+    List<String> failures = report.failures(Limits.PLANNED);
+    if (!failures.isEmpty()) {
+      throw new Failure("the demo failed: " + String.join("; ", failures));
+    }
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,23 @@
+package dev.baton.cli;
+
+import dev.baton.cli.operate.StatusText;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.server.AdminException;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "status", description = "Show the clusters, their nodes, and what is wrong.")
+final class StatusCommand implements Callable<Integer> {
+  @Mixin final Target target = new Target();
+  @Mixin final Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException, AdminException {
+    RealmStatus status = target.connect().client().status();
+    output.print(status, StatusText.of(status));
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,5 @@
+/** What a user types and reads: quantities, tables, progress, deadlines and failures. */
+@NullMarked
+package dev.baton.cli.console;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,148 @@
+package dev.baton.cli.demo;
+
+import dev.baton.bench.Bench;
+import dev.baton.bench.Load;
+import dev.baton.bench.Progress;
+import dev.baton.bench.Report;
+import dev.baton.cli.console.Deadline;
+import dev.baton.cli.console.ProgressDisplay;
+import dev.baton.cli.local.ClusterSpec;
+import dev.baton.cli.local.LocalNode;
+import dev.baton.cli.local.LocalRealm;
+import dev.baton.cli.operate.Admin;
+import dev.baton.cli.operate.Phase;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.server.AdminException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a loaded cluster to one with another store format, destroys the first, and checks. */
+public final class Demo {
+  private static final int STEPS = 7;
+  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STEADY_TIME = Duration.ofSeconds(3);
+
+  /** The move is spread over about this long, so that there is something to watch. */
+  private static final int HANDOFF_SECONDS = 4;
+
+  private final Load load;
+  private final LocalRealm realm;
+  private final PrintWriter out;
+  private final long startNs = System.nanoTime();
+
+  /** Far from the usual ports, so that no client of a real broker or another demo strays in. */
+  private final int basePort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+
+  private int step;
+
+  private Demo(Load load, LocalRealm realm, PrintWriter out) {
+    this.load = load;
+    this.realm = realm;
+    this.out = out;
+  }
+
+  /** Tells the story on {@code out}, and leaves nothing running however it ends. */
+  public static Report run(Load load, boolean keepsFolder, PrintWriter out)
+      throws IOException, InterruptedException, AdminException {
+    try (ScratchRealm scratch = new ScratchRealm(keepsFolder)) {
+      return new Demo(load, scratch.realm(), out).play();
+    }
+  }
+
+  private Report play() throws IOException, InterruptedException, AdminException {
+    announce("Starting cluster old, 3 nodes storing segments, in " + realm.folder().path());
+    List<LocalNode> source = realm.up(spec("old", 3, "segments", null), deadline());
+
+    announce("Starting cluster new, 5 nodes storing packs");
+    ClusterSpec targetSpec = spec("new", 5, "packs", "old");
+    List<LocalNode> target = realm.up(targetSpec, deadline());
+    Admin admin =
+        Admin.connect(target.stream().map(LocalNode::admin).toList(), realm.folder().secretFile());
+
+    announce(
+        "Starting stock Kafka clients that know only old: %d producers, %d groups, %d far behind"
+            .formatted(
+                load.producers().count(),
+                load.groups().count() + load.groups().lagging(),
+                load.groups().lagging()));
+    try (Bench bench = Bench.start(load, LocalNode.bootstrap(source))) {
+      bench.awaitWarm();
+      watch(bench);
+
+      announce("Moving everything from old to new");
+      move(admin, bench);
+
+      announce("Retiring old, stopping its nodes and deleting their disks");
+      destroy(source, admin, bench);
+      watch(bench);
+
+      announce("Letting every group finish, then killing all of new and starting it cold");
+      bench.finish();
+      realm.kill(target);
+      realm.up(targetSpec, deadline());
+
+      announce("Reading every message and commit back");
+      return bench.readBack(LocalNode.bootstrap(target));
+    }
+  }
+
+  private void move(Admin admin, Bench bench) throws AdminException, InterruptedException {
+    int handoffsPerSecond = Math.max(25, load.topics().partitions() / HANDOFF_SECONDS);
+    admin.insist(
+        client -> client.startMove(new MoveRequest("old", "new", List.of(), handoffsPerSecond, 0)));
+    try (ProgressDisplay display = new ProgressDisplay(out)) {
+      admin.awaitPhase(
+          Phase.RELEASED, deadline(), phases -> display.show("  " + phases, traffic(bench)));
+    }
+  }
+
+  private void destroy(List<LocalNode> source, Admin admin, Bench bench)
+      throws IOException, AdminException, InterruptedException {
+    try (ProgressDisplay display = new ProgressDisplay(out)) {
+      admin.awaitRetired("old", deadline(), reason -> display.show("  " + reason, traffic(bench)));
+    }
+    realm.stop(source);
+    for (LocalNode node : source) {
+      ScratchRealm.deleteTree(node.data());
+    }
+  }
+
+  private void watch(Bench bench) throws InterruptedException {
+    try (ProgressDisplay display = new ProgressDisplay(out)) {
+      for (Deadline end = Deadline.after(STEADY_TIME); !end.hasPassed(); Thread.sleep(100)) {
+        display.show(traffic(bench));
+      }
+    }
+  }
+
+  private static String traffic(Bench bench) {
+    Progress now = bench.progress();
+    return "  %,d acknowledged, %,d read, %,d behind, worst wait %.0f ms, %d violations"
+        .formatted(now.acknowledged(), now.read(), now.lag(), now.worstWaitMs(), now.violations());
+  }
+
+  private void announce(String what) {
+    long seconds = Duration.ofNanos(System.nanoTime() - startNs).toSeconds();
+    out.printf("[%d/%d, %d s] %s%n", ++step, STEPS, seconds, what).flush();
+  }
+
+  private ClusterSpec spec(String name, int nodes, String store, @Nullable String link) {
+    return new ClusterSpec(
+        name,
+        nodes,
+        store,
+        link,
+        ClusterSpec.DEFAULT_ZONES,
+        false,
+        basePort,
+        ClusterSpec.DEFAULT_HEAP_BYTES);
+  }
+
+  private static Deadline deadline() {
+    return Deadline.after(STEP_TIMEOUT);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.baton.cli.demo;
+
+import dev.baton.cli.console.Failure;
+import dev.baton.cli.local.LocalRealm;
+import dev.baton.cli.local.RealmFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/** A local realm in a temporary folder, removed when it is closed, or on Ctrl-C or SIGTERM. */
+final class ScratchRealm implements AutoCloseable {
+  private final LocalRealm realm;
+  private final boolean keepsFolder;
+  private final Thread onSignal = new Thread(this::removeOnSignal, "demo-cleanup");
+  private volatile boolean signalled;
+  private boolean removed;
+
+  ScratchRealm(boolean keepsFolder) throws IOException {
+    this.realm = new LocalRealm(new RealmFolder(Files.createTempDirectory("baton-demo-")));
+    this.keepsFolder = keepsFolder;
+    Runtime.getRuntime().addShutdownHook(onSignal);
+  }
+
+  LocalRealm realm() {
+    return realm;
+  }
+
+  static void deleteTree(Path root) throws IOException {
+    try (Stream<Path> tree = Files.walk(root)) {
+      for (Path path : tree.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    // The process is about to end, and whatever the demo made of its nodes' deaths is no news.
+    while (signalled) {
+      LockSupport.park();
+    }
+    remove();
+  }
+
+  private void removeOnSignal() {
+    signalled = true;
+    try {
+      remove();
+    } catch (IOException | Failure failure) {
+      System.err.println("baton: cannot clean up: " + Failure.describe(failure));
+    }
+  }
+
+  private synchronized void remove() throws IOException {
+    if (removed) {
+      return;
+    }
+    removed = true;
+    try (realm) {
+      realm.abandon();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    if (!keepsFolder) {
+      deleteTree(realm.folder().path());
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.baton.cli.local;
+
+import dev.baton.cli.console.Failure;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+
+/** Gives a new cluster's nodes their ids, zones and addresses, and writes their folders. */
+final class ClusterLayout {
+  private static final int IDS_PER_CLUSTER = 1000;
+  private static final int SEEDS = 3;
+
+  private final RealmFolder realm;
+  private final ClusterSpec spec;
+
+  ClusterLayout(RealmFolder realm, ClusterSpec spec) {
+    this.realm = realm;
+    this.spec = spec;
+  }
+
+  /** Creates the cluster, or checks that the one of that name is what was asked for. */
+  List<LocalNode> createIfMissing(Ports ports) throws IOException {
+    List<LocalNode> existing = realm.nodes();
+    if (existing.stream().noneMatch(node -> node.cluster().equals(spec.name()))) {
+      existing.forEach(ports::avoid);
+      create(existing.isEmpty() ? 1 : existing.getLast().id() / IDS_PER_CLUSTER + 1, ports);
+    }
+    List<LocalNode> nodes = realm.cluster(spec.name());
+    String store = nodes.getFirst().store();
+    if (nodes.size() != spec.nodes() || !store.equals(spec.store())) {
+      throw new Failure(
+          "cluster %s already exists, with --nodes %d --store %s"
+              .formatted(spec.name(), nodes.size(), store));
+    }
+    return nodes;
+  }
+
+  private void create(int number, Ports ports) throws IOException {
+    Path folder = realm.path().resolve(spec.name());
+    if (Files.exists(folder)) {
+      throw new Failure(folder + " exists, and is not a cluster");
+    }
+    String link = spec.link() == null ? "" : seeds(realm.cluster(spec.link()));
+    List<LocalNode> nodes = new ArrayList<>();
+    for (int index = 1; index <= spec.nodes(); index++) {
+      int id = number * IDS_PER_CLUSTER + index;
+      String host = address(id);
+      int port = ports.claim(InetAddress.ofLiteral(host), spec.basePort());
+      nodes.add(
+          new LocalNode(
+              folder.resolve(Integer.toString(id)),
+              spec.name(),
+              id,
+              spec.store(),
+              host + ":" + port,
+              host + ":" + (port + Ports.PEER_OFFSET),
+              host + ":" + (port + Ports.ADMIN_OFFSET)));
+    }
+
+    // The cluster appears whole or not at all, so an interrupted command can be repeated.
+    Path draft = Files.createTempDirectory(realm.path(), "." + spec.name());
+    for (LocalNode node : nodes) {
+      Path nodeDraft = draft.resolve(node.folder().getFileName());
+      Files.createDirectories(nodeDraft.resolve(LocalNode.DATA));
+      Files.writeString(
+          nodeDraft.resolve(LocalNode.JVM_OPTIONS), "-Xmx" + (spec.heapBytes() >> 20) + "m\n");
+      Files.writeString(
+          nodeDraft.resolve(LocalNode.CONFIG), text(config(node, seeds(nodes), link)));
+    }
+    Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Properties config(LocalNode node, String seeds, String link) {
+    Properties config = new Properties();
+    config.setProperty("node.id", Integer.toString(node.id()));
+    config.setProperty("cluster", node.cluster());
+    config.setProperty("zone", "zone-" + ((node.id() % IDS_PER_CLUSTER - 1) % spec.zones() + 1));
+    config.setProperty("host", "host-" + node.id());
+    config.setProperty("data.dir", node.data().toString());
+    config.setProperty("store", node.store());
+    config.setProperty("kafka.listen", node.kafka());
+    config.setProperty("peer.listen", node.peer());
+    config.setProperty("admin.listen", node.admin());
+    config.setProperty("seeds", seeds);
+    config.setProperty("secret.file", realm.secretFile().toString());
+    if (spec.ownAddresses()) {
+      config.setProperty("peer.connect.from", address(node.id()));
+    }
+    if (!link.isEmpty()) {
+      config.setProperty("link", link);
+    }
+    return config;
+  }
+
+  /** Colons need no escape in a value, and addresses read better without one. */
+  private static String text(Properties config) throws IOException {
+    StringWriter text = new StringWriter();
+    config.store(text, null);
+    return text.toString().replace("\\:", ":");
+  }
+
+  /** The second byte follows the folder, so that one realm's firewall rules spare the others. */
+  private String address(int id) {
+    int realmByte = 1 + Math.floorMod(realm.path().toString().hashCode(), 254);
+    return spec.ownAddresses()
+        ? "127." + realmByte + "." + id / IDS_PER_CLUSTER + "." + id % IDS_PER_CLUSTER
+        : "127.0.0.1";
+  }
+
+  private static String seeds(List<LocalNode> cluster) {
+    return String.join(",", cluster.stream().limit(SEEDS).map(LocalNode::peer).toList());
+  }
+}

@@ -1,0 +1,58 @@
+package dev.baton.cli.local;
+
+import dev.baton.cli.console.Failure;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+
+/** A node of a local realm, as its folder describes it. Addresses are HOST:PORT. */
+public record LocalNode(
+    Path folder, String cluster, int id, String store, String kafka, String peer, String admin) {
+
+  static final String CONFIG = "node.properties";
+  static final String JVM_OPTIONS = "jvm.options";
+  static final String DATA = "data";
+
+  /** The nodes' Kafka addresses, as in {@code bootstrap.servers}. */
+  public static String bootstrap(List<LocalNode> nodes) {
+    return String.join(",", nodes.stream().map(LocalNode::kafka).toList());
+  }
+
+  static LocalNode read(Path folder) throws IOException {
+    Properties config = new Properties();
+    try (Reader reader = Files.newBufferedReader(folder.resolve(CONFIG))) {
+      config.load(reader);
+    }
+    return new LocalNode(
+        folder,
+        setting(folder, config, "cluster"),
+        Integer.parseInt(setting(folder, config, "node.id")),
+        setting(folder, config, "store"),
+        setting(folder, config, "kafka.listen"),
+        setting(folder, config, "peer.listen"),
+        setting(folder, config, "admin.listen"));
+  }
+
+  private static String setting(Path folder, Properties config, String name) {
+    String value = config.getProperty(name);
+    if (value == null) {
+      throw new Failure(folder.resolve(CONFIG) + " lacks " + name);
+    }
+    return value.strip();
+  }
+
+  public Path data() {
+    return folder.resolve(DATA);
+  }
+
+  public Path log() {
+    return folder.resolve("node.log");
+  }
+
+  public NodeProcess process() {
+    return new NodeProcess(this);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.baton.cli.local;
+
+import dev.baton.cli.console.Deadline;
+import dev.baton.cli.console.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Creates, starts and stops the nodes of a local realm. Closing it leaves them running. */
+public final class LocalRealm implements AutoCloseable {
+  private static final Duration GRACE = Duration.ofSeconds(15);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+
+  private final RealmFolder folder;
+  private final Ports ports = new Ports();
+  private boolean abandoned;
+
+  public LocalRealm(RealmFolder folder) {
+    this.folder = folder;
+  }
+
+  public RealmFolder folder() {
+    return folder;
+  }
+
+  /** Creates the cluster if it is new, starts what is stopped, and waits until all is served. */
+  public List<LocalNode> up(ClusterSpec spec, Deadline deadline)
+      throws IOException, InterruptedException {
+    List<LocalNode> nodes = create(spec);
+    launch(nodes);
+    Readiness readiness = new Readiness(folder, nodes, deadline);
+    readiness.awaitConnected();
+    readiness.initialize();
+    readiness.awaitAvailable();
+    return nodes;
+  }
+
+  /** Starts those of the nodes that are stopped, and waits until they serve. */
+  public void start(List<LocalNode> nodes, Deadline deadline)
+      throws IOException, InterruptedException {
+    launch(nodes);
+    new Readiness(folder, nodes, deadline).awaitServing();
+  }
+
+  /** Starts those of the nodes that are stopped, and does not wait. */
+  public synchronized void launch(List<LocalNode> nodes) throws IOException, InterruptedException {
+    requireNotAbandoned();
+    try (var _ = folder.lock()) {
+      List<LocalNode> stopped = nodes.stream().filter(node -> !node.process().isRunning()).toList();
+      awaitGone(stopped);
+      for (LocalNode node : stopped) {
+        Files.createDirectories(node.data());
+        node.process().launch(batonCommand());
+      }
+    }
+  }
+
+  /** Asks the nodes to stop, and kills those that have not after a while. */
+  public void stop(List<LocalNode> nodes) throws InterruptedException {
+    nodes.forEach(node -> node.process().terminate());
+    Deadline grace = Deadline.after(GRACE);
+    while (!grace.hasPassed() && nodes.stream().anyMatch(node -> node.process().isAwake())) {
+      Thread.sleep(20);
+    }
+    kill(nodes);
+  }
+
+  public void kill(List<LocalNode> nodes) throws InterruptedException {
+    nodes.forEach(node -> node.process().kill());
+    awaitGone(nodes);
+  }
+
+  /** Kills every node, and lets no other thread create or start one afterwards. */
+  public synchronized void abandon() throws IOException, InterruptedException {
+    abandoned = true;
+    kill(folder.nodes());
+  }
+
+  @Override
+  public synchronized void close() {
+    ports.close();
+  }
+
+  private synchronized List<LocalNode> create(ClusterSpec spec) throws IOException {
+    requireNotAbandoned();
+    Files.createDirectories(folder.path());
+    try (var _ = folder.lock()) {
+      folder.createSecretIfMissing();
+      return new ClusterLayout(folder, spec).createIfMissing(ports);
+    }
+  }
+
+  private void requireNotAbandoned() {
+    if (abandoned) {
+      throw new Failure("the realm is being removed");
+    }
+  }
+
+  private static void awaitGone(List<LocalNode> nodes) throws InterruptedException {
+    Deadline deadline = Deadline.after(KILL_TIMEOUT);
+    for (LocalNode node : nodes) {
+      while (!node.process().isGone()) {
+        deadline.pauseOrFail("node " + node.id() + " has not exited");
+      }
+    }
+  }
+
+  /** The launcher of the build that is running now. */
+  private static Path batonCommand() {
+    String home = System.getProperty("baton.home");
+    if (home == null) {
+      throw new Failure("baton.home is not set; run Baton through its launcher");
+    }
+    return Path.of(home, "bin", "baton");
+  }
+}

@@ -1,0 +1,125 @@
+package dev.baton.cli.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.baton.cli.console.Failure;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The folder of a local realm, which is all that is known of it between commands.
+ *
+ * <pre>
+ * DIR/secret
+ * DIR/CLUSTER/ID/node.properties, jvm.options, node.log, process, data/
+ * </pre>
+ */
+public record RealmFolder(Path path) {
+  private static final int SECRET_BYTES = 32;
+
+  public RealmFolder {
+    path = path.toAbsolutePath().normalize();
+  }
+
+  public static RealmFolder existing(Path path) {
+    RealmFolder folder = new RealmFolder(path);
+    if (!Files.isRegularFile(folder.secretFile())) {
+      throw new Failure("no local realm in " + path + "; 'baton local up' makes one");
+    }
+    return folder;
+  }
+
+  public Path secretFile() {
+    return path.resolve("secret");
+  }
+
+  /** Every node, in order of id, and so of its cluster's age. */
+  public List<LocalNode> nodes() throws IOException {
+    List<LocalNode> nodes = new ArrayList<>();
+    for (Path cluster : subfolders(path)) {
+      for (Path node : subfolders(cluster)) {
+        if (Files.exists(node.resolve(LocalNode.CONFIG))) {
+          nodes.add(LocalNode.read(node));
+        }
+      }
+    }
+    nodes.sort(Comparator.comparingInt(LocalNode::id));
+    return nodes;
+  }
+
+  public List<LocalNode> nodes(List<Integer> ids) throws IOException {
+    List<LocalNode> named = nodes().stream().filter(node -> ids.contains(node.id())).toList();
+    for (int id : ids) {
+      if (named.stream().noneMatch(node -> node.id() == id)) {
+        throw new Failure("no node " + id + " in " + path);
+      }
+    }
+    return named;
+  }
+
+  public List<LocalNode> cluster(String name) throws IOException {
+    List<LocalNode> nodes = nodes().stream().filter(node -> node.cluster().equals(name)).toList();
+    if (nodes.isEmpty()) {
+      throw new Failure("no cluster " + name + " in " + path);
+    }
+    return nodes;
+  }
+
+  /** The nodes that are worth asking. A stopped node's ports may be someone else's by now. */
+  public List<LocalNode> awakeNodes() throws IOException {
+    List<LocalNode> awake = nodes().stream().filter(node -> node.process().isAwake()).toList();
+    if (awake.isEmpty()) {
+      throw new Failure("no node is running in " + path + "; 'baton local start' starts them");
+    }
+    return awake;
+  }
+
+  /** Keeps other commands from creating or starting nodes until the result is closed. */
+  FileChannel lock() throws IOException {
+    FileChannel channel = FileChannel.open(path.resolve(".lock"), CREATE, WRITE);
+    try {
+      channel.lock();
+    } catch (IOException failed) {
+      channel.close();
+      throw failed;
+    }
+    return channel;
+  }
+
+  void createSecretIfMissing() throws IOException {
+    if (Files.exists(secretFile())) {
+      return;
+    }
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    Path draft =
+        Files.createTempFile(
+            path,
+            ".secret",
+            "",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(draft, HexFormat.of().formatHex(secret) + "\n");
+    Files.move(draft, secretFile(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Leaves out hidden folders, which are drafts, and others' folders such as lost+found. */
+  private static List<Path> subfolders(Path parent) throws IOException {
+    try (Stream<Path> children = Files.list(parent)) {
+      return children
+          .filter(child -> Files.isDirectory(child) && Files.isReadable(child))
+          .filter(child -> !child.getFileName().toString().startsWith("."))
+          .toList();
+    }
+  }
+}

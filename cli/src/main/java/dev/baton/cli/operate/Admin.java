@@ -1,0 +1,89 @@
+package dev.baton.cli.operate;
+
+import dev.baton.cli.console.Deadline;
+import dev.baton.cli.console.Failure;
+import dev.baton.core.api.MoveStatus;
+import dev.baton.server.AdminClient;
+import dev.baton.server.AdminException;
+import dev.baton.server.AdminException.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Admin requests that take more than one try. A refusal ends any of them at once. */
+public record Admin(AdminClient client) {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A request that is safe to repeat. */
+  public interface Request {
+    void send(AdminClient client) throws AdminException;
+  }
+
+  public static Admin connect(List<String> addresses, Path secretFile) throws IOException {
+    return new Admin(new AdminClient(addresses, Files.readString(secretFile), REQUEST_TIMEOUT));
+  }
+
+  /** Repeats the request for a while if nodes say to try again, as when a leader changes. */
+  public void insist(Request request) throws AdminException, InterruptedException {
+    Deadline deadline = Deadline.after(RETRY_TIMEOUT);
+    while (true) {
+      try {
+        request.send(client);
+        return;
+      } catch (AdminException failure) {
+        if (failure.kind() != Kind.TRY_AGAIN) {
+          throw failure;
+        }
+        deadline.pauseOrFail(Failure.describe(failure));
+      }
+    }
+  }
+
+  /** Returns once every partition of the latest move has reached the phase. */
+  public MoveStatus awaitPhase(Phase phase, Deadline deadline, Consumer<String> onProgress)
+      throws AdminException, InterruptedException {
+    while (true) {
+      String obstacle;
+      try {
+        MoveStatus move =
+            client.moveStatus().orElseThrow(() -> new Failure("there has been no move"));
+        onProgress.accept(StatusText.progress(move));
+        if (phase.isReachedBy(move)) {
+          return move;
+        }
+        obstacle = phase.obstacleIn(move);
+      } catch (AdminException failure) {
+        obstacle = passingObstacle(failure);
+        onProgress.accept("Waiting: " + obstacle);
+      }
+      deadline.pauseOrFail(obstacle);
+    }
+  }
+
+  /** Retires the cluster as soon as nothing depends on it. */
+  public void awaitRetired(String cluster, Deadline deadline, Consumer<String> onProgress)
+      throws AdminException, InterruptedException {
+    while (true) {
+      try {
+        client.retire(cluster);
+        return;
+      } catch (AdminException failure) {
+        String obstacle = passingObstacle(failure);
+        onProgress.accept("Waiting: " + obstacle);
+        deadline.pauseOrFail(obstacle);
+      }
+    }
+  }
+
+  /** Returns the cause of a failure that may pass by itself, and throws any other. */
+  private static String passingObstacle(AdminException failure) throws AdminException {
+    if (failure.kind() == Kind.REFUSED) {
+      throw failure;
+    }
+    return Failure.describe(failure);
+  }
+}

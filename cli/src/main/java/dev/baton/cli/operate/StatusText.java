@@ -1,0 +1,80 @@
+package dev.baton.cli.operate;
+
+import dev.baton.cli.console.Table;
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.RealmStatus.ClusterStatus;
+import dev.baton.core.api.RealmStatus.NodeStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.StringJoiner;
+
+/** A realm's and a move's status, for people. */
+public final class StatusText {
+  private static final int BAR_WIDTH = 20;
+
+  private StatusText() {}
+
+  public static String of(RealmStatus realm) {
+    StringJoiner text = new StringJoiner("\n\n");
+    text.add(
+        "%d topics, %d partitions, %d unavailable, %d degraded, as seen by node %d (%s)"
+            .formatted(
+                realm.topics(),
+                realm.partitions(),
+                realm.unavailable(),
+                realm.degraded(),
+                realm.node(),
+                realm.stage()));
+    realm.clusters().forEach(cluster -> text.add(of(cluster)));
+    if (!realm.problems().isEmpty()) {
+      Table problems = new Table("PARTITION", "PROBLEM", "REMEDY");
+      realm.problems().forEach(each -> problems.add(each.partition(), each.cause(), each.remedy()));
+      text.add(problems.toString());
+    }
+    return text.toString();
+  }
+
+  public static String of(MoveStatus move) {
+    return "Move from %s to %s: %s, started %s\n%s"
+        .formatted(
+            move.from(),
+            move.to(),
+            move.state(),
+            Instant.ofEpochMilli(move.startedMs()).truncatedTo(ChronoUnit.SECONDS),
+            progress(move));
+  }
+
+  /** One line, with a bar in which # is released and = is draining. */
+  public static String progress(MoveStatus move) {
+    int released = BAR_WIDTH * move.released() / Math.max(1, move.total());
+    int opened = BAR_WIDTH * (move.released() + move.draining()) / Math.max(1, move.total());
+    return "[%s] %d planned, %d shadowing, %d sealed, %d draining, %d released%s%s"
+        .formatted(
+            "#".repeat(released) + "=".repeat(opened - released) + ".".repeat(BAR_WIDTH - opened),
+            move.planned(),
+            move.shadowing(),
+            move.sealed(),
+            move.draining(),
+            move.released(),
+            move.state().equals("running") ? "" : " (" + move.state() + ")",
+            move.confirmed() ? "" : " (unconfirmed)");
+  }
+
+  private static String of(ClusterStatus cluster) {
+    Table nodes = new Table("NODE", "ZONE", "STAGE", "LEADS", "SEATS", "KAFKA", "ADMIN", "");
+    for (NodeStatus node : cluster.nodes()) {
+      nodes.add(
+          node.id(),
+          node.zone(),
+          node.stage(),
+          node.leads(),
+          node.seats(),
+          node.kafka(),
+          node.admin(),
+          node.id() == cluster.controller() ? "controller" : "");
+    }
+    return "Cluster %s (%s%s)\n%s"
+        .formatted(cluster.name(), cluster.store(), cluster.retired() ? ", retired" : "", nodes);
+  }
+}
