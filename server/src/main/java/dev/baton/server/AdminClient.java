@@ -13,7 +13,7 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.server.AdminException.Kind;
 import dev.baton.server.admin.Bodies;
 import dev.baton.server.admin.HttpCall;
-import dev.baton.server.admin.HttpCall.Answer;
+import dev.baton.server.admin.HttpCall.Response;
 import dev.baton.server.admin.NodeSearch;
 import dev.baton.server.admin.Route;
 import dev.baton.server.net.Address;
@@ -89,7 +89,7 @@ public final class AdminClient {
   }
 
   public Optional<MoveStatus> moveStatus() throws AdminException {
-    Answer answer = call(Route.MOVE_STATUS, NO_BODY);
+    Response answer = call(Route.MOVE_STATUS, NO_BODY);
     return answer.code() == HTTP_NO_CONTENT
         ? Optional.empty()
         : Optional.of(read(answer, MoveStatus.class));
@@ -99,7 +99,7 @@ public final class AdminClient {
     call(Route.RETIRE, Bodies.write(new Bodies.Retire(cluster)));
   }
 
-  private Answer call(Route route, byte[] body) throws AdminException {
+  private Response call(Route route, byte[] body) throws AdminException {
     var search = new NodeSearch(nodes, timeout.toMillis());
     AdminException failure = null;
     int opinions = 0;
@@ -108,7 +108,7 @@ public final class AdminClient {
       if (node == null) {
         break;
       }
-      Answer answer;
+      Response answer;
       try {
         long waitMs = Math.min(search.remainingMs(), MAX_ANSWER_WAIT_MS);
         answer = HttpCall.send(node, route, secret, body, waitMs);
@@ -155,7 +155,7 @@ public final class AdminClient {
     }
   }
 
-  private static AdminException failure(Address node, Answer answer) {
+  private static AdminException failure(Address node, Response answer) {
     if (answer.code() == HTTP_UNAUTHORIZED) {
       return new AdminException(Kind.REFUSED, node + " does not accept this secret");
     }
@@ -168,7 +168,7 @@ public final class AdminClient {
     }
   }
 
-  private static <T> T read(Answer answer, Class<T> type) throws AdminException {
+  private static <T> T read(Response answer, Class<T> type) throws AdminException {
     try {
       return Bodies.readAnswer(answer.body(), type);
     } catch (IOException _) {

@@ -1,5 +1,8 @@
 package dev.baton.server.admin;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -46,6 +49,8 @@ public final class Bodies {
     }
   }
 
+  private static final String NOT_AN_OBJECT = "the body must be one JSON object";
+
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -76,9 +81,20 @@ public final class Bodies {
             .<T>readValue(json));
   }
 
+  /** Says what is wrong with a request's body, in the API's words and not in Jackson's. */
+  static String describe(Exception failure) {
+    return switch (failure) {
+      case UnrecognizedPropertyException e -> "unknown field '" + e.getPropertyName() + "'";
+      case JsonMappingException e when e.getPath().isEmpty() -> NOT_AN_OBJECT;
+      case JsonMappingException e -> e.getPath().getFirst().getFieldName() + " has a wrong value";
+      case JsonProcessingException e -> "the body is not JSON: " + e.getOriginalMessage();
+      default -> String.valueOf(failure.getMessage());
+    };
+  }
+
   private static <T> T present(@Nullable T body) throws IOException {
     if (body == null) {
-      throw new IOException("the body must be a JSON object");
+      throw new IOException(NOT_AN_OBJECT);
     }
     return body;
   }

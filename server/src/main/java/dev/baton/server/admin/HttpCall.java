@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 public final class HttpCall {
   /** An HTTP status code and its body. */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Answer(int code, byte[] body) {}
+  public record Response(int code, byte[] body) {}
 
   private static final int MAX_ANSWER_BYTES = 16 << 20;
 
   private HttpCall() {}
 
-  public static Answer send(
+  public static Response send(
       Address node, Route route, @Nullable String secret, byte[] body, long timeoutMs)
       throws IOException {
     @SuppressWarnings("deprecation") // A URI would refuse a host name with an underscore.
@@ -36,7 +36,7 @@ public final class HttpCall {
       if (secret != null) {
         connection.setRequestProperty("Authorization", "Bearer " + secret);
       }
-      if (route.method.equals("POST")) {
+      if (route.isChange()) {
         connection.setRequestProperty("Content-Type", "application/json");
         // In any other mode the JDK silently repeats a POST whose connection broke.
         connection.setFixedLengthStreamingMode(body.length);
@@ -49,7 +49,7 @@ public final class HttpCall {
               ? connection.getInputStream()
               : Objects.requireNonNullElse(
                   connection.getErrorStream(), InputStream.nullInputStream());
-      return new Answer(code, answer.readNBytes(MAX_ANSWER_BYTES));
+      return new Response(code, answer.readNBytes(MAX_ANSWER_BYTES));
     } finally {
       connection.disconnect();
     }

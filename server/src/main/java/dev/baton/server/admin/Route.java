@@ -1,5 +1,8 @@
 package dev.baton.server.admin;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Every request of the admin API. */
 public enum Route {
   HEALTH("GET", "/healthz"),
@@ -20,6 +23,16 @@ public enum Route {
   Route(String method, String path) {
     this.method = method;
     this.path = path;
+  }
+
+  /** A query is ignored. */
+  static @Nullable Route at(String uri) {
+    String path = uri.split("\\?", 2)[0];
+    return Arrays.stream(values()).filter(r -> r.path.equals(path)).findAny().orElse(null);
+  }
+
+  boolean isChange() {
+    return method.equals("POST");
   }
 
   boolean needsSecret() {

@@ -1,0 +1,86 @@
+package dev.baton.server.admin;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+
+import dev.baton.core.api.Operator;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Puts each request to the core, on the protocol loop. */
+public final class AdminApi {
+  /** Asks the core one thing. */
+  private interface Action {
+    void run(Consumer<Answer> done);
+  }
+
+  private final Executor protocolLoop;
+  private final Operator operator;
+  private final Supplier<Optional<String>> whyNotReady;
+
+  /** {@code whyNotReady} gives nothing while the node serves clients. It runs on the loop too. */
+  public AdminApi(
+      Executor protocolLoop, Operator operator, Supplier<Optional<String>> whyNotReady) {
+    this.protocolLoop = protocolLoop;
+    this.operator = operator;
+    this.whyNotReady = whyNotReady;
+  }
+
+  /** A malformed body is refused here, with either exception, and never reaches the loop. */
+  CompletableFuture<Answer> ask(Route route, byte[] body) throws IOException {
+    Action action = action(route, body);
+    var answer = new CompletableFuture<Answer>();
+    protocolLoop.execute(
+        () -> {
+          // After a long stall the caller has given up, and must not be surprised by a change.
+          if (!answer.isDone()) {
+            action.run(answer::complete);
+          }
+        });
+    return answer;
+  }
+
+  private Action action(Route route, byte[] body) throws IOException {
+    return switch (route) {
+      case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
+      case READY -> done -> done.accept(readiness());
+      case STATUS -> done -> done.accept(new Answer(OK, operator.status()));
+      case MOVE_STATUS ->
+          done ->
+              operator.moveStatus(
+                  move ->
+                      done.accept(new Answer(move.isEmpty() ? NO_CONTENT : OK, move.orElse(null))));
+      case INIT -> change(operator::init);
+      case START_MOVE -> {
+        var request = Bodies.readRequest(body, Bodies.StartMove.class).checked();
+        yield change(done -> operator.startMove(request, done));
+      }
+      case PAUSE_MOVE -> change(operator::pauseMove);
+      case RESUME_MOVE -> change(operator::resumeMove);
+      case CANCEL_MOVE -> change(operator::cancelMove);
+      case MOVE_BACK -> change(operator::moveBack);
+      case RETIRE -> {
+        String cluster = Bodies.readRequest(body, Bodies.Retire.class).checked();
+        yield change(done -> operator.retire(cluster, done));
+      }
+    };
+  }
+
+  private Answer readiness() {
+    return whyNotReady
+        .get()
+        .map(reason -> new Answer(SERVICE_UNAVAILABLE, new Bodies.Outcome("NOT_READY", reason)))
+        .orElseGet(() -> Answer.of(Replies.OK));
+  }
+
+  private static Action change(Consumer<Consumer<Reply>> operation) {
+    return done -> operation.accept(reply -> done.accept(Answer.of(reply)));
+  }
+}

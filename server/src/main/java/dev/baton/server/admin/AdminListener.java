@@ -1,0 +1,70 @@
+package dev.baton.server.admin;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.server.net.Complaints;
+import dev.baton.server.net.Secret;
+import dev.baton.server.net.Sockets;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.net.InetSocketAddress;
+import org.slf4j.LoggerFactory;
+
+/** The admin port. It has a loop of its own, so that HTTP and JSON never delay the core. */
+public final class AdminListener {
+  static final int MAX_BODY_BYTES = 256 << 10;
+  static final int MAX_CONNECTIONS = 128;
+  private static final long MAX_CONNECTION_SECONDS = 20;
+
+  private final EventLoop loop;
+  private final Secret secret;
+  private final AdminApi api;
+  private final Complaints complaints =
+      new Complaints(LoggerFactory.getLogger(AdminListener.class));
+  private int connections;
+
+  public AdminListener(EventLoop loop, Secret secret, AdminApi api) {
+    this.loop = loop;
+    this.secret = secret;
+    this.api = api;
+  }
+
+  /** The port stays open until the loop ends. */
+  public ChannelFuture bind(InetSocketAddress address) {
+    var initializer =
+        new ChannelInitializer<SocketChannel>() {
+          @Override
+          protected void initChannel(SocketChannel channel) {
+            accept(channel);
+          }
+        };
+    return Sockets.listener(loop).childHandler(initializer).bind(address);
+  }
+
+  private void accept(SocketChannel channel) {
+    if (connections >= MAX_CONNECTIONS) {
+      complaints.warn("Refusing admin connections, as " + MAX_CONNECTIONS + " are open");
+      var unused = channel.close();
+      return;
+    }
+    connections++;
+    var timeout = loop.schedule(() -> channel.close(), MAX_CONNECTION_SECONDS, SECONDS);
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              connections--;
+              timeout.cancel(false);
+            });
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(),
+            new HttpObjectAggregator(MAX_BODY_BYTES),
+            new Exchange(secret, api, complaints, channel.remoteAddress().getHostString()));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.baton.server.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.core.port.Scheduler;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * The thread that runs a node's core. One turn handles the sockets that are ready, then tasks and
+ * timers, then the actions given to {@link #soon}.
+ *
+ * <p>Netty logs what a task throws and carries on, which would leave the core running on broken
+ * state. Here it is fatal instead. Channel handlers must call the core through {@link #guard}.
+ */
+public final class ProtocolLoop extends SingleThreadIoEventLoop implements Scheduler {
+  /** Netty's default lets a stream of tasks keep sockets and batches waiting for a second. */
+  private static final long TASKS_PER_TURN_MS = 1;
+
+  private final long originNanos = System.nanoTime();
+  private final Queue<Runnable> afterTurn = new ArrayDeque<>();
+  private final Consumer<Throwable> fatal;
+
+  public ProtocolLoop(Consumer<Throwable> fatal) {
+    super(
+        null,
+        new DefaultThreadFactory("protocol", /* daemon= */ true),
+        Sockets.ioHandlers(),
+        DEFAULT_MAX_PENDING_TASKS,
+        RejectedExecutionHandlers.reject(),
+        TASKS_PER_TURN_MS);
+    this.fatal = fatal;
+  }
+
+  /** Runs the action here and now. Anything that it throws is fatal. */
+  public void guard(Runnable action) {
+    try {
+      action.run();
+    } catch (Throwable failure) {
+      fail(failure);
+    }
+  }
+
+  /** Ends the node. Once the loop is shutting down, failures are to be expected and are ignored. */
+  public void fail(Throwable failure) {
+    if (!isShuttingDown()) {
+      fatal.accept(failure);
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    super.execute(() -> guard(task));
+  }
+
+  @Override
+  public void lazyExecute(Runnable task) {
+    super.lazyExecute(() -> guard(task));
+  }
+
+  @Override
+  public long nowMs() {
+    return (System.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  @Override
+  public long wallClockMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public Timer after(long delayMs, Runnable action) {
+    var scheduled = schedule(() -> guard(action), delayMs, MILLISECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public void soon(Runnable action) {
+    afterTurn.add(action);
+  }
+
+  /** What these actions add waits a turn, so work done in slices cannot starve the sockets. */
+  @Override
+  protected void afterRunningAllTasks() {
+    for (int due = afterTurn.size(); due > 0; due--) {
+      guard(afterTurn.remove());
+    }
+    super.afterRunningAllTasks();
+  }
+
+  /** Netty asks this before it sleeps. */
+  @Override
+  protected boolean hasTasks() {
+    return !afterTurn.isEmpty() || super.hasTasks();
+  }
+}

@@ -1,0 +1,70 @@
+package dev.baton.server.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** The one place that knows which of Netty's transports is in use: epoll, or else NIO. */
+public final class Sockets {
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final int KEEPALIVE_SECONDS = 5;
+
+  private Sockets() {}
+
+  public static String transportName() {
+    return EPOLL ? "epoll" : "NIO";
+  }
+
+  public static EventLoopGroup newLoops(String name, int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads, new DefaultThreadFactory(name, /* daemon= */ true), ioHandlers());
+  }
+
+  public static Class<? extends ServerChannel> serverChannelType() {
+    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** Its connections probe a silent sender, so that those abandoned during a cut are closed. */
+  public static ServerBootstrap listener(EventLoopGroup loops) {
+    var bootstrap =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(serverChannelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true);
+    return EPOLL
+        ? bootstrap
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+            .childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+        : bootstrap;
+  }
+
+  /** With epoll, its connections close once sent bytes stay unacknowledged for the given time. */
+  public static Bootstrap dialer(EventLoopGroup loops, int unacknowledgedMs) {
+    var bootstrap = new Bootstrap().group(loops).option(ChannelOption.TCP_NODELAY, true);
+    return EPOLL
+        ? bootstrap
+            .channel(EpollSocketChannel.class)
+            .option(EpollChannelOption.TCP_USER_TIMEOUT, unacknowledgedMs)
+            .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+        : bootstrap.channel(NioSocketChannel.class);
+  }
+
+  static IoHandlerFactory ioHandlers() {
+    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.baton.server.peer;
+
+import dev.baton.server.net.Address;
+import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.Secret;
+import dev.baton.server.net.Sockets;
+import dev.baton.server.peer.Handshake.Role;
+import dev.baton.server.peer.Handshake.Versions;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens authenticated connections to peers.
+ *
+ * <p>TCP doubles its pause after every lost packet, so after a long cut it may stay silent for a
+ * minute. The two timeouts here end a connection before any pause exceeds a second.
+ */
+final class Dialer {
+  /** A connection with more than this unsent stops being writable. */
+  static final int MAX_BACKLOG_BYTES = 64 << 20;
+
+  private static final int CONNECT_TIMEOUT_MS = 1_000;
+  private static final int UNACKNOWLEDGED_TIMEOUT_MS = 2_000;
+
+  /** Name lookups block. There is at most one at a time for each address. */
+  private static final Executor LOOKUPS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("peer-lookup", /* daemon= */ true));
+
+  private final ProtocolLoop loop;
+  private final Secret secret;
+  private final @Nullable InetSocketAddress local;
+  private final Bootstrap bootstrap;
+
+  Dialer(ProtocolLoop loop, Secret secret, Optional<InetAddress> localAddress) {
+    this.loop = loop;
+    this.secret = secret;
+    local = localAddress.map(address -> new InetSocketAddress(address, 0)).orElse(null);
+    bootstrap =
+        Sockets.dialer(loop, UNACKNOWLEDGED_TIMEOUT_MS)
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .option(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(MAX_BACKLOG_BYTES, MAX_BACKLOG_BYTES));
+    Handshake.warmUp(secret);
+  }
+
+  /** Fails with a {@link PeerException} if something is set up wrongly, at either end. */
+  Future<Channel> dial(String address) {
+    Promise<Channel> ready = loop.newPromise();
+    LOOKUPS.execute(
+        () -> {
+          try {
+            InetSocketAddress remote = Address.parse(address).resolve();
+            loop.execute(() -> connect(remote, ready));
+          } catch (UnknownHostException | IllegalArgumentException _) {
+            ready.tryFailure(new PeerException("no such host is known"));
+          }
+        });
+    return ready;
+  }
+
+  private void connect(InetSocketAddress remote, Promise<Channel> ready) {
+    var initializer =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            var handshake = new Handshake(Role.DIALER, secret, Versions.CURRENT);
+            channel.pipeline().addLast(handshake, new Outgoing(ready));
+          }
+        };
+    bootstrap
+        .clone()
+        .handler(initializer)
+        .connect(remote, local)
+        .addListener(
+            connecting -> {
+              if (!connecting.isSuccess()) {
+                ready.tryFailure(connecting.cause());
+              }
+            });
+  }
+
+  private final class Outgoing extends SimpleChannelInboundHandler<Object> {
+    private final Promise<Channel> ready;
+
+    Outgoing(Promise<Channel> ready) {
+      this.ready = ready;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event == Handshake.Event.AUTHENTICATED) {
+        ready.trySuccess(context.channel());
+      }
+    }
+
+    /** A listener says nothing after the handshake. */
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object unexpected) {
+      var unused = context.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      ready.tryFailure(new ClosedChannelException());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!(cause instanceof PeerException || cause instanceof IOException)) {
+        loop.fail(cause);
+      }
+      ready.tryFailure(cause);
+      var unused = context.close();
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.baton.server.peer;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.proto.Envelope;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.CRC32C;
+
+/**
+ * Envelopes on the wire: a length (4 bytes), a CRC-32C of the body (4), and the body.
+ *
+ * <p>Bodies pass through a heap array, on which Protobuf is fastest. An instance keeps one such
+ * array for all connections, so it belongs to one thread.
+ */
+final class Frames {
+  static final int HEADER_BYTES = 8;
+  static final int MAX_BODY_BYTES = 256 << 20;
+
+  private final byte[] scratch = new byte[256 << 10];
+  private final CRC32C crc = new CRC32C();
+
+  ByteBuf encode(Envelope envelope, ByteBufAllocator allocator) {
+    int length = envelope.getSerializedSize();
+    byte[] body = arrayFor(length);
+    try {
+      envelope.writeTo(CodedOutputStream.newInstance(body, 0, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return allocator
+        .ioBuffer(HEADER_BYTES + length)
+        .writeInt(length)
+        .writeInt(checksum(body, length))
+        .writeBytes(body, 0, length);
+  }
+
+  /** The envelope's byte strings are copies, so keeping one pins nothing else. */
+  Envelope decode(byte[] body, int length, int checksum) throws PeerException {
+    if (checksum(body, length) != checksum) {
+      throw new PeerException("a frame has a wrong checksum");
+    }
+    try {
+      return Envelope.parser().parseFrom(body, 0, length);
+    } catch (InvalidProtocolBufferException _) {
+      throw new PeerException("a frame holds no envelope");
+    }
+  }
+
+  /** An array of at least this length, which is good until the next call on this instance. */
+  byte[] arrayFor(int length) {
+    return length <= scratch.length ? scratch : new byte[length];
+  }
+
+  private int checksum(byte[] body, int length) {
+    crc.reset();
+    crc.update(body, 0, length);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.baton.server.peer;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.server.net.Secret;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a peer connection: each end shows that it knows the realm's secret, without sending it.
+ *
+ * <pre>
+ * both      hello: "BATN", lowest version (2 bytes), highest version (2), random challenge (32)
+ * dialer    proof: HMAC-SHA256 of its role, the dialer's hello and the listener's hello
+ * listener  its own proof, or zeros if the dialer's was wrong
+ * </pre>
+ *
+ * The dialer goes first, so a stranger who connects gets nothing to test guesses against. The role
+ * keeps a proof from being reflected. On success the handler removes itself and fires {@link
+ * Event#AUTHENTICATED}. On failure it fires a {@link PeerException}.
+ */
+final class Handshake extends ByteToMessageDecoder {
+  enum Role {
+    /** Gives up early, as a new connection is the quickest way over a cut that has healed. */
+    DIALER(2_000),
+    LISTENER(5_000);
+
+    private final long timeoutMs;
+
+    Role(long timeoutMs) {
+      this.timeoutMs = timeoutMs;
+    }
+  }
+
+  enum Event {
+    AUTHENTICATED
+  }
+
+  /** The versions of the peer protocol that a build speaks. */
+  record Versions(int lowest, int highest) {
+    static final Versions CURRENT = new Versions(1, 1);
+
+    boolean overlaps(Versions other) {
+      return lowest <= other.highest && other.lowest <= highest;
+    }
+
+    @Override
+    public String toString() {
+      return lowest + " to " + highest;
+    }
+  }
+
+  static final int HELLO_BYTES = 40;
+  static final int PROOF_BYTES = 32;
+  private static final int MAGIC = 0x4241544E;
+  private static final SecureRandom CHALLENGES = new SecureRandom();
+
+  private final Role role;
+  private final Secret secret;
+  private final Versions versions;
+  private final byte[] ownHello = new byte[HELLO_BYTES];
+  private byte @Nullable [] otherHello;
+  private @Nullable Future<?> timeout;
+  private boolean failed;
+
+  Handshake(Role role, Secret secret, Versions versions) {
+    this.role = role;
+    this.secret = secret;
+    this.versions = versions;
+    CHALLENGES.nextBytes(ownHello);
+    ByteBuffer.wrap(ownHello)
+        .putInt(MAGIC)
+        .putChar((char) versions.lowest())
+        .putChar((char) versions.highest());
+  }
+
+  /** Loads the JDK's cryptography, which would otherwise stall the loop at the first connection. */
+  static void warmUp(Secret secret) {
+    secret.sign(new Handshake(Role.DIALER, secret, Versions.CURRENT).ownHello);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    timeout = context.executor().schedule(() -> context.close(), role.timeoutMs, MILLISECONDS);
+    send(context, ownHello);
+    context.fireChannelActive();
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    try {
+      if (failed) {
+        in.skipBytes(in.readableBytes());
+      } else if (otherHello == null) {
+        readHello(context, in);
+      } else if (in.readableBytes() >= PROOF_BYTES) {
+        checkProof(context, take(in, PROOF_BYTES), otherHello);
+      }
+    } catch (PeerException e) {
+      failed = true;
+      context.fireExceptionCaught(e);
+    }
+  }
+
+  private void readHello(ChannelHandlerContext context, ByteBuf in) throws PeerException {
+    if (in.readableBytes() >= Integer.BYTES && in.getInt(in.readerIndex()) != MAGIC) {
+      throw new PeerException("it does not speak Baton's peer protocol");
+    }
+    if (in.readableBytes() < HELLO_BYTES) {
+      return;
+    }
+    otherHello = take(in, HELLO_BYTES);
+    var fields = ByteBuffer.wrap(otherHello).position(Integer.BYTES);
+    var offered = new Versions(fields.getChar(), fields.getChar());
+    if (!versions.overlaps(offered)) {
+      throw new PeerException(
+          "it speaks peer protocol versions " + offered + ", and this node " + versions);
+    }
+    if (role == Role.DIALER) {
+      send(context, proof(Role.DIALER, otherHello));
+    }
+  }
+
+  private void checkProof(ChannelHandlerContext context, byte[] proof, byte[] otherHello)
+      throws PeerException {
+    Role other = role == Role.DIALER ? Role.LISTENER : Role.DIALER;
+    boolean right = MessageDigest.isEqual(proof, proof(other, otherHello));
+    if (role == Role.LISTENER) {
+      send(context, right ? proof(Role.LISTENER, otherHello) : new byte[PROOF_BYTES]);
+    }
+    if (!right) {
+      throw new PeerException("its secret differs from the one in this node's secret.file");
+    }
+    context.fireUserEventTriggered(Event.AUTHENTICATED);
+    context.pipeline().remove(this);
+  }
+
+  private byte[] proof(Role prover, byte[] otherHello) {
+    byte[] label = prover.name().getBytes(US_ASCII);
+    return role == Role.DIALER
+        ? secret.sign(label, ownHello, otherHello)
+        : secret.sign(label, otherHello, ownHello);
+  }
+
+  private static byte[] take(ByteBuf in, int length) {
+    return ByteBufUtil.getBytes(in.readSlice(length));
+  }
+
+  private static void send(ChannelHandlerContext context, byte[] message) {
+    var unused = context.writeAndFlush(Unpooled.wrappedBuffer(message));
+  }
+}

@@ -1,0 +1,129 @@
+package dev.baton.server.peer;
+
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.server.net.Complaints;
+import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.Secret;
+import dev.baton.server.net.Sockets;
+import dev.baton.server.peer.Handshake.Role;
+import dev.baton.server.peer.Handshake.Versions;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** The peer port. It only receives, and calls its consumers on the protocol loop. */
+public final class PeerListener {
+  /** Enough for every node of a large realm to dial at once. */
+  private static final int MAX_HANDSHAKES = 2_048;
+
+  private final ProtocolLoop loop;
+  private final Secret secret;
+  private final Consumer<Envelope> receive;
+  private final Consumer<Member> connectionLost;
+  private final Frames frames = new Frames();
+  private final Complaints complaints = new Complaints(LoggerFactory.getLogger(PeerListener.class));
+  private final Set<Connection> unauthenticated = new HashSet<>();
+  private final Map<Member, Connection> newest = new HashMap<>();
+  private long accepted;
+
+  public PeerListener(
+      ProtocolLoop loop,
+      Secret secret,
+      Consumer<Envelope> receive,
+      Consumer<Member> connectionLost) {
+    this.loop = loop;
+    this.secret = secret;
+    this.receive = receive;
+    this.connectionLost = connectionLost;
+  }
+
+  /** The port stays open until the loop ends. */
+  public ChannelFuture bind(InetSocketAddress address) {
+    var initializer =
+        new ChannelInitializer<SocketChannel>() {
+          @Override
+          protected void initChannel(SocketChannel channel) {
+            accept(channel);
+          }
+        };
+    return Sockets.listener(loop).childHandler(initializer).bind(address);
+  }
+
+  private void accept(SocketChannel channel) {
+    if (unauthenticated.size() >= MAX_HANDSHAKES) {
+      complaints.warn("Refusing peer connections, as " + MAX_HANDSHAKES + " are in a handshake");
+      var unused = channel.close();
+      return;
+    }
+    var connection = new Connection(accepted++, channel.remoteAddress().getHostString());
+    unauthenticated.add(connection);
+    channel
+        .pipeline()
+        .addLast(
+            new Handshake(Role.LISTENER, secret, Versions.CURRENT),
+            new FrameDecoder(frames),
+            connection);
+  }
+
+  private final class Connection extends ChannelInboundHandlerAdapter {
+    private final long number;
+    private final String remoteHost;
+    private @Nullable Member sender;
+
+    Connection(long number, String remoteHost) {
+      this.number = number;
+      this.remoteHost = remoteHost;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event == Handshake.Event.AUTHENTICATED) {
+        unauthenticated.remove(this);
+      }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      var envelope = (Envelope) message;
+      if (sender != null && !sender.equals(envelope.getFrom())) {
+        newest.remove(sender, this);
+      }
+      sender = envelope.getFrom();
+      // An older connection stays open: a node may dial this one under two names.
+      newest.merge(sender, this, (one, other) -> one.number > other.number ? one : other);
+      loop.guard(() -> receive.accept(envelope));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      unauthenticated.remove(this);
+      Member lost = sender;
+      if (lost != null && newest.remove(lost, this) && !loop.isShuttingDown()) {
+        loop.guard(() -> connectionLost.accept(lost));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      switch (cause) {
+        case PeerException _ ->
+            complaints.warn("Closed a connection from " + remoteHost + ": " + cause.getMessage());
+        case IOException _ -> {} // The core reports a peer that is gone.
+        default -> loop.fail(cause);
+      }
+      var unused = context.close();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.baton.server.peer;
+
+import dev.baton.core.port.Network;
+import dev.baton.core.proto.Envelope;
+import dev.baton.server.net.Complaints;
+import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.Secret;
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Sends envelopes, over one connection for each address. It belongs to the protocol loop. */
+public final class PeerNetwork implements Network {
+  private static final int MAX_QUEUED_ENVELOPES = 256;
+  private static final int MAX_QUEUED_BYTES = 4 << 20;
+  private static final long MIN_BACKOFF_MS = 10;
+  private static final long MAX_BACKOFF_MS = 100;
+
+  /** For a fault that only an operator can mend, such as a wrong secret. */
+  private static final long MISTAKE_BACKOFF_MS = 1_000;
+
+  private final ProtocolLoop loop;
+  private final Dialer dialer;
+  private final Frames frames = new Frames();
+  private final Complaints complaints = new Complaints(LoggerFactory.getLogger(PeerNetwork.class));
+  private final Map<String, Link> links = new HashMap<>();
+
+  /** Connections start from {@code localAddress}, or else from the one that the system picks. */
+  public PeerNetwork(ProtocolLoop loop, Secret secret, Optional<InetAddress> localAddress) {
+    this.loop = loop;
+    this.dialer = new Dialer(loop, secret, localAddress);
+  }
+
+  @Override
+  public void send(String peerAddress, Envelope envelope) {
+    if (envelope.getSerializedSize() > Frames.MAX_BODY_BYTES) {
+      complaints.warn(
+          "Dropped an envelope of over " + Frames.MAX_BODY_BYTES + " bytes for " + peerAddress);
+    } else if (!loop.isShuttingDown()) {
+      links.computeIfAbsent(peerAddress, Link::new).send(envelope);
+    }
+  }
+
+  /**
+   * The way to one address.
+   *
+   * <pre>
+   * state        an envelope is          left for
+   * idle         queued                  dialling, by that envelope
+   * dialling     queued, up to a limit   open, or backing off, which drops the queue
+   * open         written                 idle, when the connection closes or falls too far behind
+   * backing off  dropped                 idle, in time
+   * </pre>
+   */
+  private final class Link {
+    private final String address;
+    private final List<Envelope> queue = new ArrayList<>();
+    private long queuedBytes;
+    private @Nullable Channel channel;
+    private boolean dialling;
+    private long backoffMs;
+    private long backoffEndMs;
+
+    Link(String address) {
+      this.address = address;
+    }
+
+    void send(Envelope envelope) {
+      if (channel != null && channel.isActive()) {
+        write(channel, envelope);
+        return;
+      }
+      if (!dialling && loop.nowMs() >= backoffEndMs) {
+        dial();
+      }
+      if (dialling && queue.size() < MAX_QUEUED_ENVELOPES && queuedBytes < MAX_QUEUED_BYTES) {
+        queue.add(envelope);
+        queuedBytes += envelope.getSerializedSize();
+      }
+    }
+
+    private void write(Channel open, Envelope envelope) {
+      if (open.isWritable()) {
+        var unused = open.writeAndFlush(frames.encode(envelope, open.alloc()), open.voidPromise());
+      } else if (open.isActive()) {
+        complaints.warn(
+            "Closed the connection to %s, which was over %d bytes behind"
+                .formatted(address, Dialer.MAX_BACKLOG_BYTES));
+        var unused = open.close();
+      }
+    }
+
+    private void dial() {
+      dialling = true;
+      channel = null;
+      var attempt = dialer.dial(address);
+      attempt.addListener(
+          _ -> loop.guard(() -> dialled(attempt.getNow(), attempt.cause())));
+    }
+
+    private void dialled(@Nullable Channel opened, @Nullable Throwable failure) {
+      dialling = false;
+      channel = opened;
+      if (opened != null) {
+        backoffMs = 0;
+        queue.forEach(envelope -> write(opened, envelope));
+      } else if (failure instanceof PeerException) {
+        complaints.warn("Cannot use the peer at " + address + ": " + failure.getMessage());
+        backoffMs = MISTAKE_BACKOFF_MS;
+      } else {
+        backoffMs = Math.clamp(backoffMs * 2, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+      }
+      backoffEndMs = loop.nowMs() + backoffMs;
+      queue.clear();
+      queuedBytes = 0;
+    }
+  }
+}
