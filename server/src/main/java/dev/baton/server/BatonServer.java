@@ -1,11 +1,43 @@
 package dev.baton.server;
 
-/** Runs one node in this process. */
+import dev.baton.groups.Coordinators;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node in this process.
+ *
+ * <p>A node has no orderly shutdown. All that it has acknowledged is already on disk, so stopping
+ * and crashing are the same, and recovery is the only way to start.
+ */
 public final class BatonServer {
+  private static final Logger LOG = LoggerFactory.getLogger(BatonServer.class);
+
+  /** The exit status after a bug or a failed disk: EX_SOFTWARE. */
+  private static final int HALTED = 70;
+
   private BatonServer() {}
 
-  /** Blocks until the node ends. */
+  /**
+   * Blocks until the process is told to end. A failure of the running node halts the process.
+   *
+   * @throws StartupException if the node cannot start, or finds that it can never serve
+   */
   public static void run(NodeConfig config) throws StartupException {
-    throw new StartupException("node " + config.nodeId() + " is not wired yet");
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
+    Thread.ofPlatform().daemon().name("warm-up").start(Coordinators::warmUp);
+    try (var node = RunningNode.start(config, BatonServer::halt)) {
+      // A JVM takes a while to exit. Closing the sockets first lets peers take over at once.
+      Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
+      node.serve();
+    }
+  }
+
+  private static void halt(Throwable failure) {
+    try {
+      LOG.error("Halting after a failure: {}", failure.toString(), failure);
+    } finally {
+      Runtime.getRuntime().halt(HALTED);
+    }
   }
 }

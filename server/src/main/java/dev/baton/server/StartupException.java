@@ -1,6 +1,8 @@
 package dev.baton.server;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -18,6 +20,11 @@ public final class StartupException extends IOException {
 
   StartupException(String attempt, Throwable cause) {
     super(oneLine(attempt + ": " + describe(cause)), cause);
+  }
+
+  static StartupException cannotListen(String key, InetSocketAddress address, Throwable cause) {
+    return new StartupException(
+        "cannot bind " + key + " to " + NetUtil.toSocketAddressString(address), cause);
   }
 
   /** The message of a file system's exception is often just the path. */

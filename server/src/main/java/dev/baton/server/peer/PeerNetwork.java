@@ -100,8 +100,7 @@ public final class PeerNetwork implements Network {
       dialling = true;
       channel = null;
       var attempt = dialer.dial(address);
-      attempt.addListener(
-          _ -> loop.guard(() -> dialled(attempt.getNow(), attempt.cause())));
+      attempt.addListener(_ -> loop.guard(() -> dialled(attempt.getNow(), attempt.cause())));
     }
 
     private void dialled(@Nullable Channel opened, @Nullable Throwable failure) {

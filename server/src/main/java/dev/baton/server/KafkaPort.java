@@ -1,0 +1,57 @@
+package dev.baton.server;
+
+import dev.baton.core.api.Broker;
+import dev.baton.kafka.KafkaListener;
+import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The Kafka port. It is open only while the node serves, so that clients of a node that is starting
+ * or retired are refused at once and ask another. One thread opens and closes it.
+ */
+final class KafkaPort {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaPort.class);
+
+  private final InetSocketAddress address;
+  private final ProtocolLoop protocolLoop;
+  private final EventLoopGroup clientLoops;
+  private volatile @Nullable KafkaListener listener;
+
+  KafkaPort(InetSocketAddress address, ProtocolLoop protocolLoop, EventLoopGroup clientLoops) {
+    this.address = address;
+    this.protocolLoop = protocolLoop;
+    this.clientLoops = clientLoops;
+  }
+
+  boolean isOpen() {
+    return listener != null;
+  }
+
+  void open(Broker broker) throws StartupException {
+    if (isOpen()) {
+      return;
+    }
+    try {
+      listener =
+          KafkaListener.start(
+              broker, protocolLoop, clientLoops, Sockets.serverChannelType(), address);
+    } catch (Exception e) { // Netty throws a failure to bind without declaring it.
+      throw StartupException.cannotListen("kafka.listen", address, e);
+    }
+    LOG.info("Serving Kafka clients on port {}", address.getPort());
+  }
+
+  void close() {
+    KafkaListener open = listener;
+    if (open != null) {
+      listener = null;
+      open.close();
+      LOG.info("Closed the Kafka port");
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.baton.server;
+
+import dev.baton.core.node.Node;
+import dev.baton.core.port.Network;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.groups.Coordinators;
+import dev.baton.server.net.Address;
+import dev.baton.storage.DamagedJournalException;
+import dev.baton.storage.NodeStorage;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds a node's core, as a new incarnation, from what its journal holds. */
+record Recovery(
+    NodeConfig config,
+    NodeStorage storage,
+    Scheduler scheduler,
+    Network network,
+    Observer observer) {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  /** Runs on the protocol loop. The core that it gives has yet to be started. */
+  Node run() throws IOException {
+    try {
+      return replay();
+    } catch (DamagedJournalException e) {
+      LOG.error(
+          "THE JOURNAL IS DAMAGED: {}. Setting it aside in {}. This node starts as a blank disk,"
+              + " and has only what other replicas can give it. Check the disk.",
+          e.getMessage(),
+          config.dataDir());
+      storage.resetJournal();
+      return replay();
+    }
+  }
+
+  private Node replay() throws IOException {
+    long startMs = scheduler.nowMs();
+    var entropy = new SecureRandom();
+    Member self =
+        Member.newBuilder()
+            .setNode(config.nodeId())
+            .setDisk(storage.diskId())
+            .setIncarnation(entropy.nextLong(1, Long.MAX_VALUE))
+            .build();
+    var node =
+        new Node(
+            new Node.Config(
+                self, info(), text(config.seeds()), text(config.link()), config.checkpointBytes()),
+            new Node.Ports(
+                scheduler,
+                new SplittableRandom(entropy.nextLong()),
+                network,
+                storage.journal(),
+                storage.store(),
+                new Coordinators(),
+                observer));
+    storage.replay(node::recover);
+    LOG.info(
+        "Replayed {} bytes of journal in {} ms, as disk {} and incarnation {}",
+        storage.journal().position() - storage.journal().startPosition(),
+        scheduler.nowMs() - startMs,
+        Long.toHexString(self.getDisk()),
+        Long.toHexString(self.getIncarnation()));
+    return node;
+  }
+
+  private NodeInfo info() {
+    return NodeInfo.newBuilder()
+        .setId(config.nodeId())
+        .setCluster(config.cluster())
+        .setZone(config.zone())
+        .setHost(config.host())
+        .setKafkaAddress(config.kafka().advertise().toString())
+        .setPeerAddress(config.peer().advertise().toString())
+        .setAdminAddress(config.admin().advertise().toString())
+        .setStore(config.store())
+        .build();
+  }
+
+  private static List<String> text(List<Address> addresses) {
+    return addresses.stream().map(Address::toString).toList();
+  }
+}

@@ -1,0 +1,208 @@
+package dev.baton.server;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.core.node.Node;
+import dev.baton.core.proto.Standing.Stage;
+import dev.baton.server.admin.AdminApi;
+import dev.baton.server.admin.AdminListener;
+import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.Secret;
+import dev.baton.server.net.Sockets;
+import dev.baton.server.peer.PeerListener;
+import dev.baton.server.peer.PeerNetwork;
+import dev.baton.storage.NodeStorage;
+import dev.baton.storage.StoreFormat;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's core, with the threads, disk and ports that it runs on. */
+final class RunningNode implements AutoCloseable {
+  /** What the thread in {@link #serve} must act on. Such work blocks, so no loop can do it. */
+  private sealed interface Turn {
+    record Staged(Stage stage) implements Turn {}
+
+    record Refused(String reason) implements Turn {}
+
+    record Stopped() implements Turn {}
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(BatonServer.class);
+  private static final long STOP_TIMEOUT_MS = 1_000;
+
+  private final NodeConfig config;
+  private final ProtocolLoop loop;
+  private final EventLoopGroup adminLoop = Sockets.newLoops("admin", 1);
+  private final EventLoopGroup clientLoops;
+  private final KafkaPort kafka;
+  private final BlockingQueue<Turn> turns = new LinkedBlockingQueue<>();
+  private @Nullable NodeStorage storage;
+  private @Nullable Node core;
+
+  /** Belongs to the protocol loop. */
+  private Stage stage = Stage.STARTING;
+
+  private RunningNode(NodeConfig config, Consumer<Throwable> fatal) {
+    this.config = config;
+    loop = new ProtocolLoop(fatal);
+    clientLoops =
+        config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
+    kafka = new KafkaPort(config.kafka().listen(), loop, clientLoops);
+  }
+
+  /** Returns once the journal is replayed, and the peer and admin ports are open. */
+  static RunningNode start(NodeConfig config, Consumer<Throwable> fatal) throws StartupException {
+    Secret secret = config.readSecret();
+    // These come first, so that a mistake shows at once and before the node has said anything.
+    checkFree("kafka.listen", config.kafka().listen());
+    checkFree("peer.listen", config.peer().listen());
+    checkFree("admin.listen", config.admin().listen());
+    if (config.peerConnectFrom().isPresent()) {
+      checkFree("peer.connect.from", new InetSocketAddress(config.peerConnectFrom().get(), 0));
+    }
+    var node = new RunningNode(config, fatal);
+    try {
+      node.open(secret);
+    } catch (StartupException e) {
+      node.close();
+      throw e;
+    }
+    return node;
+  }
+
+  /** Opens and closes the Kafka port as the core's stage demands, until {@link #stop}. */
+  void serve() throws StartupException {
+    while (true) {
+      switch (nextTurn()) {
+        case Turn.Staged(Stage next) when next == Stage.SERVING ->
+            kafka.open(requireNonNull(core).broker());
+        case Turn.Staged _ -> kafka.close();
+        case Turn.Refused(String reason) -> throw new StartupException(reason);
+        case Turn.Stopped _ -> {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Closes every socket and ends the core. Any thread may call it, more than once. */
+  void stop() {
+    var groups = List.of(clientLoops, loop, adminLoop);
+    groups.forEach(group -> group.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS));
+    groups.forEach(group -> group.terminationFuture().awaitUninterruptibly(STOP_TIMEOUT_MS));
+    turns.add(new Turn.Stopped());
+  }
+
+  @Override
+  public void close() {
+    stop();
+    if (storage != null) {
+      storage.close();
+    }
+  }
+
+  private void open(Secret secret) throws StartupException {
+    var network = new PeerNetwork(loop, secret, config.peerConnectFrom());
+    var log = new NodeLog(loop, this::stageChanged, reason -> turns.add(new Turn.Refused(reason)));
+    var format = StoreFormat.valueOf(config.store().toUpperCase(Locale.ROOT));
+    try {
+      storage =
+          NodeStorage.open(
+              config.dataDir(), config.nodeId(), config.cluster(), format, loop, loop::fail);
+      core = recover(new Recovery(config, storage, loop, network, log));
+    } catch (IOException e) {
+      throw new StartupException("cannot use data.dir " + config.dataDir(), e);
+    }
+    Node node = core;
+    // The loop runs tasks in order, so the core has started before either port is bound.
+    loop.execute(node::start);
+    var peers = new PeerListener(loop, secret, node::receive, node::connectionLost);
+    awaitBound("peer.listen", config.peer().listen(), peers.bind(config.peer().listen()));
+    var api = new AdminApi(loop, node.operator(), () -> whyNotReady(node));
+    var admin = new AdminListener(adminLoop.next(), secret, api);
+    awaitBound("admin.listen", config.admin().listen(), admin.bind(config.admin().listen()));
+    LOG.info(
+        "Started node {} of cluster {}: {} in {}, peers at {}, admin at {}, using {}",
+        config.nodeId(),
+        config.cluster(),
+        config.store(),
+        config.dataDir(),
+        config.peer().advertise(),
+        config.admin().advertise(),
+        Sockets.transportName());
+  }
+
+  private Node recover(Recovery recovery) throws IOException {
+    var recovered = new CompletableFuture<Node>();
+    loop.execute(
+        () -> {
+          try {
+            recovered.complete(recovery.run());
+          } catch (IOException e) {
+            recovered.completeExceptionally(e);
+          }
+        });
+    try {
+      return recovered.join();
+    } catch (CompletionException e) {
+      throw (IOException) requireNonNull(e.getCause());
+    }
+  }
+
+  private void stageChanged(Stage next) {
+    stage = next;
+    turns.add(new Turn.Staged(next));
+  }
+
+  private Optional<String> whyNotReady(Node node) {
+    if (stage != Stage.SERVING) {
+      return Optional.of("the node is " + NodeLog.label(stage));
+    }
+    if (!kafka.isOpen()) {
+      return Optional.of("the Kafka port is opening");
+    }
+    return node.broker().isCutOff()
+        ? Optional.of("the node is cut off from its cluster")
+        : Optional.empty();
+  }
+
+  private Turn nextTurn() {
+    try {
+      return turns.take();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return new Turn.Stopped();
+    }
+  }
+
+  private static void checkFree(String key, InetSocketAddress address) throws StartupException {
+    try (var socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address);
+    } catch (IOException e) {
+      throw StartupException.cannotListen(key, address, e);
+    }
+  }
+
+  private static void awaitBound(String key, InetSocketAddress address, ChannelFuture binding)
+      throws StartupException {
+    if (!binding.awaitUninterruptibly().isSuccess()) {
+      throw StartupException.cannotListen(key, address, binding.cause());
+    }
+  }
+}
