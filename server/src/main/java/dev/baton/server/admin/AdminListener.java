@@ -6,9 +6,11 @@ import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetSocketAddress;
@@ -17,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** The admin port. It has a loop of its own, so that HTTP and JSON never delay the core. */
 public final class AdminListener {
   static final int MAX_BODY_BYTES = 256 << 10;
-  static final int MAX_CONNECTIONS = 128;
+  private static final int MAX_CONNECTIONS = 128;
   private static final long MAX_CONNECTION_SECONDS = 20;
 
   private final EventLoop loop;
@@ -60,11 +62,14 @@ public final class AdminListener {
               connections--;
               timeout.cancel(false);
             });
-    channel
-        .pipeline()
-        .addLast(
-            new HttpServerCodec(),
-            new HttpObjectAggregator(MAX_BODY_BYTES),
-            new Exchange(secret, api, complaints, channel.remoteAddress().getHostString()));
+    var exchange = new Exchange(secret, api, complaints, channel.remoteAddress().getHostString());
+    var wholeRequests =
+        new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true) {
+          @Override
+          protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage head) {
+            exchange.refuseOversized(context);
+          }
+        };
+    channel.pipeline().addLast(new HttpServerCodec(), wholeRequests, exchange);
   }
 }

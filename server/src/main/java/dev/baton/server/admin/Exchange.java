@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -76,6 +77,12 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
       complaints.warn("An admin request from " + remoteHost + " failed: " + cause);
     }
     var unused = context.close();
+  }
+
+  void refuseOversized(ChannelHandlerContext context) {
+    asked = true;
+    String reason = "a body may have " + AdminListener.MAX_BODY_BYTES + " bytes at most";
+    send(context, response(Answer.refusal(REQUEST_ENTITY_TOO_LARGE, reason)));
   }
 
   private boolean hasSecret(FullHttpRequest request) {

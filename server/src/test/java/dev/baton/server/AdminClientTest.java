@@ -1,0 +1,150 @@
+package dev.baton.server;
+
+import static dev.baton.server.Loopback.SECRET;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Status;
+import dev.baton.server.AdminException.Kind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdminClientTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(Loopback.PATIENCE_SECONDS);
+
+  @AutoClose private final FakeAdminNode first = new FakeAdminNode();
+  @AutoClose private final FakeAdminNode second = new FakeAdminNode();
+
+  @Test
+  void everyChangeReachesTheOperator() throws AdminException {
+    var client = client(first.port);
+    var move = new MoveRequest("old", "new", List.of("orders.*", "é\"\n"), 400, 1L << 40);
+
+    client.init();
+    client.startMove(move);
+    client.pauseMove();
+    client.resumeMove();
+    client.cancelMove();
+    client.moveBack();
+    client.retire("o/l d");
+
+    assertThat(first.asked)
+        .containsExactly("init", move, "pause", "resume", "cancel", "back", "retire o/l d");
+  }
+
+  @Test
+  void reportsArriveWhole() throws AdminException {
+    var client = client(first.port);
+    assertThat(client.status()).isEqualTo(first.status());
+    assertThat(client.moveStatus()).isEmpty();
+
+    first.move = Optional.of(new MoveStatus(1, "a", "b", "paused", true, 1L << 41, 2, 3, 4, 5, 6));
+    assertThat(client.moveStatus()).isEqualTo(first.move);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REFUSED, REFUSED",
+    "NOT_FOUND, REFUSED",
+    "ALREADY_EXISTS, REFUSED",
+    "NO_LEADER, TRY_AGAIN",
+    "OUTCOME_UNKNOWN, TRY_AGAIN",
+    "OVERLOADED, TRY_AGAIN"
+  })
+  void aFailureKeepsItsKindAndReason(Status status, Kind kind) {
+    first.reply = Replies.of(status, "because");
+
+    var failure = failureOf(() -> client(first.port).retire("old"));
+
+    assertThat(failure).hasMessage("because");
+    assertThat(failure.kind()).isEqualTo(kind);
+  }
+
+  @Test
+  void aWrongSecretIsRefusedForGood() {
+    var client = new AdminClient(List.of(Loopback.address(first.port)), SECRET + "!", PATIENCE);
+
+    for (var failure : List.of(failureOf(client::pauseMove), failureOf(client::status))) {
+      assertThat(failure.kind()).isEqualTo(Kind.REFUSED);
+      assertThat(failure).hasMessageContaining("secret").hasMessageNotContaining(SECRET);
+    }
+    assertThat(first.asked).isEmpty();
+  }
+
+  @Test
+  void passesOverDeadFrozenAndStartingNodes() throws Exception {
+    first.whyNotReady = Optional.of("the node is starting");
+    try (var dead = Loopback.deadPort();
+        var frozen = Loopback.listen()) {
+      client(dead.getLocalPort(), frozen.getLocalPort(), first.port, second.port).pauseMove();
+    }
+
+    assertThat(first.asked).isEmpty();
+    assertThat(second.asked).containsExactly("pause");
+  }
+
+  @Test
+  void asksANodeThatDoesNotServeIfThereIsNoOther() throws Exception {
+    first.whyNotReady = Optional.of("the node is starting");
+    try (var frozen = Loopback.listen()) {
+      assertThat(client(frozen.getLocalPort(), first.port).status()).isEqualTo(first.status());
+    }
+  }
+
+  @Test
+  void namesEachNodeThatItCannotReach() throws IOException {
+    try (var dead = Loopback.deadPort();
+        var frozen = Loopback.listen()) {
+      var addresses =
+          List.of(Loopback.address(dead.getLocalPort()), Loopback.address(frozen.getLocalPort()));
+
+      var failure = failureOf(new AdminClient(addresses, SECRET, Duration.ofSeconds(1))::status);
+
+      assertThat(failure.kind()).isEqualTo(Kind.UNREACHABLE);
+      assertThat(failure).hasMessageContainingAll(addresses.get(0), addresses.get(1));
+    }
+  }
+
+  @Test
+  void initGoesOnUntilItFindsTheFirstSeed() throws AdminException {
+    first.reply = Replies.refused("not the first seed");
+    second.whyNotReady = Optional.of("the node is starting");
+
+    client(first.port, second.port).init();
+
+    assertThat(second.asked).containsExactly("init");
+  }
+
+  @Test
+  void anUnknownOutcomeIsTriedElsewhereExceptForMovingBack() throws AdminException {
+    first.reply = Replies.of(Status.OUTCOME_UNKNOWN);
+    second.whyNotReady = Optional.of("the node is starting");
+    var client = client(first.port, second.port);
+
+    client.pauseMove();
+    assertThat(failureOf(client::moveBack).kind()).isEqualTo(Kind.TRY_AGAIN);
+
+    assertThat(first.asked).containsExactly("pause", "back");
+    assertThat(second.asked).containsExactly("pause");
+  }
+
+  private static AdminClient client(int... ports) {
+    return new AdminClient(
+        Arrays.stream(ports).mapToObj(Loopback::address).toList(), SECRET, PATIENCE);
+  }
+
+  private static AdminException failureOf(ThrowingCallable call) {
+    return catchThrowableOfType(AdminException.class, call);
+  }
+}

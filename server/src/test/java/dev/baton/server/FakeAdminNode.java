@@ -1,0 +1,94 @@
+package dev.baton.server;
+
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.RealmStatus.ClusterStatus;
+import dev.baton.core.api.RealmStatus.NodeStatus;
+import dev.baton.core.api.RealmStatus.Problem;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.server.admin.AdminApi;
+import dev.baton.server.admin.AdminListener;
+import dev.baton.server.net.Secret;
+import dev.baton.server.net.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** A real admin port, before an operator that notes what it is asked and answers as it is told. */
+final class FakeAdminNode implements Operator, AutoCloseable {
+  final List<Object> asked = new CopyOnWriteArrayList<>();
+  final int port;
+  volatile Reply reply = Replies.OK;
+  volatile Optional<MoveStatus> move = Optional.empty();
+  volatile Optional<String> whyNotReady = Optional.empty();
+
+  private final EventLoopGroup loop = Sockets.newLoops("fake-node", 1);
+
+  FakeAdminNode() {
+    var api = new AdminApi(loop, this, () -> whyNotReady);
+    var listener = new AdminListener(loop.next(), new Secret(Loopback.SECRET), api);
+    port = Loopback.portOf(listener.bind(Loopback.ANY_PORT));
+  }
+
+  @Override
+  public RealmStatus status() {
+    var node = new NodeStatus(port, "a", "k:1", "a:2", "serving", 3, 4);
+    var cluster = new ClusterStatus("old", "packs", false, port, List.of(node));
+    var problem = new Problem("commandé-0", "a \"cause\"", "");
+    return new RealmStatus(port, "serving", List.of(cluster), 5, 6, 7, 8, List.of(problem));
+  }
+
+  @Override
+  public void moveStatus(Consumer<Optional<MoveStatus>> done) {
+    done.accept(move);
+  }
+
+  @Override
+  public void init(Consumer<Reply> done) {
+    answer("init", done);
+  }
+
+  @Override
+  public void startMove(MoveRequest request, Consumer<Reply> done) {
+    answer(request, done);
+  }
+
+  @Override
+  public void pauseMove(Consumer<Reply> done) {
+    answer("pause", done);
+  }
+
+  @Override
+  public void resumeMove(Consumer<Reply> done) {
+    answer("resume", done);
+  }
+
+  @Override
+  public void cancelMove(Consumer<Reply> done) {
+    answer("cancel", done);
+  }
+
+  @Override
+  public void moveBack(Consumer<Reply> done) {
+    answer("back", done);
+  }
+
+  @Override
+  public void retire(String cluster, Consumer<Reply> done) {
+    answer("retire " + cluster, done);
+  }
+
+  @Override
+  public void close() {
+    Loopback.stop(loop);
+  }
+
+  private void answer(Object request, Consumer<Reply> done) {
+    asked.add(request);
+    done.accept(reply);
+  }
+}

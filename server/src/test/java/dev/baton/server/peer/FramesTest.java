@@ -1,0 +1,83 @@
+package dev.baton.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.proto.Call;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+
+class FramesTest {
+  private final Frames frames = new Frames();
+
+  /** An envelope that carries this many random bytes. */
+  static Envelope carrying(int bytes) {
+    byte[] payload = new byte[bytes];
+    new SplittableRandom(bytes).nextBytes(payload);
+    var request = Request.newBuilder().setGroup(ByteString.copyFrom(payload));
+    return Envelope.newBuilder()
+        .addMessages(PeerMessage.newBuilder().setCall(Call.newBuilder().setRequest(request)))
+        .build();
+  }
+
+  @Property(tries = 200)
+  void envelopesSurviveAnySplitOfTheStream(
+      @ForAll @Size(max = 6) List<@IntRange(max = 300_000) Integer> sizes, @ForAll long seed) {
+    List<Envelope> sent =
+        sizes.stream().map(n -> n == 0 ? Envelope.getDefaultInstance() : carrying(n)).toList();
+    ByteBuf stream = encode(sent);
+    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+    var random = new SplittableRandom(seed);
+
+    while (stream.isReadable()) {
+      int piece = 1 + random.nextInt(1 << random.nextInt(20));
+      channel.writeInbound(stream.readBytes(Math.min(piece, stream.readableBytes())));
+    }
+
+    assertThat(channel.inboundMessages()).containsExactlyElementsOf(sent);
+  }
+
+  @Property(tries = 300)
+  void nothingIsDeliveredFromAFlippedBitOn(@ForAll @IntRange(max = 8 * 100) int bit) {
+    ByteBuf stream = encode(List.of(carrying(100), carrying(5)));
+    stream.setByte(bit / 8, stream.getByte(bit / 8) ^ (1 << (bit % 8)));
+    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+
+    channel.pipeline().fireChannelRead(stream);
+
+    assertThat(channel.inboundMessages()).isEmpty();
+  }
+
+  @Test
+  void anOversizedFrameIsRefusedByItsHeader() {
+    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+    ByteBuf header = Unpooled.buffer().writeInt(Frames.MAX_BODY_BYTES + 1).writeInt(0);
+
+    assertThatThrownBy(() -> channel.writeInbound(header))
+        .isInstanceOf(PeerException.class)
+        .hasMessageContaining("larger than");
+  }
+
+  private ByteBuf encode(List<Envelope> envelopes) {
+    ByteBuf stream = Unpooled.buffer();
+    for (Envelope envelope : envelopes) {
+      ByteBuf frame = frames.encode(envelope, UnpooledByteBufAllocator.DEFAULT);
+      stream.writeBytes(frame);
+      frame.release();
+    }
+    return stream;
+  }
+}

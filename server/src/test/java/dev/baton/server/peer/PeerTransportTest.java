@@ -1,0 +1,206 @@
+package dev.baton.server.peer;
+
+import static dev.baton.server.Loopback.SECRET;
+import static dev.baton.server.Loopback.address;
+import static dev.baton.server.Loopback.next;
+import static dev.baton.server.Loopback.portOf;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.server.Loopback;
+import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.Secret;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** The sending and receiving halves together, on real sockets. */
+@Timeout(60)
+class PeerTransportTest {
+  private static final Member ANN = Member.newBuilder().setNode(1).setIncarnation(11).build();
+  private static final Envelope FROM_ANN = Envelope.newBuilder().setFrom(ANN).build();
+
+  private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Envelope> received = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Member> lost = new LinkedBlockingQueue<>();
+  private final List<ProtocolLoop> loops = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    loops.forEach(Loopback::stop);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void envelopesSentWhileDiallingAndAfterArriveInOrder() throws InterruptedException {
+    int port = listen(newLoop(), 0, received::add);
+    var sender = new Sender(Optional.empty());
+    var early = Stream.of(1, 300_000, 2).map(FramesTest::carrying).toList();
+    var late = Stream.of(3, 20 << 20, 4).map(FramesTest::carrying).toList();
+
+    for (var batch : List.of(early, late)) {
+      batch.forEach(envelope -> sender.send(port, envelope));
+      for (Envelope expected : batch) {
+        assertThat(next(received).equals(expected)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aRestartedListenerIsFoundAgain() throws InterruptedException {
+    var first = newLoop();
+    int port = listen(first, 0, received::add);
+    var sender = new Sender(Optional.empty());
+    sender.send(port, FROM_ANN);
+    next(received);
+
+    Loopback.stop(first);
+    sender.send(port, FROM_ANN);
+    listen(newLoop(), port, received::add);
+
+    assertThat(sender.repeatUntilReceived(port, FROM_ANN)).isEqualTo(FROM_ANN);
+  }
+
+  @Test
+  void onlyTheNewestConnectionOfAMemberCountsAsLost() throws InterruptedException {
+    int port = listen(newLoop(), 0, received::add);
+    var older = new Sender(Optional.empty());
+    var newer = new Sender(Optional.empty());
+    for (Sender sender : List.of(older, newer, older)) {
+      sender.send(port, FROM_ANN);
+      next(received);
+    }
+
+    Loopback.stop(older.loop);
+    for (int turn = 0; turn < 2; turn++) {
+      newer.send(port, FROM_ANN);
+      next(received);
+    }
+    assertThat(lost).isEmpty();
+
+    Loopback.stop(newer.loop);
+    assertThat(next(lost)).isEqualTo(ANN);
+  }
+
+  @Test
+  void aListenerThatStopsReadingCostsABoundedBacklog() throws InterruptedException {
+    var listenerLoop = newLoop();
+    int port = listen(listenerLoop, 0, received::add);
+    var sender = new Sender(Optional.empty());
+    sender.send(port, FROM_ANN);
+    next(received);
+    var thaw = new CompletableFuture<Void>();
+    listenerLoop.execute(thaw::join);
+    var big = FramesTest.carrying(8 << 20).toBuilder().setFrom(ANN).build();
+
+    for (int i = 0; i < 2 * Dialer.MAX_BACKLOG_BYTES / big.getSerializedSize(); i++) {
+      sender.send(port, big);
+    }
+    sender.loop.submit(() -> {}).syncUninterruptibly();
+    thaw.complete(null);
+
+    Envelope marker = FROM_ANN.toBuilder().setSequence(9).build();
+    int delivered = 0;
+    while (sender.repeatUntilReceived(port, marker).getSequence() != 9) {
+      delivered++;
+    }
+    assertThat(delivered).isLessThan(Dialer.MAX_BACKLOG_BYTES / big.getSerializedSize());
+  }
+
+  @Test
+  void aFrameWithoutTheSecretIsNeverDelivered() throws IOException {
+    int port = listen(newLoop(), 0, received::add);
+    var frame = new Frames().encode(FROM_ANN, UnpooledByteBufAllocator.DEFAULT);
+    String helloAndWrongProof = "BATN\0\1\0\1" + "x".repeat(64);
+
+    try (Socket stranger = Loopback.connect(port)) {
+      var all = Unpooled.wrappedBuffer(Unpooled.copiedBuffer(helloAndWrongProof, US_ASCII), frame);
+      stranger.getOutputStream().write(ByteBufUtil.getBytes(all));
+
+      assertThat(stranger.getInputStream().readAllBytes())
+          .hasSize(Handshake.HELLO_BYTES + Handshake.PROOF_BYTES);
+    }
+    assertThat(received).isEmpty();
+    assertThat(lost).isEmpty();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX) // Elsewhere, loopback has only one address.
+  void connectionsStartFromTheGivenAddress() throws IOException {
+    var own = InetAddress.ofLiteral("127.0.0.77");
+    try (var listener = Loopback.listen()) {
+      new Sender(Optional.of(own)).send(listener.getLocalPort(), FROM_ANN);
+
+      try (Socket accepted = listener.accept()) {
+        assertThat(accepted.getInetAddress()).isEqualTo(own);
+      }
+    }
+  }
+
+  @Test
+  void aFailureInTheCoreIsFatal() throws InterruptedException {
+    var bug = new IllegalStateException("a broken invariant");
+    int port =
+        listen(
+            newLoop(),
+            0,
+            _ -> {
+              throw bug;
+            });
+
+    new Sender(Optional.empty()).send(port, FROM_ANN);
+
+    assertThat(next(failures)).isSameAs(bug);
+  }
+
+  private ProtocolLoop newLoop() {
+    loops.add(new ProtocolLoop(failures::add));
+    return loops.getLast();
+  }
+
+  private int listen(ProtocolLoop loop, int port, Consumer<Envelope> receive) {
+    var listener = new PeerListener(loop, new Secret(SECRET), receive, lost::add);
+    return portOf(listener.bind(Loopback.at(port)));
+  }
+
+  private final class Sender {
+    final ProtocolLoop loop = newLoop();
+    final PeerNetwork network;
+
+    Sender(Optional<InetAddress> from) {
+      network = new PeerNetwork(loop, new Secret(SECRET), from);
+    }
+
+    void send(int port, Envelope envelope) {
+      loop.execute(() -> network.send(address(port), envelope));
+    }
+
+    Envelope repeatUntilReceived(int port, Envelope envelope) throws InterruptedException {
+      Envelope arrived = null;
+      while (arrived == null) {
+        send(port, envelope);
+        arrived = received.poll(20, MILLISECONDS);
+      }
+      return arrived;
+    }
+  }
+}
