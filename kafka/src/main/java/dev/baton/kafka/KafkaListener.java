@@ -1,44 +1,83 @@
 package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Invariants;
+import dev.baton.kafka.wire.Acceptor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 
-/** A node's Kafka port. */
+/**
+ * A node's Kafka port. Sockets, parsing, the checking of batches and encoding run on the client
+ * loops. Whatever touches the {@link Broker} runs on the protocol loop, which may be one of them.
+ */
 public final class KafkaListener implements AutoCloseable {
+  private final EventLoop protocolLoop;
+  private final Services services;
   private final Channel port;
+  private final ChannelGroup sockets;
 
-  private KafkaListener(Channel port) {
+  private KafkaListener(
+      EventLoop protocolLoop, Services services, Channel port, ChannelGroup sockets) {
+    this.protocolLoop = protocolLoop;
+    this.services = services;
     this.port = port;
+    this.sockets = sockets;
   }
 
-  /** Binds the port. Call it off the protocol loop, once the node may serve. */
+  /**
+   * Binds the port. Call it off the protocol loop, once the node may serve.
+   *
+   * @throws UncheckedIOException if the address cannot be bound
+   */
   public static KafkaListener start(
       Broker broker,
       EventLoop protocolLoop,
       EventLoopGroup clientLoops,
       Class<? extends ServerChannel> channelType,
       InetSocketAddress bind) {
-    var refuse =
-        new ChannelInitializer<Channel>() {
-          @Override
-          protected void initChannel(Channel client) {
-            var unused = client.close();
-          }
-        };
-    var bootstrap =
-        new ServerBootstrap().group(clientLoops).channel(channelType).childHandler(refuse);
-    return new KafkaListener(bootstrap.bind(bind).syncUninterruptibly().channel());
+    Invariants.check(!protocolLoop.inEventLoop(), "the listener starts off the protocol loop");
+    Services services =
+        protocolLoop.submit(() -> new Services(broker)).syncUninterruptibly().resultNow();
+    var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(clientLoops)
+            .channel(channelType)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(new Acceptor(services.apis(), services.clients(), protocolLoop, sockets))
+            .bind(bind)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      protocolLoop.execute(services::close);
+      String cause = bound.cause().getMessage();
+      throw new UncheckedIOException(
+          "cannot listen for Kafka clients on " + bind + ": " + cause,
+          new IOException(bound.cause()));
+    }
+    return new KafkaListener(protocolLoop, services, bound.channel(), sockets);
   }
 
-  /** Drops all clients. */
+  public InetSocketAddress address() {
+    return (InetSocketAddress) port.localAddress();
+  }
+
+  /** Drops all clients. Call it off the event loops, while they still run. */
   @Override
   public void close() {
-    port.close().syncUninterruptibly();
+    port.close().awaitUninterruptibly();
+    sockets.close().awaitUninterruptibly();
+    protocolLoop.execute(services::close);
   }
 }

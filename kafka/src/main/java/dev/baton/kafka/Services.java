@@ -1,0 +1,131 @@
+package dev.baton.kafka;
+
+import dev.baton.core.api.Broker;
+import dev.baton.groups.GroupApi;
+import dev.baton.kafka.admin.ConfigsApi;
+import dev.baton.kafka.admin.DeleteRecordsApi;
+import dev.baton.kafka.admin.TopicsApi;
+import dev.baton.kafka.fetch.FetchApi;
+import dev.baton.kafka.fetch.ListOffsetsApi;
+import dev.baton.kafka.metadata.ApiVersionsApi;
+import dev.baton.kafka.metadata.MetadataApi;
+import dev.baton.kafka.produce.ProduceApi;
+import dev.baton.kafka.produce.ProducerIdApi;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.Shedder;
+import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Usage;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** All that serves clients, and the table of APIs. It is built and closed on the protocol loop. */
+final class Services implements AutoCloseable {
+  private final Broker broker;
+  private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
+  private final Clients clients;
+  private final Directory directory;
+  private final Leaders leaders;
+  private final Shedder shedder;
+
+  Services(Broker broker) {
+    this.broker = broker;
+    this.clients = new Clients(broker);
+    this.directory = new Directory(broker);
+    this.leaders = new Leaders(broker);
+    this.shedder = new Shedder(broker, clients, leaders);
+    addMetadataApis();
+    addDataApis();
+    addAdminApis();
+    addGroupApis();
+    shedder.start();
+  }
+
+  Map<ApiKeys, Api> apis() {
+    return Collections.unmodifiableMap(apis);
+  }
+
+  Clients clients() {
+    return clients;
+  }
+
+  @Override
+  public void close() {
+    shedder.close();
+    leaders.close();
+  }
+
+  private void addMetadataApis() {
+    var versions = new ApiVersionsApi(broker, directory, apis());
+    var metadata = new MetadataApi(broker, directory, leaders);
+    apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
+    apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));
+    apis.put(
+        ApiKeys.DESCRIBE_CLUSTER,
+        Api.of(0, 2, DescribeClusterRequestData.class, metadata::describeCluster));
+  }
+
+  private void addDataApis() {
+    var redirects = new Redirects(broker, directory, leaders);
+    var produce = new ProduceApi(broker, directory, redirects);
+    var ids = new ProducerIdApi(broker);
+    var fetch = new FetchApi(broker, directory, leaders, redirects);
+    var offsets = new ListOffsetsApi(broker, directory);
+    apis.put(ApiKeys.PRODUCE, Api.prepared(3, 13, ProduceRequestData.class, produce::prepare));
+    apis.put(ApiKeys.INIT_PRODUCER_ID, Api.of(0, 5, InitProducerIdRequestData.class, ids::serve));
+    apis.put(ApiKeys.FETCH, Api.of(4, 18, FetchRequestData.class, fetch::serve));
+    apis.put(ApiKeys.LIST_OFFSETS, Api.of(1, 10, ListOffsetsRequestData.class, offsets::serve));
+  }
+
+  private void addAdminApis() {
+    var topics = new TopicsApi(broker, directory);
+    var records = new DeleteRecordsApi(broker, directory);
+    var configs = new ConfigsApi(broker, directory);
+    apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));
+    apis.put(
+        ApiKeys.CREATE_PARTITIONS, Api.of(0, 3, CreatePartitionsRequestData.class, topics::grow));
+    apis.put(ApiKeys.DELETE_TOPICS, Api.of(1, 6, DeleteTopicsRequestData.class, topics::delete));
+    apis.put(ApiKeys.DELETE_RECORDS, Api.of(0, 2, DeleteRecordsRequestData.class, records::serve));
+    apis.put(
+        ApiKeys.DESCRIBE_CONFIGS,
+        Api.of(1, 4, DescribeConfigsRequestData.class, configs::describe));
+    apis.put(
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+        Api.of(0, 1, IncrementalAlterConfigsRequestData.class, configs::alter));
+  }
+
+  private void addGroupApis() {
+    var groups = new GroupApi(broker);
+    BiConsumer<Exchange, ApiMessage> serve =
+        (exchange, request) -> {
+          if (exchange.header().apiKey() != ApiKeys.FIND_COORDINATOR) {
+            Usage usage = exchange.client().usage();
+            usage.runsGroups = true;
+            usage.servedAtMs = broker.scheduler().nowMs();
+          }
+          groups.handle(exchange.client().identity(), exchange.header(), request, exchange::answer);
+        };
+    GroupApi.supported()
+        .forEach((key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, serve)));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.baton.kafka.admin;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Trim;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.wire.Exchange;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+
+/** DeleteRecords. */
+public final class DeleteRecordsApi {
+  private final Broker broker;
+  private final Directory directory;
+
+  public DeleteRecordsApi(Broker broker, Directory directory) {
+    this.broker = broker;
+    this.directory = directory;
+  }
+
+  public void serve(Exchange exchange, DeleteRecordsRequestData request) {
+    if (exchange.awaitCatalog()) {
+      return;
+    }
+    var response = new DeleteRecordsResponseData();
+    var outcomes = new Outcomes(exchange, directory, response, List.of());
+    for (var topic : request.topics()) {
+      var topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+      response.topics().add(topicResult);
+      for (var asked : topic.partitions()) {
+        int index = asked.partitionIndex();
+        var result = new DeleteRecordsPartitionResult().setPartitionIndex(index);
+        topicResult.partitions().add(result);
+        Consumer<Reply> noteStart = reply -> result.setLowWatermark(reply.getStartOffset());
+        outcomes.attempt(
+            asked,
+            done -> {
+              PartitionId partition =
+                  Directory.partition(outcomes.existing(topic.name(), Uuid.ZERO_UUID), index);
+              if (partition == null) {
+                throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+              }
+              trim(partition, asked.offset(), noteStart.andThen(done));
+            },
+            error -> {
+              if (error.isFailure()) {
+                result.setErrorCode(error.error().code()).setLowWatermark(-1);
+              }
+            });
+      }
+    }
+    outcomes.answerWhenDone();
+  }
+
+  private void trim(PartitionId partition, long beforeOffset, Consumer<Reply> done) {
+    if (beforeOffset == DeleteRecordsRequest.HIGH_WATERMARK) {
+      broker.call(
+          partition,
+          Requests.BARRIER,
+          reply -> {
+            if (Replies.isOk(reply)) {
+              trim(partition, reply.getOffset(), done);
+            } else {
+              done.accept(reply);
+            }
+          });
+    } else if (beforeOffset < 0) {
+      throw Errors.OFFSET_OUT_OF_RANGE.exception();
+    } else {
+      var trim = Trim.newBuilder().setBeforeOffset(beforeOffset);
+      broker.call(partition, Requests.write(Entry.newBuilder().setTrim(trim)), done);
+    }
+  }
+}

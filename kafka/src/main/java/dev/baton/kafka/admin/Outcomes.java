@@ -1,0 +1,91 @@
+package dev.baton.kafka.admin;
+
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Gather;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
+
+/** The outcomes of an admin request's items, each of which succeeds or fails by itself. */
+final class Outcomes {
+  /** Checks an item and starts its change. It refuses by throwing an {@link ApiException}. */
+  interface Item {
+    void start(Consumer<Reply> done);
+  }
+
+  /** A cause may quote the request, and must still fit in a Kafka string. */
+  private static final int CAUSE_CHARS = 1_000;
+
+  private final Exchange exchange;
+  private final Directory directory;
+  private final Gather gather;
+  private final Map<Object, Long> mentions;
+
+  /** {@code subjects} are what the items are about. Kafka refuses those that appear twice. */
+  Outcomes(Exchange exchange, Directory directory, ApiMessage response, List<?> subjects) {
+    this.exchange = exchange;
+    this.directory = directory;
+    this.gather = new Gather(() -> exchange.answer(response));
+    this.mentions =
+        subjects.stream()
+            .collect(Collectors.groupingBy(Function.<Object>identity(), Collectors.counting()));
+  }
+
+  void attempt(Object subject, Item item, Consumer<ApiError> outcome) {
+    gather.partStarted();
+    Consumer<ApiError> done = outcome.andThen(_ -> gather.partDone());
+    try {
+      if (mentions.getOrDefault(subject, 0L) > 1) {
+        throw new InvalidRequestException("The request names this topic more than once");
+      }
+      item.start(reply -> done.accept(errorOf(reply)));
+    } catch (ApiException e) {
+      String cause = String.valueOf(e.getMessage());
+      done.accept(
+          new ApiError(
+              Errors.forException(e), cause.substring(0, Math.min(cause.length(), CAUSE_CHARS))));
+    }
+  }
+
+  void answerWhenDone() {
+    gather.allStarted();
+  }
+
+  /** The topic, or else the refusal that the catalog's state justifies. */
+  Topic existing(@Nullable String name, Uuid id) {
+    Topic topic = directory.topic(name, id);
+    if (topic != null) {
+      return topic;
+    }
+    if (!exchange.isCatalogConfirmed()) {
+      throw new TimeoutException("This node cannot reach the catalog of topics");
+    }
+    throw Directory.missing(true, null, id).exception("No topic " + (name == null ? id : name));
+  }
+
+  private static ApiError errorOf(Reply reply) {
+    Errors error =
+        switch (reply.getStatus()) {
+          case OK -> Errors.NONE;
+          case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+          case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+          case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
+          case REFUSED -> Errors.INVALID_REQUEST;
+          default -> Errors.REQUEST_TIMED_OUT;
+        };
+    return new ApiError(error, reply.getReason().isEmpty() ? null : reply.getReason());
+  }
+}

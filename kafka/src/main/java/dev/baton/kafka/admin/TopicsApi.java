@@ -1,0 +1,170 @@
+package dev.baton.kafka.admin;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.wire.Exchange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.jspecify.annotations.Nullable;
+
+/** CreateTopics, CreatePartitions and DeleteTopics. Each first brings the catalog up to date. */
+public final class TopicsApi {
+  private static final int UNSPECIFIED = -1;
+  private static final int DEFAULT_PARTITIONS = 1;
+  private static final int MAX_PARTITIONS = 10_000;
+  private static final int USUAL_REPLICAS = 3;
+
+  private final Broker broker;
+  private final Directory directory;
+
+  public TopicsApi(Broker broker, Directory directory) {
+    this.broker = broker;
+    this.directory = directory;
+  }
+
+  public void create(Exchange exchange, CreateTopicsRequestData request) {
+    if (exchange.awaitCatalog()) {
+      return;
+    }
+    var response = new CreateTopicsResponseData();
+    var names = request.topics().stream().map(CreatableTopic::name).toList();
+    var outcomes = new Outcomes(exchange, directory, response, names);
+    for (CreatableTopic asked : request.topics()) {
+      var result = new CreatableTopicResult().setName(asked.name());
+      response.topics().add(result);
+      outcomes.attempt(
+          asked.name(),
+          done -> create(asked, request.validateOnly(), result, done),
+          error -> {
+            result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+            Topic topic = directory.topic(asked.name());
+            if (error.isSuccess() && topic != null) {
+              result.setTopicId(directory.idOf(topic));
+              result.setReplicationFactor((short) topic.getFirstLegs(0).getMembersCount());
+            }
+          });
+    }
+    outcomes.answerWhenDone();
+  }
+
+  public void grow(Exchange exchange, CreatePartitionsRequestData request) {
+    if (exchange.awaitCatalog()) {
+      return;
+    }
+    var response = new CreatePartitionsResponseData();
+    var names = request.topics().stream().map(CreatePartitionsTopic::name).toList();
+    var outcomes = new Outcomes(exchange, directory, response, names);
+    for (CreatePartitionsTopic asked : request.topics()) {
+      var result = new CreatePartitionsTopicResult().setName(asked.name());
+      response.results().add(result);
+      outcomes.attempt(
+          asked.name(),
+          done -> {
+            Topic topic = outcomes.existing(asked.name(), Uuid.ZERO_UUID);
+            checkPartitions(asked.count(), topic.getFirstLegsCount() + 1, asked.assignments());
+            if (request.validateOnly()) {
+              done.accept(Replies.OK);
+            } else {
+              broker.topics().grow(topic, asked.count(), done);
+            }
+          },
+          error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+    }
+    outcomes.answerWhenDone();
+  }
+
+  public void delete(Exchange exchange, DeleteTopicsRequestData request) {
+    if (exchange.awaitCatalog()) {
+      return;
+    }
+    var response = new DeleteTopicsResponseData();
+    List<DeleteTopicState> topics =
+        request.topics().isEmpty()
+            ? request.topicNames().stream().map(n -> new DeleteTopicState().setName(n)).toList()
+            : request.topics();
+    var outcomes = new Outcomes(exchange, directory, response, topics);
+    for (DeleteTopicState asked : topics) {
+      var result = new DeletableTopicResult().setName(asked.name()).setTopicId(asked.topicId());
+      response.responses().add(result);
+      outcomes.attempt(
+          asked,
+          done -> broker.topics().delete(outcomes.existing(asked.name(), asked.topicId()), done),
+          error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+    }
+    outcomes.answerWhenDone();
+  }
+
+  private void create(
+      CreatableTopic asked, boolean dry, CreatableTopicResult result, Consumer<Reply> done) {
+    org.apache.kafka.common.internals.Topic.validate(asked.name());
+    if (directory.topic(asked.name()) != null) {
+      throw new TopicExistsException("Topic '" + asked.name() + "' already exists.");
+    }
+    int partitions =
+        asked.numPartitions() == UNSPECIFIED ? DEFAULT_PARTITIONS : asked.numPartitions();
+    checkPartitions(partitions, 1, asked.assignments());
+    int replicas = expectedReplicas(asked.replicationFactor());
+    var configs = new TopicConfigs(replicas);
+    Map<String, String> own = new HashMap<>();
+    asked.configs().forEach(c -> own.put(c.name(), configs.check(c.name(), c.value())));
+
+    result.setNumPartitions(partitions).setReplicationFactor((short) replicas);
+    for (TopicConfigs.Config config : configs.describe(own)) {
+      result
+          .configs()
+          .add(
+              new CreatableTopicConfigs()
+                  .setName(config.name())
+                  .setValue(config.value())
+                  .setConfigSource(config.source().id()));
+    }
+    if (dry) {
+      done.accept(Replies.OK);
+    } else {
+      broker.topics().create(asked.name(), partitions, asked.replicationFactor(), own, done);
+    }
+  }
+
+  private int expectedReplicas(int asked) {
+    int brokers = directory.serving().size();
+    if (asked != UNSPECIFIED && (asked < 1 || asked > brokers)) {
+      throw new InvalidReplicationFactorException(
+          "The replication factor must be from 1 to " + brokers + ", the brokers now serving");
+    }
+    return Math.max(asked, Math.min(USUAL_REPLICAS, brokers));
+  }
+
+  private static void checkPartitions(int partitions, int min, @Nullable Iterable<?> assignments) {
+    if (assignments != null && assignments.iterator().hasNext()) {
+      throw new InvalidReplicaAssignmentException("Baton places replicas itself");
+    }
+    if (partitions < min || partitions > MAX_PARTITIONS) {
+      throw new InvalidPartitionsException(
+          "The number of partitions must be from %d to %d, not %d"
+              .formatted(min, MAX_PARTITIONS, partitions));
+    }
+  }
+}

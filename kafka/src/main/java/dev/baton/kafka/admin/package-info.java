@@ -1,0 +1,5 @@
+/** Topics, their configs, and the deletion of records. */
+@NullMarked
+package dev.baton.kafka.admin;
+
+import org.jspecify.annotations.NullMarked;

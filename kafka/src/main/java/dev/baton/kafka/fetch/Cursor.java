@@ -1,0 +1,41 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** A consumer's place in one partition of its fetch session. */
+final class Cursor {
+  /** Requests name a topic by its id from v13 on. The field that is not used is empty. */
+  record TopicKey(String name, Uuid id) {}
+
+  record Key(TopicKey topic, int index) {}
+
+  final Key key;
+  long offset;
+  int maxBytes;
+
+  /** The leader epoch that the consumer knows, or -1. */
+  int leaderEpoch;
+
+  /** What the consumer was last told, or -1. */
+  long endOffset = -1;
+
+  long startOffset = -1;
+
+  /** Whether the session has it in line for a look. */
+  boolean queued;
+
+  /** Null while the catalog does not show the partition. */
+  @Nullable PartitionId partition;
+
+  Broker.@Nullable Watch watch;
+  Scheduler.@Nullable Timer revisit;
+  boolean removed;
+
+  Cursor(Key key) {
+    this.key = key;
+  }
+}

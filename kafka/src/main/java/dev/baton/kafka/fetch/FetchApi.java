@@ -1,0 +1,168 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetch. A session belongs to its connection and ends with it, so sessions need no cache and no
+ * eviction. A client that reconnects starts a new one, as it does when Kafka has evicted it.
+ */
+public final class FetchApi {
+  private final Broker broker;
+  private final Directory directory;
+  private final LongPoll.Context context;
+  private final WaitingPolls waiting;
+  private long sessionPartitions;
+
+  public FetchApi(Broker broker, Directory directory, Leaders leaders, Redirects redirects) {
+    this.broker = broker;
+    this.directory = directory;
+    this.context = new LongPoll.Context(broker, directory, redirects);
+    this.waiting = new WaitingPolls(broker.scheduler());
+    leaders.onGain(waiting::gained);
+  }
+
+  public void serve(Exchange exchange, FetchRequestData request) {
+    Client client = exchange.client();
+    if (client.isClosed()) {
+      exchange.finish();
+      return;
+    }
+    if (namesMissingPartition(request) && exchange.awaitCatalog()) {
+      return;
+    }
+    Fetcher fetcher = client.resident() instanceof Fetcher known ? known : new Fetcher();
+    client.setResident(fetcher);
+    fetcher.fetch(exchange, request);
+  }
+
+  private boolean namesMissingPartition(FetchRequestData request) {
+    for (var asked : request.topics()) {
+      Topic topic = directory.topic(asked.topic(), asked.topicId());
+      for (var partition : asked.partitions()) {
+        if (Directory.partition(topic, partition.partition()) == null) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean hasRoom(FetchRequestData request) {
+    long partitions = sessionPartitions;
+    for (var topic : request.topics()) {
+      partitions += topic.partitions().size();
+    }
+    return partitions <= Limits.SESSION_PARTITIONS;
+  }
+
+  /** The fetching side of one connection. */
+  private final class Fetcher implements Client.Resident {
+    private final List<LongPoll> polls = new ArrayList<>(1);
+    private @Nullable FetchSession kept;
+
+    void fetch(Exchange exchange, FetchRequestData request) {
+      int epoch = request.sessionEpoch();
+      if (epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH) {
+        fetchInFull(exchange, request);
+        return;
+      }
+      FetchSession session = kept;
+      if (session == null || session.id() != request.sessionId()) {
+        refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
+      } else if (session.poll() != null || !session.advance(epoch)) {
+        refuse(exchange, Errors.INVALID_FETCH_SESSION_EPOCH);
+      } else if (!hasRoom(request)) {
+        endSession();
+        refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
+      } else {
+        poll(exchange, request, session, false);
+      }
+    }
+
+    @Override
+    public void hurry() {
+      polls.forEach(LongPoll::end);
+    }
+
+    @Override
+    public void close() {
+      hurry();
+      endSession();
+    }
+
+    private void fetchInFull(Exchange exchange, FetchRequestData request) {
+      boolean wantsSession = request.sessionEpoch() == FetchMetadata.INITIAL_EPOCH;
+      if (wantsSession || request.sessionId() != FetchMetadata.INVALID_SESSION_ID) {
+        endSession();
+      }
+      if (wantsSession && hasRoom(request)) {
+        int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
+        var session = new FetchSession(broker, id);
+        kept = session;
+        poll(exchange, request, session, true);
+      } else {
+        poll(exchange, request, new FetchSession(broker, FetchMetadata.INVALID_SESSION_ID), true);
+      }
+    }
+
+    private void poll(
+        Exchange exchange, FetchRequestData request, FetchSession session, boolean full) {
+      boolean lasting = session.id() != FetchMetadata.INVALID_SESSION_ID;
+      int sizeBefore = session.size();
+      session.update(request);
+      sessionPartitions += lasting ? session.size() - sizeBefore : 0;
+      if (session.size() > 0) {
+        exchange.client().usage().servedAtMs = broker.scheduler().nowMs();
+      }
+      var poll =
+          new LongPoll(
+              context,
+              exchange,
+              request,
+              session,
+              answered -> {
+                polls.remove(answered);
+                waiting.remove(answered);
+                if (!lasting) {
+                  session.close();
+                }
+              });
+      polls.add(poll);
+      waiting.add(poll);
+      poll.start(full);
+    }
+
+    private void endSession() {
+      FetchSession session = kept;
+      if (session == null) {
+        return;
+      }
+      kept = null;
+      sessionPartitions -= session.size();
+      session.close();
+      LongPoll poll = session.poll();
+      if (poll != null) {
+        poll.end();
+      }
+    }
+
+    private static void refuse(Exchange exchange, Errors error) {
+      exchange.answer(new FetchResponseData().setErrorCode(error.code()));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that a consumer fetches from this node. It queues those in which something may
+ * have changed, and a fetch looks at no others. A fetch without a session gets one for its own
+ * length.
+ */
+final class FetchSession {
+  private final Broker broker;
+  private final int id;
+  private final Map<Cursor.Key, Cursor> cursors = new LinkedHashMap<>();
+  private final Map<Integer, Integer> cursorsByTopic = new HashMap<>();
+  private final Queue<Cursor> changed = new ArrayDeque<>();
+  private int nextEpoch = 1;
+  private @Nullable LongPoll poll;
+
+  FetchSession(Broker broker, int id) {
+    this.broker = broker;
+    this.id = id;
+  }
+
+  int id() {
+    return id;
+  }
+
+  int size() {
+    return cursors.size();
+  }
+
+  Set<Integer> topicNumbers() {
+    return cursorsByTopic.keySet();
+  }
+
+  /** Whether the epoch is the one that follows the last request's. If so, it is used up. */
+  boolean advance(int epoch) {
+    if (epoch != nextEpoch) {
+      return false;
+    }
+    nextEpoch = FetchMetadata.nextEpoch(epoch);
+    return true;
+  }
+
+  void update(FetchRequestData request) {
+    for (var topic : request.topics()) {
+      var topicKey = new Cursor.TopicKey(topic.topic(), topic.topicId());
+      for (var asked : topic.partitions()) {
+        var key = new Cursor.Key(topicKey, asked.partition());
+        Cursor cursor = cursors.computeIfAbsent(key, Cursor::new);
+        cursor.offset = asked.fetchOffset();
+        cursor.maxBytes = asked.partitionMaxBytes();
+        cursor.leaderEpoch = asked.currentLeaderEpoch();
+        queue(cursor);
+      }
+    }
+    for (var topic : request.forgottenTopicsData()) {
+      var topicKey = new Cursor.TopicKey(topic.topic(), topic.topicId());
+      for (int index : topic.partitions()) {
+        Cursor cursor = cursors.remove(new Cursor.Key(topicKey, index));
+        if (cursor != null) {
+          cursor.removed = true;
+          unbind(cursor);
+        }
+      }
+    }
+  }
+
+  void bind(Cursor cursor, PartitionId partition) {
+    cursor.partition = partition;
+    cursor.watch = broker.watch(partition, () -> wake(cursor));
+    cursorsByTopic.merge(partition.topic(), 1, Integer::sum);
+  }
+
+  void unbind(Cursor cursor) {
+    if (cursor.partition != null && cursor.watch != null) {
+      cursor.watch.cancel();
+      cursorsByTopic.computeIfPresent(cursor.partition.topic(), (_, n) -> n == 1 ? null : n - 1);
+      cursor.partition = null;
+    }
+    cancelRevisit(cursor);
+  }
+
+  /** Has the cursor looked at again after a delay, for a change that no watch would report. */
+  void revisit(Cursor cursor, long delayMs) {
+    cancelRevisit(cursor);
+    if (!cursor.removed) {
+      cursor.revisit = broker.scheduler().after(delayMs, () -> wake(cursor));
+    }
+  }
+
+  /** Puts the cursor at the end of the line, so that partitions with a backlog take turns. */
+  void queue(Cursor cursor) {
+    if (!cursor.queued) {
+      cursor.queued = true;
+      changed.add(cursor);
+    }
+  }
+
+  @Nullable Cursor nextChanged() {
+    Cursor cursor = changed.poll();
+    while (cursor != null && cursor.removed) {
+      cursor = changed.poll();
+    }
+    if (cursor != null) {
+      cursor.queued = false;
+    }
+    return cursor;
+  }
+
+  Iterable<Cursor> cursors() {
+    return cursors.values();
+  }
+
+  /** The fetch in progress. A session has one at a time. */
+  @Nullable LongPoll poll() {
+    return poll;
+  }
+
+  void setPoll(@Nullable LongPoll poll) {
+    this.poll = poll;
+  }
+
+  void close() {
+    for (Cursor cursor : cursors.values()) {
+      cursor.removed = true;
+      unbind(cursor);
+    }
+    cursors.clear();
+  }
+
+  private void wake(Cursor cursor) {
+    queue(cursor);
+    if (poll != null) {
+      poll.wake();
+    }
+  }
+
+  private static void cancelRevisit(Cursor cursor) {
+    if (cursor.revisit != null) {
+      cursor.revisit.cancel();
+      cursor.revisit = null;
+    }
+  }
+}

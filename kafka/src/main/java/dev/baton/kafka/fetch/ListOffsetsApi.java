@@ -1,0 +1,177 @@
+package dev.baton.kafka.fetch;
+
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIERED_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Gather;
+import dev.baton.kafka.wire.OutgoingRecords;
+import java.util.Optional;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/** ListOffsets. Every answer follows a read barrier, so an end offset never goes backwards. */
+public final class ListOffsetsApi {
+  private record Found(long offset, long timestamp) {}
+
+  private final Broker broker;
+  private final Directory directory;
+
+  public ListOffsetsApi(Broker broker, Directory directory) {
+    this.broker = broker;
+    this.directory = directory;
+  }
+
+  public void serve(Exchange exchange, ListOffsetsRequestData request) {
+    if (namesMissingPartition(request) && exchange.awaitCatalog()) {
+      return;
+    }
+    var response = new ListOffsetsResponseData();
+    var gather = new Gather(() -> exchange.answer(response));
+    for (var askedTopic : request.topics()) {
+      Topic topic = directory.topic(askedTopic.name());
+      var topicAnswer = new ListOffsetsTopicResponse().setName(askedTopic.name());
+      response.topics().add(topicAnswer);
+      for (var asked : askedTopic.partitions()) {
+        var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
+        topicAnswer.partitions().add(answer);
+        PartitionId partition = Directory.partition(topic, asked.partitionIndex());
+        if (partition == null) {
+          Errors error = Directory.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
+          answer.setErrorCode(error.code());
+        } else {
+          gather.partStarted();
+          var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
+          broker.call(partition, Requests.BARRIER, lookup::afterBarrier);
+        }
+      }
+    }
+    gather.allStarted();
+  }
+
+  private boolean namesMissingPartition(ListOffsetsRequestData request) {
+    for (var asked : request.topics()) {
+      Topic topic = directory.topic(asked.name());
+      for (var partition : asked.partitions()) {
+        if (Directory.partition(topic, partition.partitionIndex()) == null) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** One partition's question. An answer left at offset -1 says that no record matches. */
+  private final class Lookup {
+    final Exchange exchange;
+    final PartitionId partition;
+    final long timestamp;
+    final ListOffsetsPartitionResponse answer;
+    final Gather gather;
+
+    Lookup(
+        Exchange exchange,
+        PartitionId partition,
+        long timestamp,
+        ListOffsetsPartitionResponse answer,
+        Gather gather) {
+      this.exchange = exchange;
+      this.partition = partition;
+      this.timestamp = timestamp;
+      this.answer = answer;
+      this.gather = gather;
+    }
+
+    void afterBarrier(Reply reply) {
+      if (!Replies.isOk(reply)) {
+        fail(Errors.NOT_LEADER_OR_FOLLOWER);
+      } else if (timestamp == LATEST_TIMESTAMP) {
+        succeed(reply.getOffset());
+      } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
+        succeed(reply.getStartOffset());
+      } else if (timestamp == LATEST_TIERED_TIMESTAMP) {
+        succeed(-1);
+      } else if (timestamp < 0 && timestamp != MAX_TIMESTAMP) {
+        fail(Errors.UNSUPPORTED_VERSION);
+      } else if (broker.endOffset(partition) < reply.getOffset()) {
+        // Only a replica that has everything can say that nothing matches.
+        fail(Errors.NOT_LEADER_OR_FOLLOWER);
+      } else {
+        search(reply.getStartOffset());
+      }
+    }
+
+    private void search(long fromOffset) {
+      broker.readByTime(
+          partition,
+          fromOffset,
+          timestamp == MAX_TIMESTAMP ? Long.MAX_VALUE : timestamp,
+          reading -> {
+            if (reading.status() != Status.OK) {
+              fail(Errors.NOT_LEADER_OR_FOLLOWER);
+            } else if (reading.batches().isEmpty()) {
+              succeed(-1);
+            } else {
+              Batch batch = reading.batches().getFirst();
+              exchange.offload(() -> scan(batch, fromOffset), found -> scanned(batch, found));
+            }
+          });
+    }
+
+    private Optional<Found> scan(Batch batch, long fromOffset) {
+      Found best = null;
+      var stored = OutgoingRecords.copyOf(batch).firstBatch();
+      try (var records = stored.streamingIterator(BufferSupplier.NO_CACHING)) {
+        while (records.hasNext() && (best == null || timestamp == MAX_TIMESTAMP)) {
+          var record = records.next();
+          boolean better =
+              best == null ? record.timestamp() >= timestamp : record.timestamp() > best.timestamp;
+          if (better && record.offset() >= fromOffset) {
+            best = new Found(record.offset(), record.timestamp());
+          }
+        }
+      }
+      return Optional.ofNullable(best);
+    }
+
+    private void scanned(Batch batch, Optional<Found> found) {
+      if (found.isPresent()) {
+        answer.setTimestamp(found.get().timestamp);
+        answer.setLeaderEpoch(exchange.version() >= 4 ? batch.getLeaderEpoch() : -1);
+        succeed(found.get().offset);
+      } else if (timestamp == MAX_TIMESTAMP || timestamp == Long.MAX_VALUE) {
+        succeed(-1);
+      } else {
+        // The batch straddles the start offset, and its match has been deleted.
+        search(batch.getBaseOffset() + batch.getCount());
+      }
+    }
+
+    private void succeed(long offset) {
+      answer.setOffset(offset);
+      gather.partDone();
+    }
+
+    private void fail(Errors error) {
+      answer.setErrorCode(error.code());
+      gather.partDone();
+    }
+  }
+}

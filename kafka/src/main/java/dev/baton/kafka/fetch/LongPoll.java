@@ -1,0 +1,284 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.fetch.FetchAnswer.Share;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Limits;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Fetch request. It reads the session's changed partitions until it has enough bytes, an error
+ * to report or no time left. A read in progress is always waited for: a slow one that was dropped
+ * would be dropped again by every later fetch.
+ */
+final class LongPoll {
+  /** What all of a node's fetches work with. */
+  record Context(Broker broker, Directory directory, Redirects redirects) {}
+
+  /** How soon to look again at a partition that is in the middle of a change. */
+  private static final long RETRY_MS = 20;
+
+  private final Broker broker;
+  private final Directory directory;
+  private final Redirects redirects;
+  private final Exchange exchange;
+  private final FetchSession session;
+  private final Consumer<LongPoll> whenAnswered;
+  private final FetchAnswer answer = new FetchAnswer();
+  private final int minBytes;
+  private final int maxBytes;
+  private final int maxWaitMs;
+  private final long startedAtMs;
+  private Scheduler.@Nullable Timer deadline;
+  private int readsInProgress;
+  private long bytesBeingRead;
+
+  /** The answer goes out as soon as no read is in progress. */
+  private boolean due;
+
+  /** {@link #advance} is running, or is about to. */
+  private boolean advancing;
+
+  private boolean answered;
+
+  LongPoll(
+      Context context,
+      Exchange exchange,
+      FetchRequestData request,
+      FetchSession session,
+      Consumer<LongPoll> whenAnswered) {
+    this.broker = context.broker();
+    this.directory = context.directory();
+    this.redirects = context.redirects();
+    this.exchange = exchange;
+    this.session = session;
+    this.whenAnswered = whenAnswered;
+    this.maxBytes = Math.clamp(request.maxBytes(), 1, Limits.FETCH_BYTES);
+    this.minBytes = Math.min(request.minBytes(), maxBytes);
+    this.maxWaitMs = Math.clamp(request.maxWaitMs(), 0, Limits.FETCH_WAIT_MS);
+    this.startedAtMs = broker.scheduler().nowMs();
+    this.due = maxWaitMs == 0 || session.size() == 0;
+  }
+
+  /** A full fetch is answered for every partition, and an incremental one for those with news. */
+  void start(boolean full) {
+    session.setPoll(this);
+    if (full) {
+      session.cursors().forEach(answer::include);
+    }
+    advance();
+  }
+
+  long startedAtMs() {
+    return startedAtMs;
+  }
+
+  Set<Integer> topicNumbers() {
+    return session.topicNumbers();
+  }
+
+  /** Continues once the events that are ready now have had their effect. */
+  void wake() {
+    if (!advancing && !answered) {
+      advancing = true;
+      broker.scheduler().soon(this::advance);
+    }
+  }
+
+  /** Answers with what there is, without waiting any longer for more. */
+  void end() {
+    due = true;
+    wake();
+  }
+
+  private void advance() {
+    advancing = true;
+    while (answer.bytes() + bytesBeingRead < maxBytes) {
+      Cursor cursor = session.nextChanged();
+      if (cursor == null) {
+        break;
+      }
+      examine(cursor);
+    }
+    advancing = false;
+    if (readsInProgress == 0 && (due || answer.bytes() >= minBytes)) {
+      respond();
+    } else if (deadline == null) {
+      deadline = broker.scheduler().after(maxWaitMs, this::end);
+    }
+  }
+
+  private void examine(Cursor cursor) {
+    Share share = answer.find(cursor);
+    if (share != null && share.complete) {
+      return;
+    }
+    if (share != null && share.reading) {
+      session.revisit(cursor, RETRY_MS);
+      return;
+    }
+    Route route = routeOf(cursor);
+    PartitionId partition = cursor.partition;
+    if (route == null || partition == null) {
+      return;
+    }
+    long endOffset = broker.endOffset(partition);
+    if (!redirects.isLedHere(route) && shed(cursor, partition, route, endOffset >= 0)) {
+      return;
+    }
+    long offset = share == null ? cursor.offset : share.nextOffset;
+    if (endOffset < 0) {
+      holdOrRefuse(cursor, partition);
+    } else if (offset < 0) {
+      refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
+    } else if (offset != endOffset) {
+      read(answer.include(cursor), partition, endOffset);
+    } else if (cursor.endOffset != endOffset) {
+      cursor.endOffset = endOffset;
+      answer.include(cursor);
+    }
+  }
+
+  /** Binds the cursor if need be. Null, with the refusal made, if the partition does not exist. */
+  private @Nullable Route routeOf(Cursor cursor) {
+    if (cursor.partition == null) {
+      Cursor.TopicKey key = cursor.key.topic();
+      Topic topic = directory.topic(key.name(), key.id());
+      PartitionId partition = Directory.partition(topic, cursor.key.index());
+      if (partition == null) {
+        refuse(cursor, Directory.missing(exchange.isCatalogConfirmed(), topic, key.id()), null);
+        return null;
+      }
+      session.bind(cursor, partition);
+    }
+    PartitionId partition = cursor.partition;
+    Route route = partition == null ? null : broker.route(partition);
+    if (route == null || route.getDeleted()) {
+      session.unbind(cursor);
+      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return null;
+    }
+    return route;
+  }
+
+  /** Sends the consumer to the leader when its turn comes, or at once if we cannot serve it. */
+  private boolean shed(Cursor cursor, PartitionId partition, Route route, boolean hasReplica) {
+    Redirect redirect = cursor.leaderEpoch > route.getLeaderEpoch() ? null : redirects.of(route);
+    if (redirect == null) {
+      // The leader may join the serving brokers, and no watch reports that.
+      session.revisit(cursor, 10 * RETRY_MS);
+      return false;
+    }
+    long dueInMs = redirects.consumerDueInMs(partition, exchange.client());
+    if (hasReplica && dueInMs > 0) {
+      session.revisit(cursor, dueInMs);
+      return false;
+    }
+    refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);
+    return true;
+  }
+
+  private void holdOrRefuse(Cursor cursor, PartitionId partition) {
+    if (redirects.isWorthHolding(partition)) {
+      session.revisit(cursor, RETRY_MS);
+    } else {
+      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+    }
+  }
+
+  /** Records that were already gathered go out first, and the next fetch meets the error. */
+  private void refuse(Cursor cursor, Errors error, @Nullable Redirect redirect) {
+    Share share = answer.include(cursor);
+    if (share.batches.isEmpty()) {
+      share.error = error;
+      share.redirect = redirect;
+    }
+    share.complete = true;
+    due = true;
+  }
+
+  private void read(Share share, PartitionId partition, long endOffset) {
+    long room = Math.min((long) share.cursor.maxBytes - share.bytes, roomLeft() - bytesBeingRead);
+    int limit = Math.clamp(room, 1, maxBytes);
+    share.cursor.endOffset = Math.max(share.cursor.endOffset, endOffset);
+    share.reading = true;
+    readsInProgress++;
+    bytesBeingRead += limit;
+    broker.read(
+        partition,
+        share.nextOffset,
+        limit,
+        reading -> {
+          share.reading = false;
+          readsInProgress--;
+          bytesBeingRead -= limit;
+          take(share, partition, reading);
+          wake();
+        });
+  }
+
+  private void take(Share share, PartitionId partition, Broker.Reading reading) {
+    Cursor cursor = share.cursor;
+    if (reading.status() == Status.OFFSET_OUT_OF_RANGE) {
+      refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
+      return;
+    }
+    if (reading.status() != Status.OK || reading.batches().isEmpty()) {
+      session.revisit(cursor, RETRY_MS);
+      return;
+    }
+    cursor.startOffset = reading.startOffset();
+    cursor.endOffset = Math.max(cursor.endOffset, reading.endOffset());
+    for (Batch batch : reading.batches()) {
+      int size = batch.getPayload().size();
+      // A response's first batch may break both limits, or a consumer could never get past it.
+      if (answer.bytes() > 0 && (size > roomLeft() || size > cursor.maxBytes - share.bytes)) {
+        break;
+      }
+      answer.add(share, batch);
+    }
+    if (share.nextOffset < Math.max(cursor.endOffset, broker.endOffset(partition))) {
+      share.complete = true;
+      due = true;
+    }
+  }
+
+  private int roomLeft() {
+    return maxBytes - answer.bytes();
+  }
+
+  private void respond() {
+    answered = true;
+    if (deadline != null) {
+      deadline.cancel();
+    }
+    session.setPoll(null);
+    // A consumer that asks for the same offset again does not say so, and must get the same answer.
+    // Those that were crowded out go first, since only a first batch may be oversized.
+    for (Share share : answer.shares()) {
+      if (share.complete && share.batches.isEmpty()) {
+        session.queue(share.cursor);
+      }
+    }
+    for (Share share : answer.shares()) {
+      if (!share.batches.isEmpty()) {
+        session.queue(share.cursor);
+      }
+    }
+    exchange.answer(answer.toResponse(session.id(), exchange.version()));
+    whenAnswered.accept(this);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.port.Scheduler;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Cuts long polls short on a node that has just taken partitions over.
+ *
+ * <p>A consumer has one fetch in flight to each broker. When it is sent here for a partition, it
+ * cannot ask for it until its last fetch here returns, which takes up to {@code fetch.max.wait.ms}.
+ * We cannot tell which consumers those are, but the ones that read the same topic are likeliest.
+ */
+final class WaitingPolls {
+  /** Covers the time in which the old leader sends its consumers on, and they arrive. */
+  private static final long ARRIVAL_MS = 1_500;
+
+  private static final long SAME_TOPIC_WAIT_MS = 25;
+  private static final long OTHER_TOPIC_WAIT_MS = 150;
+
+  private final Scheduler scheduler;
+  private final Set<LongPoll> polls = new HashSet<>();
+  private final Map<Integer, Long> gainedAtMsByTopic = new HashMap<>();
+
+  WaitingPolls(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  void add(LongPoll poll) {
+    polls.add(poll);
+  }
+
+  void remove(LongPoll poll) {
+    polls.remove(poll);
+  }
+
+  void gained(int topic) {
+    if (gainedAtMsByTopic.isEmpty()) {
+      scheduler.after(SAME_TOPIC_WAIT_MS, this::hurry);
+    }
+    gainedAtMsByTopic.put(topic, scheduler.nowMs());
+  }
+
+  private void hurry() {
+    long nowMs = scheduler.nowMs();
+    for (LongPoll poll : polls) {
+      if (nowMs - poll.startedAtMs() >= OTHER_TOPIC_WAIT_MS || readsGainedTopic(poll)) {
+        poll.end();
+      }
+    }
+    gainedAtMsByTopic.values().removeIf(gainedAtMs -> nowMs - gainedAtMs >= ARRIVAL_MS);
+    if (!gainedAtMsByTopic.isEmpty()) {
+      scheduler.after(SAME_TOPIC_WAIT_MS, this::hurry);
+    }
+  }
+
+  private boolean readsGainedTopic(LongPoll poll) {
+    return poll.topicNumbers().stream().anyMatch(gainedAtMsByTopic::containsKey);
+  }
+}

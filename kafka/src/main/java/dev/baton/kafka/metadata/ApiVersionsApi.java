@@ -1,0 +1,54 @@
+package dev.baton.kafka.metadata;
+
+import dev.baton.core.api.Broker;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.Exchange;
+import java.util.Map;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** ApiVersions. */
+public final class ApiVersionsApi {
+  private final Broker broker;
+  private final Directory directory;
+  private final Map<ApiKeys, Api> apis;
+
+  public ApiVersionsApi(Broker broker, Directory directory, Map<ApiKeys, Api> apis) {
+    this.broker = broker;
+    this.directory = directory;
+    this.apis = apis;
+  }
+
+  public void serve(Exchange exchange, ApiVersionsRequestData request) {
+    var response = new ApiVersionsResponseData();
+    if (meantAnotherBroker(request)) {
+      exchange.answer(response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
+      return;
+    }
+    exchange.client().usage().namedItsSoftware = !request.clientSoftwareName().isEmpty();
+    apis.forEach((key, api) -> response.apiKeys().add(advertise(key, api)));
+    exchange.answer(response);
+  }
+
+  /** From v5, a client says whom it expects, in case the address has since been given away. */
+  private boolean meantAnotherBroker(ApiVersionsRequestData request) {
+    return request.clusterId() != null
+        && request.nodeId() != -1
+        && (!request.clusterId().equals(directory.clusterId())
+            || request.nodeId() != broker.self().getId());
+  }
+
+  /**
+   * librdkafka silently stops compressing unless Produce is offered from v0, as Kafka offers it.
+   */
+  private static ApiVersion advertise(ApiKeys key, Api api) {
+    return new ApiVersion()
+        .setApiKey(key.id)
+        .setMinVersion(key == ApiKeys.PRODUCE ? 0 : api.minVersion())
+        .setMaxVersion(api.maxVersion());
+  }
+}

@@ -1,0 +1,138 @@
+package dev.baton.kafka.metadata;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.wire.Exchange;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Metadata and DescribeCluster. Every node answers for the whole realm. */
+public final class MetadataApi {
+  private static final byte BROKER_ENDPOINTS = 1;
+  private static final short FIRST_VERSION_WITH_NAMELESS_TOPICS = 12;
+
+  private final Broker broker;
+  private final Directory directory;
+  private final TopicViews views;
+
+  public MetadataApi(Broker broker, Directory directory, Leaders leaders) {
+    this.broker = broker;
+    this.directory = directory;
+    this.views = new TopicViews(broker, directory, leaders);
+  }
+
+  public void serve(Exchange exchange, MetadataRequestData request) {
+    boolean wantsAll =
+        request.topics() == null || (exchange.version() == 0 && request.topics().isEmpty());
+    List<MetadataRequestTopic> named =
+        wantsAll ? List.of() : request.topics().stream().distinct().toList();
+    if (named.stream().anyMatch(asked -> find(asked) == null) && exchange.awaitCatalog()) {
+      return;
+    }
+    var response =
+        new MetadataResponseData()
+            .setClusterId(directory.clusterId())
+            .setControllerId(directory.controllerId());
+    exchange.client().usage().toldOfNewBrokers |= directory.successor() != null;
+    Map<Integer, Endpoint> serving = directory.serving();
+    serving.values().forEach(node -> addBroker(response, node));
+    if (wantsAll) {
+      broker.catalog().topics().forEach(topic -> addTopic(response, topic, serving));
+    }
+    for (MetadataRequestTopic asked : named) {
+      Topic topic = find(asked);
+      if (topic == null) {
+        response.topics().add(missing(exchange, asked));
+      } else {
+        addTopic(response, topic, serving);
+      }
+    }
+    exchange.answer(response);
+  }
+
+  public void describeCluster(Exchange exchange, DescribeClusterRequestData request) {
+    var response = new DescribeClusterResponseData().setClusterId(directory.clusterId());
+    if (request.endpointType() != BROKER_ENDPOINTS) {
+      response
+          .setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+          .setErrorMessage("Baton has no controller endpoints: use bootstrap.servers");
+    } else {
+      response.setControllerId(directory.controllerId());
+      for (Endpoint node : directory.serving().values()) {
+        response
+            .brokers()
+            .add(
+                new DescribeClusterBroker()
+                    .setBrokerId(node.id())
+                    .setHost(node.host())
+                    .setPort(node.port())
+                    .setRack(node.rack()));
+      }
+    }
+    exchange.answer(response);
+  }
+
+  private @Nullable Topic find(MetadataRequestTopic asked) {
+    return directory.topic(asked.name(), asked.topicId());
+  }
+
+  private void addTopic(
+      MetadataResponseData response, Topic topic, Map<Integer, Endpoint> serving) {
+    TopicViews.View view = views.of(topic, serving);
+    response
+        .topics()
+        .add(
+            new MetadataResponseTopic()
+                .setName(topic.getName())
+                .setTopicId(directory.idOf(topic))
+                .setPartitions(view.partitions()));
+    for (int leader : view.absentLeaders()) {
+      Endpoint node = response.brokers().find(leader) == null ? directory.known(leader) : null;
+      if (node != null) {
+        addBroker(response, node);
+      }
+    }
+  }
+
+  private static void addBroker(MetadataResponseData response, Endpoint node) {
+    response
+        .brokers()
+        .add(
+            new MetadataResponseBroker()
+                .setNodeId(node.id())
+                .setHost(node.host())
+                .setPort(node.port())
+                .setRack(node.rack()));
+  }
+
+  private static MetadataResponseTopic missing(Exchange exchange, MetadataRequestTopic asked) {
+    boolean byId = asked.name() == null || !asked.topicId().equals(Uuid.ZERO_UUID);
+    Errors error;
+    if (!byId && !org.apache.kafka.common.internals.Topic.isValid(asked.name())) {
+      error = Errors.INVALID_TOPIC_EXCEPTION;
+    } else if (exchange.isCatalogConfirmed()) {
+      error = byId ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    } else {
+      error = Errors.LEADER_NOT_AVAILABLE;
+    }
+    String noName = exchange.version() >= FIRST_VERSION_WITH_NAMELESS_TOPICS ? null : "";
+    return new MetadataResponseTopic()
+        .setName(byId ? noName : asked.name())
+        .setTopicId(asked.topicId())
+        .setErrorCode(error.code());
+  }
+}

@@ -1,0 +1,127 @@
+package dev.baton.kafka.produce;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.model.Digests;
+import dev.baton.core.proto.Records;
+import dev.baton.kafka.wire.Limits;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the batches of one Produce request, so that whatever is stored can also be read. */
+final class BatchChecker {
+  /** Each record of a compressed batch is expanded into an array of its own. */
+  private static final int RECORD_BYTES = Limits.REQUEST_BYTES;
+
+  private static final FastThreadLocal<BufferSupplier> BUFFERS =
+      new FastThreadLocal<>() {
+        @Override
+        protected BufferSupplier initialValue() {
+          return BufferSupplier.create();
+        }
+      };
+
+  private final short version;
+  private long decompressedBytes;
+
+  BatchChecker(short version) {
+    this.version = version;
+  }
+
+  /**
+   * Gives the partition's one batch as a log entry's body, with its bytes copied unchanged.
+   *
+   * @throws ApiException the one that Kafka has for the fault
+   */
+  Records check(@Nullable BaseRecords sent) {
+    if (!(sent instanceof MemoryRecords records)) {
+      throw new InvalidRecordException("A partition must have exactly one record batch");
+    }
+    try {
+      ProduceRequest.validateRecords(version, records);
+      byte[] payload = new byte[records.firstBatchSize()];
+      records.buffer().get(payload);
+      return check(payload);
+    } catch (ApiException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // Each codec has its own way to say that it was given nonsense.
+      throw new CorruptRecordException("The record batch cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  private Records check(byte[] bytes) {
+    RecordBatch batch = MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).firstBatch();
+    batch.ensureValid();
+    int count = checkHeader(batch);
+    ByteString payload = UnsafeByteOperations.unsafeWrap(bytes);
+    var records =
+        Records.newBuilder()
+            .setCount(count)
+            .setMaxTimestamp(checkRecords(batch))
+            .setPayload(payload)
+            .setChecksum(Digests.checksum(payload));
+    if (batch.hasProducerId()) {
+      records
+          .setProducerId(batch.producerId())
+          .setProducerEpoch(batch.producerEpoch())
+          .setFirstSequence(batch.baseSequence());
+    }
+    return records.build();
+  }
+
+  /** Gives the number of records. */
+  private static int checkHeader(RecordBatch batch) {
+    Integer count = batch.countOrNull();
+    if (batch.isTransactional() || batch.isControlBatch()) {
+      throw new InvalidRecordException("Baton does not support transactional or control batches");
+    }
+    if (batch.baseOffset() != 0) {
+      throw new InvalidRecordException("The base offset must be 0, not " + batch.baseOffset());
+    }
+    if (count == null || count <= 0 || batch.lastOffset() != count - 1) {
+      throw new InvalidRecordException(
+          "A batch of " + count + " records cannot end at offset " + batch.lastOffset());
+    }
+    if (batch.hasProducerId() && (batch.baseSequence() < 0 || batch.producerEpoch() < 0)) {
+      throw new InvalidRecordException("A batch with a producer id needs a sequence and an epoch");
+    }
+    if (batch.timestampType() != TimestampType.CREATE_TIME) {
+      throw new InvalidTimestampException("A producer may not set the type LogAppendTime");
+    }
+    return count;
+  }
+
+  /** Gives the highest timestamp. Some clients leave the header's own unset. */
+  private long checkRecords(RecordBatch batch) {
+    long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    // Unlike skipKeyValueIterator, this checks each record's fields against its stated size.
+    try (var records = batch.streamingIterator(BUFFERS.get(), RECORD_BYTES)) {
+      for (long offset = 0; records.hasNext(); offset++) {
+        if (decompressedBytes > Limits.DECOMPRESSED_BYTES) {
+          throw new RecordTooLargeException(
+              "The request's records expand to over " + Limits.DECOMPRESSED_BYTES + " bytes");
+        }
+        var record = records.next();
+        if (record.offset() != offset) {
+          throw new InvalidRecordException("Record " + offset + " has offset " + record.offset());
+        }
+        decompressedBytes += record.sizeInBytes();
+        maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+      }
+    }
+    return maxTimestamp;
+  }
+}

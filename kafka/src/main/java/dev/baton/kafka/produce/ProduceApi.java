@@ -1,0 +1,221 @@
+package dev.baton.kafka.produce;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Gather;
+import dev.baton.kafka.wire.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidRequiredAcksException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
+public final class ProduceApi {
+  private static final short FIRST_VERSION_WITH_HINTS = 10;
+
+  private final Broker broker;
+  private final Directory directory;
+  private final Redirects redirects;
+
+  public ProduceApi(Broker broker, Directory directory, Redirects redirects) {
+    this.broker = broker;
+    this.directory = directory;
+    this.redirects = redirects;
+  }
+
+  /** Checks and copies the batches on the client's loop, and gives the step that writes them. */
+  public Runnable prepare(Exchange exchange, ProduceRequestData request) {
+    var production = new Production(exchange, request.acks() != 0);
+    var checker = new BatchChecker(exchange.version());
+    for (var topic : request.topicData()) {
+      var topicAnswer =
+          new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
+      production.response.responses().add(topicAnswer);
+      for (var partition : topic.partitionData()) {
+        var answer = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
+        topicAnswer.partitionResponses().add(answer);
+        try {
+          checkOptions(request);
+          Records records = checker.check(partition.records());
+          Request write = Requests.write(Entry.newBuilder().setRecords(records));
+          production.writes.add(new Write(topicAnswer, answer, write));
+        } catch (ApiException e) {
+          production.fail(answer, Errors.forException(e), e.getMessage());
+        }
+      }
+    }
+    return production;
+  }
+
+  private static void checkOptions(ProduceRequestData request) {
+    if (request.acks() < -1 || request.acks() > 1) {
+      throw new InvalidRequiredAcksException("acks must be 0, 1 or -1, not " + request.acks());
+    }
+    if (request.transactionalId() != null) {
+      throw new TransactionalIdAuthorizationException("Baton does not support transactions");
+    }
+  }
+
+  /** Only facts get a code that makes a client give up, or change its epoch. */
+  private static Errors errorOf(Status status) {
+    return switch (status) {
+      case OUT_OF_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+      case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
+      case REFUSED -> Errors.INVALID_RECORD;
+      case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
+      case OVERLOADED -> Errors.NOT_ENOUGH_REPLICAS;
+      default -> Errors.NOT_LEADER_OR_FOLLOWER;
+    };
+  }
+
+  private record Write(
+      TopicProduceResponse topic, PartitionProduceResponse answer, Request request) {
+    Records records() {
+      return request.getWrite().getRecords();
+    }
+  }
+
+  /** One request, from its checked batches to its response. */
+  private final class Production implements Runnable {
+    final Exchange exchange;
+    final boolean wantsAnswer;
+    final ProduceResponseData response = new ProduceResponseData();
+    final List<Write> writes = new ArrayList<>(2);
+    final Gather gather = new Gather(this::finish);
+    boolean failed;
+
+    Production(Exchange exchange, boolean wantsAnswer) {
+      this.exchange = exchange;
+      this.wantsAnswer = wantsAnswer;
+    }
+
+    @Override
+    public void run() {
+      for (Write write : writes) {
+        if (Directory.partition(topicOf(write), write.answer.index()) == null
+            && exchange.awaitCatalog()) {
+          return;
+        }
+      }
+      exchange.client().usage().servedAtMs = broker.scheduler().nowMs();
+      writes.forEach(this::start);
+      gather.allStarted();
+    }
+
+    private @Nullable Topic topicOf(Write write) {
+      return directory.topic(write.topic.name(), write.topic.topicId());
+    }
+
+    private void start(Write write) {
+      Topic topic = topicOf(write);
+      PartitionId partition = Directory.partition(topic, write.answer.index());
+      if (topic == null || partition == null) {
+        boolean confirmed = exchange.isCatalogConfirmed();
+        fail(write.answer, Directory.missing(confirmed, topic, write.topic.topicId()), null);
+        return;
+      }
+      int bytes = write.records().getPayload().size();
+      long maxBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
+      if (bytes > maxBytes) {
+        String cause = "The batch has " + bytes + " bytes, and max.message.bytes is " + maxBytes;
+        fail(write.answer, Errors.MESSAGE_TOO_LARGE, cause);
+      } else if (!shed(write, partition)) {
+        gather.partStarted();
+        broker.call(partition, write.request, reply -> written(write, partition, reply));
+      }
+    }
+
+    /**
+     * Refuses the batch, if its producer is due to move and is sure to send it again to the right
+     * place and in order. Any other producer is forwarded, and left to the {@code Shedder}.
+     */
+    private boolean shed(Write write, PartitionId partition) {
+      Redirect redirect = redirects.of(broker.route(partition));
+      if (redirect == null || !redirects.isProducerDue(partition, exchange.client())) {
+        return false;
+      }
+      if (wantsAnswer && takesHints() && write.records().hasProducerId()) {
+        fail(write.answer, Errors.NOT_LEADER_OR_FOLLOWER, null);
+        hint(write.answer, redirect);
+        return true;
+      }
+      Usage usage = exchange.client().usage();
+      if (usage.misdirectedAtMs == Usage.NEVER) {
+        usage.misdirectedAtMs = broker.scheduler().nowMs();
+      }
+      return false;
+    }
+
+    private void written(Write write, PartitionId partition, Reply reply) {
+      if (Replies.isOk(reply)) {
+        write.answer.setBaseOffset(reply.getOffset()).setLogStartOffset(reply.getStartOffset());
+      } else {
+        Errors error = errorOf(reply.getStatus());
+        fail(write.answer, error, reply.getReason().isEmpty() ? null : reply.getReason());
+        Redirect redirect = redirects.of(broker.route(partition));
+        if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null && takesHints()) {
+          hint(write.answer, redirect);
+        }
+      }
+      gather.partDone();
+    }
+
+    private boolean takesHints() {
+      return exchange.version() >= FIRST_VERSION_WITH_HINTS;
+    }
+
+    private void hint(PartitionProduceResponse answer, Redirect redirect) {
+      Endpoint leader = redirect.leader();
+      answer.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(redirect.leaderEpoch());
+      if (response.nodeEndpoints().find(leader.id()) == null) {
+        response
+            .nodeEndpoints()
+            .add(
+                new NodeEndpoint()
+                    .setNodeId(leader.id())
+                    .setHost(leader.host())
+                    .setPort(leader.port())
+                    .setRack(leader.rack()));
+      }
+    }
+
+    void fail(PartitionProduceResponse answer, Errors error, @Nullable String cause) {
+      answer.setErrorCode(error.code()).setErrorMessage(cause);
+      failed = true;
+    }
+
+    /** As in Kafka, a closed connection is the only sign of failure that acks=0 can be given. */
+    private void finish() {
+      if (wantsAnswer) {
+        exchange.answer(response);
+        return;
+      }
+      if (failed) {
+        exchange.client().closeAfterAnswers();
+      }
+      exchange.finish();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.baton.kafka.produce;
+
+import dev.baton.core.api.Broker;
+import dev.baton.kafka.wire.Exchange;
+import java.util.OptionalLong;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+
+/** InitProducerId. As in Kafka, a producer without a transactional id always gets a new id. */
+public final class ProducerIdApi {
+  private final Broker broker;
+
+  public ProducerIdApi(Broker broker) {
+    this.broker = broker;
+  }
+
+  public void serve(Exchange exchange, InitProducerIdRequestData request) {
+    if (request.transactionalId() != null) {
+      exchange.answer(refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
+      return;
+    }
+    OptionalLong id = broker.nextProducerId();
+    exchange.answer(
+        id.isPresent()
+            ? new InitProducerIdResponseData().setProducerId(id.getAsLong())
+            : refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+  }
+
+  private static InitProducerIdResponseData refusal(Errors error) {
+    return new InitProducerIdResponseData().setErrorCode(error.code()).setProducerEpoch((short) -1);
+  }
+}

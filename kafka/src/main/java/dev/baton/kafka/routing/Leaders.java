@@ -1,0 +1,142 @@
+package dev.baton.kafka.routing;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows every partition's route, so that nothing else has to scan routes for changes. */
+public final class Leaders implements AutoCloseable {
+  private final Broker broker;
+  private final int self;
+  private final Map<Integer, Followed> topics = new HashMap<>();
+  private IntConsumer gainListener = _ -> {};
+  private long catalogVersion = -1;
+  private int partitionsLed;
+
+  public Leaders(Broker broker) {
+    this.broker = broker;
+    this.self = broker.self().getId();
+  }
+
+  /** The listener gets a topic's number when this node takes one of its partitions over. */
+  public void onGain(IntConsumer listener) {
+    gainListener = listener;
+  }
+
+  /** Starts to follow new partitions, and forgets deleted ones. Free when there are none. */
+  public void followCatalog() {
+    if (catalogVersion == broker.catalog().version()) {
+      return;
+    }
+    catalogVersion = broker.catalog().version();
+    Map<Integer, Followed> deleted = new HashMap<>(topics);
+    for (Topic topic : broker.catalog().topics()) {
+      deleted.remove(topic.getNumber());
+      topics.computeIfAbsent(topic.getNumber(), _ -> new Followed()).grow(topic);
+    }
+    deleted.forEach(
+        (number, followed) -> {
+          followed.close();
+          topics.remove(number);
+        });
+  }
+
+  /** Rises whenever the topic grows, or one of its routes changes. */
+  public long routesVersion(Topic topic) {
+    followCatalog();
+    Followed followed = topics.get(topic.getNumber());
+    return followed == null ? 0 : followed.version;
+  }
+
+  /** When this node first saw the partition with its present leader. */
+  public long leaderSinceMs(PartitionId id) {
+    followCatalog();
+    Followed followed = topics.get(id.topic());
+    if (followed == null) {
+      return 0;
+    }
+    Partition partition = followed.partitions.get(id.index());
+    partition.run();
+    return partition.leaderSinceMs;
+  }
+
+  /** Whether clients have a reason to be here: a partition or a group shard. */
+  public boolean leadsAnything() {
+    followCatalog();
+    return partitionsLed > 0
+        || IntStream.range(0, PartitionId.GROUP_SHARDS)
+            .anyMatch(
+                shard -> leads(broker.route(new PartitionId(PartitionId.GROUPS_TOPIC, shard))));
+  }
+
+  @Override
+  public void close() {
+    topics.values().forEach(Followed::close);
+    topics.clear();
+  }
+
+  private boolean leads(@Nullable Route route) {
+    return route != null && route.getLeader() == self;
+  }
+
+  private final class Followed {
+    final List<Partition> partitions = new ArrayList<>();
+    long version;
+
+    void grow(Topic topic) {
+      for (int index = partitions.size(); index < topic.getFirstLegsCount(); index++) {
+        var partition = new Partition(this, new PartitionId(topic.getNumber(), index));
+        partitions.add(partition);
+        partition.watch = broker.watch(partition.id, partition);
+        partition.run();
+      }
+    }
+
+    void close() {
+      for (Partition partition : partitions) {
+        partition.watch.cancel();
+        partitionsLed -= leads(partition.route) ? 1 : 0;
+      }
+    }
+  }
+
+  private final class Partition implements Runnable {
+    final Followed topic;
+    final PartitionId id;
+    Broker.Watch watch = () -> {};
+    @Nullable Route route;
+    long leaderSinceMs;
+
+    Partition(Followed topic, PartitionId id) {
+      this.topic = topic;
+      this.id = id;
+    }
+
+    /** Also runs for every append here, when it must cost no more than a look-up. */
+    @Override
+    public void run() {
+      Route before = route;
+      Route now = broker.route(id);
+      if (now == null || (before != null && before.getVersion() == now.getVersion())) {
+        return;
+      }
+      route = now;
+      topic.version++;
+      if (before == null || before.getLeader() != now.getLeader()) {
+        leaderSinceMs = broker.scheduler().nowMs();
+        partitionsLed += (leads(now) ? 1 : 0) - (leads(before) ? 1 : 0);
+        if (before != null && leads(now)) {
+          gainListener.accept(id.topic());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.baton.kafka.shedding;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Route;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.wire.Client;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether, when and where to send on the client of a partition led by another node. */
+public final class Redirects {
+  /** A leader that is ready for clients. */
+  public record Redirect(Endpoint leader, int leaderEpoch) {}
+
+  /** Lets the route spread first, since a client that is shed may ask any node where to go. */
+  private static final long GRACE_MS = 100;
+
+  /** Forwarding lasts as long as we like, so producers are spread widely. */
+  private static final long PRODUCER_SPREAD_MS = 2_000;
+
+  /** Consumers read from this node's shadow replica, which may be released within a second. */
+  private static final long CONSUMER_SPREAD_MS = 400;
+
+  /** How long a request is held for a partition that is nowhere to be had. */
+  private static final long HOLD_MS = 2_000;
+
+  private final Broker broker;
+  private final Directory directory;
+  private final Leaders leaders;
+  private final int self;
+
+  public Redirects(Broker broker, Directory directory, Leaders leaders) {
+    this.broker = broker;
+    this.directory = directory;
+    this.leaders = leaders;
+    this.self = broker.self().getId();
+  }
+
+  public boolean isLedHere(Route route) {
+    return route.getLeader() == self;
+  }
+
+  /** Null unless the client would be better off at once with the route's leader. */
+  public @Nullable Redirect of(@Nullable Route route) {
+    if (route == null || isLedHere(route) || !route.getOpen() || isComingHere(route)) {
+      return null;
+    }
+    Endpoint leader = directory.serving().get(route.getLeader());
+    return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
+  }
+
+  public boolean isProducerDue(PartitionId partition, Client client) {
+    return leaderAgeMs(partition) >= GRACE_MS + client.jitterMs(PRODUCER_SPREAD_MS);
+  }
+
+  /** Zero or less once the consumer's turn has come. */
+  public long consumerDueInMs(PartitionId partition, Client client) {
+    return GRACE_MS + client.jitterMs(CONSUMER_SPREAD_MS) - leaderAgeMs(partition);
+  }
+
+  /** Whether the route is so recent that things may yet fall into place. */
+  public boolean isWorthHolding(PartitionId partition) {
+    return leaderAgeMs(partition) < HOLD_MS;
+  }
+
+  /** A client may hear of a seal before the next leader does, and must not be sent back. */
+  private boolean isComingHere(Route route) {
+    return route.getPlanned().getNodesCount() > 0 && route.getPlanned().getNodes(0) == self;
+  }
+
+  private long leaderAgeMs(PartitionId partition) {
+    long sinceMs = leaders.leaderSinceMs(partition);
+    return broker.scheduler().nowMs() - sinceMs;
+  }
+}

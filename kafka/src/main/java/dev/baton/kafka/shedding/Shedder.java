@@ -1,0 +1,119 @@
+package dev.baton.kafka.shedding;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.wire.Usage;
+
+/**
+ * Closes the connections of clients that belong elsewhere and cannot be told so in a response,
+ * because a closed connection makes a client refresh its metadata. On a node that is being vacated,
+ * it also counts the clients that still depend on the node.
+ */
+public final class Shedder implements AutoCloseable {
+  private static final long SWEEP_MS = 250;
+
+  /** In a wave of handoffs, a producer is made to reconnect at most this often. */
+  private static final long MIN_CONNECTION_AGE_MS = 2_000;
+
+  /** How long a misdirected producer may stay too busy for a quiet close. */
+  private static final long PATIENCE_MS = 1_000;
+
+  /**
+   * kafkajs can lose a request that meets a closing connection. It does not name itself, so all
+   * clients that do not are closed only after a silence in which that is most unlikely.
+   */
+  private static final long UNNAMED_QUIET_MS = 1_000;
+
+  /** A client that was served this recently is still at work here. */
+  private static final long ACTIVE_MS = 1_500;
+
+  /** Longer than a heartbeat interval, so that a live member is sent on by an answer instead. */
+  private static final long GROUP_IDLE_MS = 6_000;
+
+  private static final long DISMISSAL_SPREAD_MS = 1_000;
+
+  /** A dismissed client has this long to refresh, before the node says that it is not needed. */
+  private static final long REFRESH_MS = 1_000;
+
+  private final Broker broker;
+  private final Clients clients;
+  private final Leaders leaders;
+  private Scheduler.Timer timer = () -> {};
+  private boolean vacating;
+  private long lastDismissalMs = Usage.NEVER;
+
+  public Shedder(Broker broker, Clients clients, Leaders leaders) {
+    this.broker = broker;
+    this.clients = clients;
+    this.leaders = leaders;
+  }
+
+  public void start() {
+    sweep();
+  }
+
+  @Override
+  public void close() {
+    timer.cancel();
+  }
+
+  private void sweep() {
+    timer = broker.scheduler().after(SWEEP_MS, this::sweep);
+    long nowMs = broker.scheduler().nowMs();
+    leaders.followCatalog();
+    boolean cutOff = broker.isCutOff();
+    for (Client client : clients.all()) {
+      if (cutOff || client.quietMs() >= Limits.IDLE_MS) {
+        client.closeNow();
+      } else if (client.usage().misdirectedAtMs != Usage.NEVER) {
+        shedProducer(client, nowMs);
+      }
+    }
+    if (broker.isVacating()) {
+      vacating = true;
+      vacate(nowMs);
+    } else if (vacating) {
+      vacating = false;
+      clients.all().forEach(client -> client.usage().toldOfNewBrokers = false);
+      broker.setDependentClients(0);
+    }
+  }
+
+  private static void shedProducer(Client client, long nowMs) {
+    Usage usage = client.usage();
+    long overdueMs =
+        Math.min(nowMs - usage.misdirectedAtMs, client.ageMs() - MIN_CONNECTION_AGE_MS);
+    if (overdueMs < 0) {
+      return;
+    }
+    if (usage.namedItsSoftware && overdueMs >= PATIENCE_MS) {
+      client.closeAfterAnswers();
+    } else if (client.quietMs() > (usage.namedItsSoftware ? 0 : UNNAMED_QUIET_MS)) {
+      client.closeIfQuiet();
+    }
+  }
+
+  /** While this node leads anything, a dismissed client might only come back, as untold as ever. */
+  private void vacate(long nowMs) {
+    boolean emptied = !leaders.leadsAnything();
+    int dependents = 0;
+    for (Client client : clients.all()) {
+      Usage usage = client.usage();
+      boolean untold = usage.pastHandshake && !usage.toldOfNewBrokers;
+      if (untold || nowMs - usage.servedAtMs < ACTIVE_MS) {
+        dependents++;
+      }
+      long idleMs = usage.runsGroups ? GROUP_IDLE_MS : ACTIVE_MS;
+      if (untold && emptied && client.quietMs() >= idleMs + client.jitterMs(DISMISSAL_SPREAD_MS)) {
+        client.closeIfQuiet();
+        lastDismissalMs = nowMs;
+      }
+    }
+    boolean refreshing = nowMs - lastDismissalMs < REFRESH_MS;
+    broker.setDependentClients(refreshing ? Math.max(dependents, 1) : dependents);
+  }
+}

@@ -1,0 +1,5 @@
+/** Moves clients off a node that no longer leads what they use. For the protocol loop only. */
+@NullMarked
+package dev.baton.kafka.shedding;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,70 @@
+package dev.baton.kafka.wire;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.group.ChannelGroup;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sets up each accepted socket, and holds what all connections share. */
+public final class Acceptor extends ChannelInitializer<Channel> {
+  /** The two directions between one client loop and the protocol loop. */
+  record Lanes(Lane toProtocol, Lane toSocket) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
+
+  private final Map<ApiKeys, Api> apis;
+  private final Clients clients;
+  private final EventLoop protocolLoop;
+  private final ChannelGroup sockets;
+  private final Map<EventLoop, Lanes> lanes = new ConcurrentHashMap<>();
+  private final AtomicLong nodeBytesInFlight = new AtomicLong();
+  private volatile boolean full;
+
+  public Acceptor(
+      Map<ApiKeys, Api> apis, Clients clients, EventLoop protocolLoop, ChannelGroup sockets) {
+    this.apis = apis;
+    this.clients = clients;
+    this.protocolLoop = protocolLoop;
+    this.sockets = sockets;
+  }
+
+  @Override
+  protected void initChannel(Channel socket) {
+    boolean wasFull = full;
+    full = sockets.size() >= Limits.CONNECTIONS;
+    if (full || !(socket.remoteAddress() instanceof InetSocketAddress remote)) {
+      if (full && !wasFull) {
+        LOG.warn("Refusing new clients: this node has its limit of {}", Limits.CONNECTIONS);
+      }
+      var unused = socket.close();
+      return;
+    }
+    sockets.add(socket);
+    Lanes pair = lanes.computeIfAbsent(socket.eventLoop(), this::lanesOf);
+    String host = remote.getAddress().getHostAddress();
+    var allowance = new Allowance(nodeBytesInFlight);
+    socket.pipeline().addLast(new Connection(socket, host, apis, allowance, clients, pair));
+  }
+
+  private Lanes lanesOf(EventLoop clientLoop) {
+    Executor protocol = tasks -> runOn(protocolLoop, () -> clients.run(tasks));
+    Executor socket = tasks -> runOn(clientLoop, tasks);
+    return new Lanes(new Lane(clientLoop, protocol), new Lane(protocolLoop, socket));
+  }
+
+  private static void runOn(EventLoop loop, Runnable task) {
+    if (loop.inEventLoop()) {
+      task.run();
+    } else {
+      loop.execute(task);
+    }
+  }
+}

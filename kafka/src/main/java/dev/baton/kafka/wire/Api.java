@@ -1,0 +1,32 @@
+package dev.baton.kafka.wire;
+
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** One kind of request: the versions that Baton speaks, and what serves it. */
+public record Api(short minVersion, short maxVersion, Handler<ApiMessage> handler) {
+  /** Serves a request in two steps, one on each loop. */
+  public interface Handler<R> {
+    /**
+     * Runs on the client's loop, and gives the step for the protocol loop. Record batches in the
+     * request are views of the socket's buffer, and die when this call returns.
+     */
+    Runnable prepare(Exchange exchange, R request);
+  }
+
+  /** For a request that is served wholly on the protocol loop. */
+  public static <R> Api of(int min, int max, Class<R> type, BiConsumer<Exchange, R> serve) {
+    return prepared(min, max, type, (exchange, request) -> () -> serve.accept(exchange, request));
+  }
+
+  public static <R> Api prepared(int min, int max, Class<R> type, Handler<R> handler) {
+    return new Api(
+        (short) min,
+        (short) max,
+        (exchange, request) -> handler.prepare(exchange, type.cast(request)));
+  }
+
+  boolean speaks(short version) {
+    return version >= minVersion && version <= maxVersion;
+  }
+}

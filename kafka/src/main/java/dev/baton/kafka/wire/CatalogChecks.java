@@ -1,0 +1,48 @@
+package dev.baton.kafka.wire;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.Replies;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Confirms the catalog for any number of requests with one quorum read at a time. A request never
+ * shares a read that began before it arrived, since that one may miss a topic just created.
+ */
+final class CatalogChecks {
+  private final Broker broker;
+  private List<Consumer<Boolean>> waiting = new ArrayList<>();
+  private boolean reading;
+
+  CatalogChecks(Broker broker) {
+    this.broker = broker;
+  }
+
+  void confirm(Consumer<Boolean> done) {
+    waiting.add(done);
+    readIfWanted();
+  }
+
+  private void readIfWanted() {
+    if (reading || waiting.isEmpty()) {
+      return;
+    }
+    reading = true;
+    List<Consumer<Boolean>> served = waiting;
+    waiting = new ArrayList<>();
+    broker.topics().confirm(reply -> later(served, Replies.isOk(reply)));
+  }
+
+  /** The requests go on to call the broker, which is in the middle of answering. */
+  private void later(List<Consumer<Boolean>> served, boolean confirmed) {
+    broker
+        .scheduler()
+        .soon(
+            () -> {
+              served.forEach(done -> done.accept(confirmed));
+              reading = false;
+              readIfWanted();
+            });
+  }
+}

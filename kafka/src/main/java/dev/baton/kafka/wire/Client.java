@@ -1,0 +1,179 @@
+package dev.baton.kafka.wire;
+
+import dev.baton.groups.GroupApi;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection, as the protocol loop sees it. Its socket side is {@link Connection}. */
+public final class Client {
+  /** What handlers leave running for a client between its requests. */
+  public interface Resident {
+    /** A request of another kind has arrived, and its answer would queue behind a long poll. */
+    void hurry();
+
+    void close();
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Client.class);
+
+  private final Clients clients;
+  private final Connection connection;
+  private final Lane toSocket;
+  private final Lane fromSocket;
+  private final Runnable writeAnswers;
+  private final String host;
+  private final long id = ThreadLocalRandom.current().nextLong();
+  private final double pace = ThreadLocalRandom.current().nextDouble();
+  private final Usage usage = new Usage();
+  private long connectedAtWallMs;
+  private long connectedAtMs;
+  private long lastBusyMs;
+  private long requestsSeen;
+  private int requestsInFlight;
+  private boolean closed;
+  private @Nullable List<Exchange> held;
+  private @Nullable Resident resident;
+
+  Client(Clients clients, Connection connection, Lane toSocket, Lane fromSocket, String host) {
+    this.clients = clients;
+    this.connection = connection;
+    this.toSocket = toSocket;
+    this.fromSocket = fromSocket;
+    this.writeAnswers = connection::writeAnswers;
+    this.host = host;
+  }
+
+  public GroupApi.Client identity() {
+    return new GroupApi.Client(host, id, connectedAtWallMs);
+  }
+
+  public Usage usage() {
+    return usage;
+  }
+
+  /** This client's own part of a span of time, which keeps clients from all acting at once. */
+  public long jitterMs(long spanMs) {
+    return (long) (pace * spanMs);
+  }
+
+  public long ageMs() {
+    return clients.nowMs() - connectedAtMs;
+  }
+
+  /** The time since a request last began or ended, or zero while one is in flight. */
+  public long quietMs() {
+    return requestsInFlight > 0 ? 0 : clients.nowMs() - lastBusyMs;
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public @Nullable Resident resident() {
+    return resident;
+  }
+
+  public void setResident(Resident resident) {
+    this.resident = resident;
+  }
+
+  /** Closes the connection, unless a request is in flight or has begun to arrive. */
+  public void closeIfQuiet() {
+    long seen = requestsSeen;
+    toSocket.add(() -> connection.closeIfQuiet(seen));
+  }
+
+  /** Answers the requests that have started, starts no more, and closes the connection. */
+  public void closeAfterAnswers() {
+    toSocket.add(connection::closeAfterAnswers);
+  }
+
+  public void closeNow() {
+    toSocket.add(connection::closeNow);
+  }
+
+  void opened(long wallClockMs) {
+    connectedAtWallMs = wallClockMs;
+    connectedAtMs = clients.nowMs();
+    lastBusyMs = connectedAtMs;
+  }
+
+  void closed() {
+    closed = true;
+    if (resident != null) {
+      resident.close();
+    }
+  }
+
+  void received(Exchange exchange) {
+    requestsSeen++;
+    requestsInFlight++;
+    ApiKeys key = exchange.header().apiKey();
+    if (key != ApiKeys.API_VERSIONS) {
+      usage.pastHandshake = true;
+    }
+    if (resident != null && key != ApiKeys.FETCH) {
+      resident.hurry();
+    }
+    start(exchange);
+  }
+
+  void finished() {
+    requestsInFlight--;
+    lastBusyMs = clients.nowMs();
+    toSocket.add(writeAnswers);
+  }
+
+  void holdForCatalog(Exchange exchange) {
+    List<Exchange> waiting = new ArrayList<>(List.of(exchange));
+    held = waiting;
+    clients.confirmCatalog(
+        confirmed -> {
+          exchange.catalogChecked(confirmed);
+          held = null;
+          waiting.forEach(this::start);
+        });
+  }
+
+  <T> void offload(Exchange exchange, Supplier<T> work, Consumer<T> then) {
+    toSocket.add(
+        () -> {
+          try {
+            T result = work.get();
+            fromSocket.add(() -> then.accept(result));
+          } catch (RuntimeException e) {
+            fromSocket.add(() -> failed(exchange, e));
+          }
+        });
+  }
+
+  private void start(Exchange exchange) {
+    if (held != null) {
+      held.add(exchange);
+      return;
+    }
+    try {
+      exchange.work.run();
+    } catch (IllegalStateException brokenInvariant) {
+      throw brokenInvariant;
+    } catch (RuntimeException e) {
+      failed(exchange, e);
+    }
+  }
+
+  /** A request that a handler cannot cope with costs its sender the connection, and no more. */
+  private void failed(Exchange exchange, RuntimeException cause) {
+    LOG.error("Closing a client on {}: its {} failed", host, exchange.header().apiKey(), cause);
+    closeNow();
+    if (!exchange.isFinished()) {
+      exchange.finish();
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package dev.baton.kafka.wire;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A client's socket, on its client loop. Requests start as they arrive and are answered in that
+ * order. Reading stops while the client is past a limit, or does not read its answers.
+ *
+ * <pre>
+ * OPEN      -> FINISHING  asked to close once the started requests are answered
+ * FINISHING -> MUTE       they are: our half of the socket is shut
+ * any       -> MUTE       the socket has closed
+ * MUTE      -> GONE       it has closed, and no whole request is left to start
+ * </pre>
+ *
+ * A mute connection still starts requests that want no answer, since their sender will not repeat
+ * them. It drops the others unstarted, so that repeating them cannot store anything twice.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class Connection extends ChannelInboundHandlerAdapter {
+  private enum State {
+    OPEN,
+    FINISHING,
+    MUTE,
+    GONE
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int NODE_FULL_RETRY_MS = 5;
+
+  /** Closing at once with bytes unread would reset the socket, and could destroy last answers. */
+  private static final int LINGER_MS = 2_000;
+
+  private final Channel socket;
+  private final String host;
+  private final Map<ApiKeys, Api> apis;
+  private final Allowance allowance;
+  private final Clients clients;
+  private final Lane toProtocol;
+  private final Client client;
+  private final Queue<Exchange> inFlight = new ArrayDeque<>(4);
+  private State state = State.OPEN;
+  private ByteBuf unread = Unpooled.EMPTY_BUFFER;
+  private long requestsStarted;
+  private boolean awaitingNodeRoom;
+
+  /** The size of the first request in {@code unread}, once the allowance has granted it. */
+  private int reservedBytes;
+
+  private @Nullable Future<?> arrivalDeadline;
+
+  Connection(
+      Channel socket,
+      String host,
+      Map<ApiKeys, Api> apis,
+      Allowance allowance,
+      Clients clients,
+      Acceptor.Lanes lanes) {
+    this.socket = socket;
+    this.host = host;
+    this.apis = apis;
+    this.allowance = allowance;
+    this.clients = clients;
+    this.toProtocol = lanes.toProtocol();
+    this.client = new Client(clients, this, lanes.toSocket(), toProtocol, host);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    toProtocol.add(() -> clients.add(client));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    unread =
+        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), unread, (ByteBuf) bytes);
+    startRequests();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (socket.isWritable()) {
+      socket.eventLoop().execute(this::startRequests);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (state != State.GONE) {
+      state = State.MUTE;
+      startRequests();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      socket.close();
+    } else {
+      drop(cause.toString());
+    }
+  }
+
+  /** Writes every answer whose turn has come, with one flush. */
+  void writeAnswers() {
+    if (inFlight.isEmpty() || !inFlight.peek().isFinished()) {
+      return;
+    }
+    while (!inFlight.isEmpty() && inFlight.peek().isFinished()) {
+      Exchange exchange = inFlight.remove();
+      allowance.answered(exchange.header().apiKey());
+      allowance.release(exchange.requestBytes);
+      write(exchange);
+    }
+    socket.flush();
+    if (state == State.FINISHING && inFlight.isEmpty()) {
+      shutOutput();
+    }
+    startRequests();
+  }
+
+  void closeIfQuiet(long requestsSeen) {
+    if (requestsSeen == requestsStarted && inFlight.isEmpty() && !unread.isReadable()) {
+      closeAfterAnswers();
+    }
+  }
+
+  void closeAfterAnswers() {
+    if (state == State.OPEN) {
+      state = State.FINISHING;
+      if (inFlight.isEmpty()) {
+        shutOutput();
+        startRequests();
+      }
+    }
+  }
+
+  void closeNow() {
+    if (state == State.GONE) {
+      return;
+    }
+    state = State.GONE;
+    if (reservedBytes > 0) {
+      allowance.release(takeReservation());
+    }
+    unread.release();
+    unread = Unpooled.EMPTY_BUFFER;
+    socket.close();
+    toProtocol.add(() -> clients.remove(client));
+  }
+
+  private void startRequests() {
+    boolean wantsBytes = true;
+    while (state != State.GONE && unread.readableBytes() >= Frames.PREFIX_BYTES) {
+      int size = unread.getInt(unread.readerIndex());
+      if (size <= 0 || size > Limits.REQUEST_BYTES) {
+        drop("a request of " + size + " bytes, where the limit is " + Limits.REQUEST_BYTES);
+      } else if (state == State.FINISHING || (reservedBytes == 0 && !reserve(size))) {
+        wantsBytes = false;
+        break;
+      } else if (unread.readableBytes() < Frames.PREFIX_BYTES + size) {
+        awaitRest();
+        break;
+      } else {
+        startRequest();
+      }
+    }
+    if (unread.isReadable() && state != State.GONE) {
+      unread.discardSomeReadBytes();
+    } else {
+      unread.release();
+      unread = Unpooled.EMPTY_BUFFER;
+    }
+    if (wantsBytes && !socket.isActive()) {
+      closeNow();
+    } else if (socket.config().isAutoRead() != wantsBytes) {
+      socket.config().setAutoRead(wantsBytes);
+    }
+  }
+
+  private boolean reserve(int size) {
+    if (allowance.isConnectionFull() || (state == State.OPEN && !socket.isWritable())) {
+      return false;
+    }
+    if (allowance.reserve(size)) {
+      reservedBytes = size;
+      return true;
+    }
+    if (!awaitingNodeRoom) {
+      awaitingNodeRoom = true;
+      socket.eventLoop().schedule(this::retryForNodeRoom, NODE_FULL_RETRY_MS, MILLISECONDS);
+    }
+    return false;
+  }
+
+  private void retryForNodeRoom() {
+    awaitingNodeRoom = false;
+    startRequests();
+  }
+
+  private void awaitRest() {
+    if (arrivalDeadline == null) {
+      Runnable giveUp = () -> drop("a request took over " + Limits.REQUEST_ARRIVAL_MS + " ms");
+      arrivalDeadline =
+          socket.eventLoop().schedule(giveUp, Limits.REQUEST_ARRIVAL_MS, MILLISECONDS);
+    }
+  }
+
+  private int takeReservation() {
+    if (arrivalDeadline != null) {
+      arrivalDeadline.cancel(false);
+      arrivalDeadline = null;
+    }
+    int size = reservedBytes;
+    reservedBytes = 0;
+    return size;
+  }
+
+  private void startRequest() {
+    int size = takeReservation();
+    var frame = unread.nioBuffer(unread.readerIndex() + Frames.PREFIX_BYTES, size);
+    unread.skipBytes(Frames.PREFIX_BYTES + size);
+    Exchange exchange;
+    try {
+      Frames.Parsed request = Frames.parse(frame, apis);
+      if (state == State.MUTE && request.wantsAnswer()) {
+        allowance.release(size);
+        return;
+      }
+      exchange = new Exchange(client, request.header(), size);
+      exchange.work = request.api().handler().prepare(exchange, request.body());
+    } catch (RuntimeException malformed) {
+      allowance.release(size);
+      drop(malformed.toString());
+      return;
+    }
+    allowance.expectAnswer(exchange.header().apiKey());
+    inFlight.add(exchange);
+    requestsStarted++;
+    toProtocol.add(() -> client.received(exchange));
+  }
+
+  private void write(Exchange exchange) {
+    ApiMessage response = exchange.response();
+    if (response == null || state == State.MUTE || state == State.GONE) {
+      return;
+    }
+    try {
+      ByteBuf frame = Frames.encode(exchange.header(), response, socket.alloc());
+      socket.write(frame, socket.voidPromise());
+    } catch (RuntimeException e) {
+      drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
+    }
+  }
+
+  private void shutOutput() {
+    state = State.MUTE;
+    socket
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(_ -> ((DuplexChannel) socket).shutdownOutput());
+    socket.eventLoop().schedule(() -> socket.close(), LINGER_MS, MILLISECONDS);
+  }
+
+  private void drop(String cause) {
+    LOG.warn("Closing a client on {}: {}", host, cause.replaceAll("\\p{Cntrl}", "?"));
+    closeNow();
+  }
+}

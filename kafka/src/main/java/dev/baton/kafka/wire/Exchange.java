@@ -1,0 +1,92 @@
+package dev.baton.kafka.wire;
+
+import dev.baton.core.model.Invariants;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+
+/** A request on its way to an answer. Only the getters may be used off the protocol loop. */
+public final class Exchange {
+  private enum CatalogCheck {
+    NOT_ASKED,
+    CONFIRMED,
+    FAILED
+  }
+
+  private final Client client;
+  private final RequestHeader header;
+  final int requestBytes;
+  Runnable work = () -> {};
+  private CatalogCheck catalogCheck = CatalogCheck.NOT_ASKED;
+  private @Nullable ApiMessage response;
+
+  /** Publishes the response to the client's loop. */
+  private volatile boolean finished;
+
+  Exchange(Client client, RequestHeader header, int requestBytes) {
+    this.client = client;
+    this.header = header;
+    this.requestBytes = requestBytes;
+  }
+
+  public Client client() {
+    return client;
+  }
+
+  public RequestHeader header() {
+    return header;
+  }
+
+  public short version() {
+    return header.apiVersion();
+  }
+
+  /** The response is encoded on the client's loop, so nothing in it may change afterwards. */
+  public void answer(ApiMessage response) {
+    this.response = response;
+    finish();
+  }
+
+  /** Ends the exchange, with no response unless one was given. */
+  public void finish() {
+    Invariants.check(!finished, "a request is answered once", header);
+    finished = true;
+    client.finished();
+  }
+
+  /**
+   * Has the catalog brought up to date through a quorum, once for each request. On true the handler
+   * must return at once: it will run again, and the client's later requests wait until it has.
+   */
+  public boolean awaitCatalog() {
+    if (catalogCheck != CatalogCheck.NOT_ASKED) {
+      return false;
+    }
+    client.holdForCatalog(this);
+    return true;
+  }
+
+  /** Whether a topic's absence from the catalog is a fact that this client may be told. */
+  public boolean isCatalogConfirmed() {
+    return catalogCheck == CatalogCheck.CONFIRMED;
+  }
+
+  /** Does slow work on the client's loop, and continues on the protocol loop. */
+  public <T> void offload(Supplier<T> work, Consumer<T> then) {
+    client.offload(this, work, then);
+  }
+
+  void catalogChecked(boolean confirmed) {
+    catalogCheck = confirmed ? CatalogCheck.CONFIRMED : CatalogCheck.FAILED;
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  @Nullable ApiMessage response() {
+    return response;
+  }
+}

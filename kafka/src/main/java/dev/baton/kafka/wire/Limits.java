@@ -1,0 +1,32 @@
+package dev.baton.kafka.wire;
+
+/** What clients may cost a node. docs/kafka-compatibility.md says what happens at each limit. */
+public final class Limits {
+  public static final int CONNECTIONS = 16_000;
+  public static final int REQUEST_BYTES = 32 << 20;
+
+  /** What the record batches of one request may expand to. */
+  public static final int DECOMPRESSED_BYTES = 128 << 20;
+
+  public static final int CONNECTION_REQUESTS_IN_FLIGHT = 256;
+  public static final int CONNECTION_BYTES_IN_FLIGHT = 32 << 20;
+  public static final int NODE_BYTES_IN_FLIGHT = 128 << 20;
+
+  /** A lone request up to this size ignores the node's limit, so big ones cannot starve it. */
+  public static final int SMALL_REQUEST_BYTES = 16 << 10;
+
+  /** The records in one Fetch response. A first batch that is larger still goes out whole. */
+  public static final int FETCH_BYTES = 8 << 20;
+
+  public static final int FETCH_WAIT_MS = 30_000;
+
+  /** The partitions in all of a node's fetch sessions. */
+  public static final int SESSION_PARTITIONS = 500_000;
+
+  /** How long a request may take to arrive, since it holds its share of the node's limit. */
+  public static final int REQUEST_ARRIVAL_MS = 30_000;
+
+  public static final int IDLE_MS = 600_000;
+
+  private Limits() {}
+}

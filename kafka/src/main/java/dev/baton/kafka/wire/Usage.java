@@ -1,0 +1,24 @@
+package dev.baton.kafka.wire;
+
+/** What a connection has shown of its client. Handlers write it, and shedding reads it. */
+public final class Usage {
+  /** The time of something that has not happened. It is safe to subtract from the clock. */
+  public static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** It has sent more than ApiVersions. */
+  public boolean pastHandshake;
+
+  /** It gave its library's name in ApiVersions. */
+  public boolean namedItsSoftware;
+
+  public boolean runsGroups;
+
+  /** It has been given other clusters' brokers since this node began to be vacated. */
+  public boolean toldOfNewBrokers;
+
+  /** When it last produced, fetched or ran a group through this node. */
+  public long servedAtMs = NEVER;
+
+  /** When it was due to produce elsewhere, but could not be told so in a response. */
+  public long misdirectedAtMs = NEVER;
+}
