@@ -1,15 +1,90 @@
 package dev.baton.bench;
 
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** {@code baton bench}. A subclass may find the brokers another way, in {@link #bootstrap}. */
-@Command(name = "bench", description = "Run stock Kafka clients, and check every answer.")
+@Command(
+    name = "bench",
+    description = "Run stock Kafka clients, check every answer, and report the worst wait.",
+    sortOptions = false,
+    abbreviateSynopsis = true)
 public class BenchCommand implements Callable<Integer> {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+  private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  private CommandSpec spec;
+
   @Option(names = "--bootstrap", paramLabel = "HOST:PORT[,...]", description = "Any brokers.")
   private @Nullable String bootstrap;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = Converters.Durations.class,
+      description = "Stop this long after the warm-up, such as 90s or 5m. Default: at Ctrl-C.")
+  private @Nullable Duration duration;
+
+  @Option(names = "--stop-file", paramLabel = "FILE", description = "Stop when this file appears.")
+  private @Nullable Path stopFile;
+
+  @Option(
+      names = "--ready-file",
+      paramLabel = "FILE",
+      description = "Write this file when the warm-up is over.")
+  private @Nullable Path readyFile;
+
+  @Option(
+      names = "--planned",
+      description = "Fail on any client error or rebalance after the warm-up.")
+  private boolean planned;
+
+  @Option(
+      names = "--max-wait",
+      paramLabel = "TIME",
+      converter = Converters.Durations.class,
+      description = "Fail on a longer worst wait.")
+  private @Nullable Duration maxWait;
+
+  @Option(
+      names = "--read-back",
+      paramLabel = "HOST:PORT[,...]",
+      description = "At the end, read everything again from these brokers, with fresh clients.")
+  private @Nullable String readBack;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "TIME",
+      converter = Converters.Durations.class,
+      description = "Give up starting or draining after so long without progress. Default: 60s.")
+  private Duration patience = Bench.DEFAULT_PATIENCE;
+
+  @Option(
+      names = "--client-log",
+      paramLabel = "FILE",
+      description = "Append the Kafka clients' own log to this file.")
+  private @Nullable Path clientLog;
+
+  @Option(names = "--json", description = "Print the report as JSON.")
+  private boolean json;
+
+  @Mixin private LoadOptions loadOptions = new LoadOptions();
 
   /** The brokers' addresses, as in {@code bootstrap.servers}. */
   protected String bootstrap() throws Exception {
@@ -19,8 +94,101 @@ public class BenchCommand implements Callable<Integer> {
     return bootstrap;
   }
 
+  /** The load that the flags describe. */
+  protected Load load() {
+    try {
+      return loadOptions.load();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+
   @Override
   public Integer call() throws Exception {
-    throw new UnsupportedOperationException(bootstrap());
+    Load load = load();
+    String brokers = bootstrap();
+    prepareFiles();
+    try (Bench bench = Bench.start(load, brokers, patience);
+        StopSignal signal = new StopSignal()) {
+      run(bench, () -> signal.received() || (stopFile != null && Files.exists(stopFile)));
+      note("draining and checking");
+      int exitCode = print(readBack == null ? bench.finish() : bench.readBack(readBack));
+      signal.exitWith(exitCode);
+      return exitCode;
+    }
+  }
+
+  /** Files left by an earlier run would mislead this one, or the script that waits for it. */
+  private void prepareFiles() throws IOException {
+    if (stopFile != null && Files.exists(stopFile)) {
+      throw new BenchException("the stop file " + stopFile + " exists already");
+    }
+    if (readyFile != null) {
+      if (!Files.isDirectory(readyFile.toAbsolutePath().resolve("..").normalize())) {
+        throw new BenchException("there is no folder for the ready file " + readyFile);
+      }
+      Files.deleteIfExists(readyFile);
+    }
+    if (clientLog != null) {
+      ClientLog.writeTo(clientLog);
+    }
+  }
+
+  private void run(Bench bench, BooleanSupplier stopped) throws IOException, InterruptedException {
+    note("warming up");
+    watch(bench, () -> stopped.getAsBoolean() || bench.isWarmUpOver());
+    if (stopped.getAsBoolean()) {
+      return;
+    }
+    bench.awaitWarm();
+    long timedFromNanos = System.nanoTime();
+    if (readyFile != null) {
+      Files.writeString(readyFile, "");
+    }
+    note(duration == null ? "timing until stopped" : "timing");
+    watch(bench, () -> stopped.getAsBoolean() || hasPassed(duration, timedFromNanos));
+  }
+
+  private void watch(Bench bench, BooleanSupplier done) throws InterruptedException {
+    long notedNanos = System.nanoTime();
+    while (!done.getAsBoolean()) {
+      if (hasPassed(PROGRESS_EVERY, notedNanos)) {
+        notedNanos = System.nanoTime();
+        Progress now = bench.progress();
+        note(
+            String.format(
+                Locale.ROOT,
+                "sent %,d, acknowledged %,d, read %,d, worst wait %s, %d violations",
+                now.sent(),
+                now.acknowledged(),
+                now.read(),
+                ReportText.duration(now.worstWaitMs()),
+                now.violations()));
+      }
+      Thread.sleep(LOOK_EVERY);
+    }
+  }
+
+  private int print(Report report) {
+    Limits limits = new Limits(planned, maxWait);
+    PrintWriter out = spec.commandLine().getOut();
+    out.println(json ? report.toJson(limits) : report.toText(limits).stripTrailing());
+    out.flush();
+    List<String> failures = report.failures(limits);
+    if (failures.isEmpty()) {
+      return 0;
+    }
+    note("failed: " + failures.getFirst());
+    return 1;
+  }
+
+  private void note(String line) {
+    PrintWriter err = spec.commandLine().getErr();
+    err.println("bench: " + line);
+    err.flush();
+  }
+
+  private static boolean hasPassed(@Nullable Duration time, long sinceNanos) {
+    return time != null && Duration.ofNanos(System.nanoTime() - sinceNanos).compareTo(time) >= 0;
   }
 }

@@ -8,7 +8,17 @@ public final class BenchException extends RuntimeException {
     super(message);
   }
 
-  public BenchException(String message, Throwable cause) {
+  private BenchException(String message, Throwable cause) {
     super(message, cause);
+  }
+
+  /** Names the innermost cause, because Kafka's outer ones only say what was being done. */
+  static BenchException of(String action, Throwable cause) {
+    Throwable root = cause;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    String reason = root.getMessage() == null ? root.toString() : root.getMessage();
+    return new BenchException(action + ": " + reason, cause);
   }
 }

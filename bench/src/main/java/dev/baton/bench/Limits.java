@@ -1,5 +1,6 @@
 package dev.baton.bench;
 
+import dev.baton.bench.timing.Latencies;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -13,5 +14,5 @@ public record Limits(boolean planned, @Nullable Duration maxWait) {
   public static final Limits NONE = new Limits(false, null);
 
   /** The promises of a planned move or upgrade. */
-  public static final Limits PLANNED = new Limits(true, Duration.ofSeconds(3));
+  public static final Limits PLANNED = new Limits(true, Latencies.PROMISED);
 }

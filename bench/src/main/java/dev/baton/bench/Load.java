@@ -1,8 +1,9 @@
 package dev.baton.bench;
 
+import dev.baton.bench.check.Payloads;
 import java.time.Duration;
 import java.util.Map;
-import org.apache.kafka.common.record.internal.CompressionType;
+import java.util.Set;
 
 /**
  * What the clients of a run do.
@@ -13,6 +14,7 @@ import org.apache.kafka.common.record.internal.CompressionType;
  */
 public record Load(
     Topics topics,
+    Keys keys,
     Producers producers,
     Groups groups,
     Duration warmUp,
@@ -20,20 +22,33 @@ public record Load(
     Map<String, String> clientProperties) {
 
   /** The smallest value that can carry a message's identity and checksum. */
-  public static final int MIN_VALUE_BYTES = 24;
+  public static final int MIN_VALUE_BYTES = Payloads.HEADER_BYTES;
 
   /** Stays under the stock producer's request limit of 1 MiB. */
   public static final int MAX_VALUE_BYTES = 1_000_000;
 
+  /** Settings that the checks depend on. */
+  private static final Set<String> RESERVED_PROPERTIES =
+      Set.of(
+          "bootstrap.servers",
+          "group.id",
+          "group.protocol",
+          "enable.auto.commit",
+          "auto.offset.reset");
+
   public Load {
     require(!warmUp.isNegative(), "the warm-up must not be negative");
     clientProperties = Map.copyOf(clientProperties);
+    for (String name : clientProperties.keySet()) {
+      require(!RESERVED_PROPERTIES.contains(name), "the bench must set " + name + " itself");
+    }
   }
 
   /** The reference load. Its clients need about ten cores. */
   public static Load depot() {
     return new Load(
         new Topics(30, 1_200, Topics.DEFAULT_REPLICAS),
+        Keys.DEFAULT,
         new Producers(300, 20_000, 200, 1_000, "none", Producers.DEFAULT_LINGER_MS),
         new Groups(30, 2, 0, Protocol.CLASSIC, CommitStyle.MIXED, 1_000),
         Duration.ofSeconds(30),
@@ -45,6 +60,7 @@ public record Load(
   public static Load small() {
     return new Load(
         new Topics(4, 48, Topics.DEFAULT_REPLICAS),
+        Keys.DEFAULT,
         new Producers(8, 500, 200, 1_000, "none", Producers.DEFAULT_LINGER_MS),
         new Groups(4, 2, 1, Protocol.MIXED, CommitStyle.MIXED, 1_000),
         Duration.ofSeconds(3),
@@ -53,34 +69,38 @@ public record Load(
   }
 
   public Load with(Topics topics) {
-    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
+  }
+
+  public Load with(Keys keys) {
+    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
   }
 
   public Load with(Producers producers) {
-    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
   }
 
   public Load with(Groups groups) {
-    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
   }
 
   public Load withWarmUp(Duration warmUp) {
-    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
   }
 
   public Load withSeed(long seed) {
-    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
   }
 
   public Load withClientProperties(Map<String, String> clientProperties) {
-    return new Load(topics, producers, groups, warmUp, seed, clientProperties);
+    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
   }
 
   /** Names the client properties without their values, which may be secret. */
   @Override
   public String toString() {
-    return "Load[%s, %s, %s, warmUp=%s, seed=%d, clientProperties=%s]"
-        .formatted(topics, producers, groups, warmUp, seed, clientProperties.keySet());
+    return "Load[%s, %s, %s, %s, warmUp=%s, seed=%d, clientProperties=%s]"
+        .formatted(topics, keys, producers, groups, warmUp, seed, clientProperties.keySet());
   }
 
   /**
@@ -102,6 +122,23 @@ public record Load(
   }
 
   /**
+   * How messages spread over the partitions of a topic.
+   *
+   * @param count distinct keys in each topic
+   * @param zipfExponent 0 makes all keys equally busy
+   * @param probeIntervalMs a partition that gets nothing in one such interval is sent a probe
+   */
+  public record Keys(int count, double zipfExponent, int probeIntervalMs) {
+    public static final Keys DEFAULT = new Keys(100_000, 1, 500);
+
+    public Keys {
+      requireRange("keys", count, 1, 10_000_000);
+      require(zipfExponent >= 0 && zipfExponent <= 10, "the Zipf exponent must be from 0 to 10");
+      requireRange("the probe interval", probeIntervalMs, 1, 60_000);
+    }
+  }
+
+  /**
    * Idempotent producers.
    *
    * @param messagesPerSecond the total over all producers, probes apart
@@ -116,13 +153,17 @@ public record Load(
     /** The stock producer's own default. */
     public static final int DEFAULT_LINGER_MS = 5;
 
+    private static final Set<String> CODECS = Set.of("none", "gzip", "snappy", "lz4", "zstd");
+
     public Producers {
       requireRange("producers", count, 1, 10_000);
       requireRange("the rate", messagesPerSecond, 1, 10_000_000);
       requireRange("the smallest value", minValueBytes, MIN_VALUE_BYTES, MAX_VALUE_BYTES);
       requireRange("the largest value", maxValueBytes, minValueBytes, MAX_VALUE_BYTES);
       requireRange("the linger", lingerMs, 0, 60_000);
-      compression = CompressionType.forName(compression).name;
+      require(
+          CODECS.contains(compression),
+          "compression must be none, gzip, snappy, lz4 or zstd, not " + compression);
     }
   }
 
@@ -130,7 +171,8 @@ public record Load(
    * Consumer groups.
    *
    * @param count groups that keep up; between them they read every topic
-   * @param lagging further groups, of one member, that stay far behind until the load stops
+   * @param lagging further groups, of one member, that read every topic but stay far behind until
+   *     the load stops
    */
   public record Groups(
       int count,

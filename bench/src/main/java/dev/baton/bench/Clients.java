@@ -1,0 +1,96 @@
+package dev.baton.bench;
+
+import dev.baton.bench.client.Countdown;
+import dev.baton.bench.client.Group;
+import dev.baton.bench.client.Member;
+import dev.baton.bench.client.Recorder;
+import dev.baton.bench.client.Schedule;
+import dev.baton.bench.client.Sender;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.consumer.GroupProtocol;
+
+/** A run's producers and group members, which start and stop together. Thread-safe. */
+final class Clients {
+  private record RunningGroup(Group group, List<Member> members) {}
+
+  private final Recorder recorder;
+  private final List<Sender> senders = new CopyOnWriteArrayList<>();
+  private final List<Member> members = new CopyOnWriteArrayList<>();
+  private final List<RunningGroup> groups = new CopyOnWriteArrayList<>();
+  private final List<Thread> senderThreads = new CopyOnWriteArrayList<>();
+  private final List<Thread> memberThreads = new CopyOnWriteArrayList<>();
+
+  Clients(Recorder recorder) {
+    this.recorder = recorder;
+  }
+
+  void startGroup(Group group, ClientFactory factory) {
+    List<Member> started = new ArrayList<>();
+    for (int number = 0; number < group.members(); number++) {
+      Member member = new Member(group, number, factory.member(group), recorder);
+      started.add(member);
+      members.add(member);
+      memberThreads.add(member.start());
+    }
+    groups.add(new RunningGroup(group, started));
+  }
+
+  void startProducer(Schedule schedule, ClientFactory factory) {
+    Sender sender = new Sender(senders.size(), factory.producer(), schedule, recorder);
+    senders.add(sender);
+    senderThreads.add(sender.start());
+  }
+
+  /** The groups whose first assignment is still to come, or is bound to change. */
+  List<String> unsettledGroups() {
+    return groups.stream().filter(each -> !isSettled(each)).map(it -> it.group().name()).toList();
+  }
+
+  /** Returns once every message due before that moment is acknowledged or has failed. */
+  void stopProducers(long stopAtNanos, Duration patience) throws InterruptedException {
+    senders.forEach(sender -> sender.stopAt(stopAtNanos));
+    if (!awaitEnd(senderThreads, patience)) {
+      senders.forEach(Sender::abort);
+      awaitEnd(senderThreads, patience);
+    }
+  }
+
+  void catchUp() {
+    members.forEach(Member::catchUp);
+  }
+
+  /** Returns once every member has made its last commit and left. */
+  void stopMembers(Duration patience) throws InterruptedException {
+    members.forEach(Member::stop);
+    if (!awaitEnd(memberThreads, patience)) {
+      members.forEach(Member::abort);
+      awaitEnd(memberThreads, patience);
+    }
+  }
+
+  /** Makes every client end, without waiting for any broker. */
+  void abort() {
+    members.forEach(Member::abort);
+    senders.forEach(Sender::abort);
+  }
+
+  private static boolean isSettled(RunningGroup running) {
+    Group group = running.group();
+    IntSummaryStatistics owned =
+        running.members().stream().mapToInt(Member::ownedPartitions).summaryStatistics();
+    // The classic default assignor balances each topic apart, the newer one all of them together.
+    int allowedSpread = group.protocol() == GroupProtocol.CLASSIC ? group.topics().size() : 1;
+    return running.members().stream().allMatch(Member::hasJoined)
+        && owned.getSum() == group.partitions().size()
+        && owned.getMax() - owned.getMin() <= allowedSpread;
+  }
+
+  private static boolean awaitEnd(List<Thread> threads, Duration patience)
+      throws InterruptedException {
+    return new Countdown(() -> threads.stream().filter(Thread::isAlive).count(), patience).await();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.baton.bench;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Parses flags the same way under whichever command line hosts the bench. */
+final class Converters {
+  private Converters() {}
+
+  static final class Durations implements ITypeConverter<Duration> {
+    private static final Pattern FORM = Pattern.compile("([0-9]{1,6})(ms|s|m|h|)");
+    private static final Map<String, ChronoUnit> UNITS =
+        Map.of("ms", ChronoUnit.MILLIS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS);
+
+    @Override
+    public Duration convert(String text) {
+      Matcher parts = FORM.matcher(text);
+      if (!parts.matches()) {
+        throw new TypeConversionException("'" + text + "' is not a time such as 250ms, 30s or 5m");
+      }
+      return Duration.of(
+          Long.parseLong(parts.group(1)), UNITS.getOrDefault(parts.group(2), ChronoUnit.SECONDS));
+    }
+  }
+
+  static final class Presets implements ITypeConverter<LoadOptions.Preset> {
+    @Override
+    public LoadOptions.Preset convert(String text) {
+      return choose(LoadOptions.Preset.values(), text);
+    }
+  }
+
+  static final class Protocols implements ITypeConverter<Load.Protocol> {
+    @Override
+    public Load.Protocol convert(String text) {
+      return choose(Load.Protocol.values(), text);
+    }
+  }
+
+  static final class CommitStyles implements ITypeConverter<Load.CommitStyle> {
+    @Override
+    public Load.CommitStyle convert(String text) {
+      return choose(Load.CommitStyle.values(), text);
+    }
+  }
+
+  private static <E extends Enum<E>> E choose(E[] choices, String text) {
+    List<String> names =
+        Arrays.stream(choices).map(e -> e.name().toLowerCase(Locale.ROOT)).toList();
+    if (!names.contains(text)) {
+      throw new TypeConversionException("'" + text + "' is not one of " + String.join(", ", names));
+    }
+    return choices[names.indexOf(text)];
+  }
+}

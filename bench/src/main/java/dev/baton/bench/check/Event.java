@@ -1,0 +1,34 @@
+package dev.baton.bench.check;
+
+import org.jspecify.annotations.Nullable;
+
+/** Something that a client saw happen to one partition. */
+public sealed interface Event {
+  /** The offset in {@link CommitAudited} of a group that has committed nothing. */
+  long NO_COMMIT = -1;
+
+  record Acknowledged(int message, long offset) implements Event {}
+
+  /** A consumer was given the partition, so it starts again from its group's commit. */
+  record Assigned(Reader reader) implements Event {}
+
+  /** A consumer got a record. The stamp is null if its checksum was wrong. */
+  record Read(Reader reader, long offset, @Nullable Stamp stamp) implements Event {}
+
+  record CommitSent(String group, long offset) implements Event {}
+
+  record CommitAcknowledged(String group, long offset) implements Event {}
+
+  /** The group's commit is about to be asked for. The answer must reflect all before this. */
+  record CommitAuditBegan(String group) implements Event {}
+
+  record CommitAudited(String group, long offset) implements Event {}
+
+  /** The end offset is about to be asked for. The answer must reflect all before this. */
+  record EndAuditBegan() implements Event {}
+
+  record EndAudited(long offset) implements Event {}
+
+  /** The group subscribes to the partition, has had time to read it all, and has stopped. */
+  record Finished(String group) implements Event {}
+}

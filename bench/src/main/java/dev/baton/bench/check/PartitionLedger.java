@@ -1,0 +1,71 @@
+package dev.baton.bench.check;
+
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+
+/** The record of one partition. Every event passes every check as it arrives. Thread-safe. */
+public final class PartitionLedger {
+  private final List<Check> checks =
+      List.of(
+          new IntactPayloads(),
+          new NothingUnsent(),
+          new OneValuePerOffset(),
+          new NoDuplicates(),
+          new NoGaps(),
+          new ProducerOrder(),
+          new AcknowledgedIsRead(),
+          new SteadyPositions(),
+          new CommitsKept(),
+          new EndNeverFalls(),
+          new GroupsReachTheEnd());
+
+  private final TopicPartition name;
+  private final int index;
+  private final Violations violations;
+  private final History history;
+
+  public PartitionLedger(TopicPartition name, int index, Violations violations) {
+    this.name = name;
+    this.index = index;
+    this.violations = violations;
+    this.history = new History(index);
+  }
+
+  public TopicPartition name() {
+    return name;
+  }
+
+  /** Its place among all the run's partitions. */
+  public int index() {
+    return index;
+  }
+
+  /** Records a send, and returns the message's number. */
+  public synchronized int nextMessage() {
+    return history.nextMessage();
+  }
+
+  public synchronized void record(Event event) {
+    for (Check check : checks) {
+      String breach = check.inspect(event, history);
+      if (breach != null) {
+        violations.add(check.getClass().getSimpleName(), name + ": " + breach);
+      }
+    }
+    history.apply(event);
+  }
+
+  public synchronized int sent() {
+    return history.sent();
+  }
+
+  /** One past the highest offset that the group has read. */
+  public synchronized long readEnd(String group) {
+    return history.group(group).readEnd();
+  }
+
+  /** How many offsets, known to exist, lie beyond what the group has read. */
+  public synchronized long lag(String group) {
+    return Math.max(0, history.end() - readEnd(group));
+  }
+}

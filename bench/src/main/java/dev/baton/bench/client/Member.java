@@ -1,0 +1,195 @@
+package dev.baton.bench.client;
+
+import dev.baton.bench.check.Event;
+import dev.baton.bench.check.PartitionLedger;
+import dev.baton.bench.check.Reader;
+import dev.baton.bench.check.Stamp;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
+
+/** One member of a group, on a thread of its own: it polls, records and commits. */
+public final class Member {
+  static final Duration POLL = Duration.ofMillis(100);
+
+  /** An async commit's answer is seen only between polls, so a long one would add to its time. */
+  private static final Duration POLL_WHILE_COMMITTING = Duration.ofMillis(2);
+
+  /** A lagging member reads one message for every so many that are acknowledged. */
+  private static final int LAG_FACTOR = 10;
+
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Group group;
+  private final Reader reader;
+  private final Consumer<byte[], byte[]> consumer;
+  private final Recorder recorder;
+  private final Commits commits;
+  private final Set<TopicPartition> owned = ConcurrentHashMap.newKeySet();
+  private volatile boolean joined;
+  private volatile boolean holdingBack;
+  private volatile boolean stopping;
+  private volatile boolean aborted;
+  private long read;
+
+  public Member(Group group, int number, Consumer<byte[], byte[]> consumer, Recorder recorder) {
+    this.group = group;
+    this.reader = new Reader(group.name(), number);
+    this.consumer = consumer;
+    this.recorder = recorder;
+    this.commits = new Commits(consumer, group.name(), recorder);
+    this.holdingBack = group.lagging();
+  }
+
+  public Thread start() {
+    return recorder.startThread(group.name() + "-" + reader.member(), this::run);
+  }
+
+  public boolean hasJoined() {
+    return joined;
+  }
+
+  public int ownedPartitions() {
+    return owned.size();
+  }
+
+  /** Lets a lagging member read at full speed. */
+  public void catchUp() {
+    holdingBack = false;
+  }
+
+  /** Makes it commit what it has read, and end. */
+  public void stop() {
+    stopping = true;
+  }
+
+  /** Makes it end without waiting for any broker. */
+  public void abort() {
+    aborted = true;
+    stopping = true;
+    consumer.wakeup();
+  }
+
+  private void run() {
+    try {
+      consumer.subscribe(group.topics().stream().map(Topic::name).toList(), new Rebalances());
+      long commitAtNanos = 0;
+      while (!stopping) {
+        if (group.lagging()) {
+          pace();
+        }
+        Duration timeout = commits.awaitsAnswer() ? POLL_WHILE_COMMITTING : POLL;
+        deliver(poll(consumer, timeout, reader, recorder));
+        if (recorder.clock.nowNanos() >= commitAtNanos) {
+          commits.commit(group.commitsAsync());
+          commitAtNanos = recorder.clock.nowNanos() + group.commitIntervalNanos();
+        }
+      }
+      commitBeforeLetGo();
+    } finally {
+      leave();
+    }
+  }
+
+  /** Polls once. A failure is recorded, and returns nothing. */
+  static ConsumerRecords<byte[], byte[]> poll(
+      Consumer<byte[], byte[]> consumer, Duration timeout, Reader reader, Recorder recorder) {
+    try {
+      return consumer.poll(timeout);
+    } catch (WakeupException _) {
+      return ConsumerRecords.empty();
+    } catch (KafkaException | IllegalStateException e) { // The latter for an unexpected error code.
+      recorder.error("poll", reader, e);
+      LockSupport.parkNanos(POLL.toNanos());
+      return ConsumerRecords.empty();
+    }
+  }
+
+  /** A paused member still polls, so it stays in its group however far behind it is. */
+  private void pace() {
+    if (holdingBack && read * LAG_FACTOR >= recorder.acknowledged.sum()) {
+      consumer.pause(consumer.assignment());
+    } else {
+      consumer.resume(consumer.paused());
+    }
+  }
+
+  private void deliver(ConsumerRecords<byte[], byte[]> records) {
+    long nowNanos = recorder.clock.nowNanos();
+    for (TopicPartition name : records.partitions()) {
+      PartitionLedger partition = recorder.partition(name);
+      long firstUnread = partition.readEnd(group.name());
+      for (ConsumerRecord<byte[], byte[]> record : records.records(name)) {
+        Stamp stamp = recorder.recordRead(partition, reader, record);
+        // What is read again after a rebalance was delivered already.
+        if (stamp != null && !group.lagging() && record.offset() >= firstUnread) {
+          long dueNanos = stamp.dueNanos();
+          recorder.deliveryWaits.record(partition.index(), dueNanos, nowNanos - dueNanos);
+        }
+      }
+    }
+    read += records.count();
+    recorder.read.add(records.count());
+    commits.advance(records.nextOffsets());
+  }
+
+  private void commitBeforeLetGo() {
+    if (!aborted) {
+      commits.commit(false);
+    }
+  }
+
+  private void leave() {
+    commits.forget(owned);
+    try {
+      consumer.close(CloseOptions.timeout(aborted ? Duration.ZERO : LEAVE_TIMEOUT));
+    } catch (KafkaException e) {
+      recorder.error("close", reader, e);
+    }
+  }
+
+  private final class Rebalances implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      partitions.forEach(name -> recorder.partition(name).record(new Event.Assigned(reader)));
+      owned.addAll(partitions);
+      joined = true;
+      report("assigned", partitions);
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      commitBeforeLetGo();
+      letGo(partitions);
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> partitions) {
+      letGo(partitions);
+      report("lost", partitions);
+    }
+
+    private void letGo(Collection<TopicPartition> partitions) {
+      commits.forget(partitions);
+      partitions.forEach(owned::remove);
+    }
+
+    /** Forming the group and breaking it up are the bench's own doing. */
+    private void report(String kind, Collection<TopicPartition> partitions) {
+      if (!stopping && recorder.clock.isTimed(recorder.clock.nowNanos())) {
+        recorder.rebalances.add(
+            "rebalance: partitions " + kind, reader + ": " + partitions.size() + " partitions");
+      }
+    }
+  }
+}
