@@ -1,0 +1,140 @@
+package dev.baton.sim;
+
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.sim.client.Clients;
+import dev.baton.sim.client.Committer;
+import dev.baton.sim.client.MoveAdmin;
+import dev.baton.sim.client.Producer;
+import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The liveness half of a run: what a healed realm must achieve, each part in bounded time. */
+final class Recovery {
+  private final Scenario scenario;
+  private final Realm realm;
+  private final Clients clients;
+
+  Recovery(Scenario scenario) {
+    this.scenario = scenario;
+    realm = scenario.realm();
+    clients = scenario.clients();
+  }
+
+  void demand(List<Producer> producers, List<Committer> committers) {
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+    scenario.drain(producers);
+    demand("every request is answered", () -> firstOf(scenario.checks().answers.owed()));
+    scenario.insist("list topics", new TopicAdmin(clients)::list, Replies::isOk);
+    clients.partitions().forEach(partition -> scenario.write(partition, 1));
+    demand("the move ends", this::unfinishedMove);
+    demand("status is clean", this::problem);
+    clients.partitions().forEach(this::readBackFromEveryMember);
+    for (Committer committer : committers) {
+      if (clients.partitions().contains(committer.partition())) {
+        scenario.insist("fetch a commit", committer::fetch, Committer.Result::isOk);
+        scenario.insist("commit", committer::commit, Committer.Result::isOk);
+      }
+    }
+  }
+
+  private void demand(String goal, Supplier<@Nullable Object> obstacle) {
+    realm.demand(goal, Scenario.STEP_LIMIT_MS, obstacle);
+  }
+
+  private @Nullable Object unfinishedMove() {
+    Incarnation server = scenario.anyServer();
+    Optional<Optional<MoveStatus>> answer =
+        scenario.ask(
+            server,
+            (via, next) ->
+                via.ask(
+                    "move status", (it, done) -> it.operator().moveStatus(done), _ -> {}, next));
+    if (answer.isEmpty()) {
+      return server + " gave no move status";
+    }
+    MoveStatus move = answer.orElseThrow().orElse(null);
+    if (move == null) {
+      return null;
+    }
+    if (move.state().equals("paused")) {
+      var admin = new MoveAdmin(clients);
+      scenario.<Reply>ask(
+          server, (via, next) -> admin.order(via, "resume move", Operator::resumeMove, next));
+      return move;
+    }
+    int unstarted = move.state().equals("cancelled") ? move.planned() : 0;
+    return move.confirmed() && move.released() + unstarted == move.total() ? null : move;
+  }
+
+  /** Believes a clean status only if every node's routes bear it out. */
+  private @Nullable Object problem() {
+    for (Incarnation server : realm.serving()) {
+      RealmStatus status = server.operator().status();
+      if (status.unavailable() > 0 || status.degraded() > 0) {
+        return "%s has %d unavailable and %d degraded, such as %s"
+            .formatted(server, status.unavailable(), status.degraded(), firstOf(status.problems()));
+      }
+      for (PartitionId partition : realmPartitions()) {
+        Route route = server.broker().route(partition);
+        if (route == null || !isSettled(route)) {
+          return "%s reports nothing amiss, but has %s as {%s}"
+              .formatted(server, partition, route == null ? "" : Trace.text(route));
+        }
+      }
+    }
+    return null;
+  }
+
+  private List<PartitionId> realmPartitions() {
+    List<PartitionId> partitions = new ArrayList<>(clients.partitions());
+    partitions.add(PartitionId.CATALOG);
+    for (int shard = 0; shard < PartitionId.GROUP_SHARDS; shard++) {
+      partitions.add(new PartitionId(PartitionId.GROUPS_TOPIC, shard));
+    }
+    return partitions;
+  }
+
+  private boolean isSettled(Route route) {
+    List<Member> running = realm.serving().stream().map(Incarnation::member).toList();
+    return route.getOpen()
+        && !route.getUnreleased()
+        && !route.hasPlanned()
+        && running.containsAll(route.getLeg().getMembersList());
+  }
+
+  private void readBackFromEveryMember(PartitionId partition) {
+    int members = scenario.route(partition).getLeg().getMembersCount();
+    for (int seat = 0; seat < members; seat++) {
+      int rank = seat;
+      scenario.readAll(partition, () -> memberAt(partition, rank));
+    }
+  }
+
+  /** Looked up afresh for each read, as a repair that is under way may still change the members. */
+  private Incarnation memberAt(PartitionId partition, int rank) {
+    List<Member> members = scenario.route(partition).getLeg().getMembersList();
+    Machine machine = realm.machine(members.get(rank % members.size()).getNode());
+    scenario.runUntil("a member serves", () -> realm.serving().contains(machine.process()));
+    return Objects.requireNonNull(machine.process());
+  }
+
+  private static @Nullable Object firstOf(List<?> list) {
+    return list.isEmpty() ? null : list.getFirst();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.proto.Reply;
+import dev.baton.sim.client.Committer;
+import dev.baton.sim.client.MoveAdmin;
+import dev.baton.sim.client.Workload;
+import dev.baton.sim.fault.FaultBound;
+import dev.baton.sim.fault.Storm;
+import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Trace;
+import dev.baton.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: storms and recoveries in turn, and sometimes the old cluster's retirement. */
+public final class Simulation {
+  /** The same seed always gives the same outcome, on the same code. */
+  public record Outcome(
+      long seed,
+      @Nullable Violation violation,
+      long traceHash,
+      long simulatedMs,
+      long events,
+      SortedMap<String, Long> counts) {}
+
+  /** How long a realm that has lost too many disks is watched for a fork. */
+  private static final long AFTERMATH_MS = 6_000;
+
+  private final Dice dice;
+  private final Scenario scenario;
+  private final Realm realm;
+  private final List<Committer> committers = new ArrayList<>();
+
+  private Simulation(long seed, Trace.@Nullable Log log) {
+    dice = new Dice(seed);
+    scenario = new Scenario(Layout.random(dice), dice.fork(), log);
+    realm = scenario.realm();
+  }
+
+  public static Outcome run(long seed, Trace.@Nullable Log log) {
+    var simulation = new Simulation(seed, log);
+    Violation violation = null;
+    try {
+      simulation.play();
+    } catch (Violation e) {
+      violation = e;
+    } catch (RuntimeException e) {
+      violation = new Violation("NoException", e.toString(), e);
+    }
+    Realm realm = simulation.realm;
+    return new Outcome(
+        seed,
+        violation,
+        realm.trace().hash(),
+        realm.timeline().nowMs(),
+        realm.timeline().eventCount(),
+        realm.trace().counts());
+  }
+
+  private void play() {
+    realm.boot();
+    scenario.createTopic("a", dice.between(1, 3));
+    if (dice.chance(0.1)) {
+      goBeyondTheBound();
+      return;
+    }
+    var bound = new FaultBound(realm, dice.fork(), false);
+    boolean mayRetire = dice.chance(0.3);
+    for (int storms = dice.spread(1, 3); storms > 0; storms--) {
+      Workload workload = storm(bound, mayRetire);
+      workload.stop();
+      committers.addAll(workload.committers());
+      new Recovery(scenario).demand(workload.producers(), committers);
+    }
+    if (mayRetire && !realm.isRetired(NEW)) {
+      retireTheOldCluster();
+    }
+  }
+
+  /** Partitions may stop for good, so nothing is demanded of them but that no check fails. */
+  private void goBeyondTheBound() {
+    realm.trace().count("run: beyond the fault bound");
+    storm(new FaultBound(realm, dice.fork(), true), false);
+    scenario.runFor(AFTERMATH_MS);
+  }
+
+  private Workload storm(FaultBound bound, boolean mayRetire) {
+    var workload = new Workload(scenario.clients());
+    var storm = new Storm(realm, dice.fork(), bound);
+    workload.start();
+    scenario.runFor(dice.spread(1, 1_500));
+    scenario.clients().setFlaky(true);
+    workload.meddle(mayRetire);
+    storm.rage(dice.between(1_000, 10_000));
+    scenario.clients().setFlaky(false);
+    realm.heal();
+    return workload;
+  }
+
+  private void retireTheOldCluster() {
+    var admin = new MoveAdmin(scenario.clients());
+    var everything = new MoveRequest(OLD, NEW, List.of(), 0, 0);
+    realm.demand(
+        "the old cluster retires",
+        Scenario.STEP_LIMIT_MS,
+        () -> {
+          // A refusal is no matter here: the same move may have finished already.
+          scenario.<Reply>ask(
+              scenario.anyServer(),
+              (via, next) ->
+                  admin.order(
+                      via, "start move", (it, done) -> it.startMove(everything, done), next));
+          scenario.runFor(dice.spread(10, 2_000));
+          var reply =
+              scenario.<Reply>ask(
+                  scenario.anyServer(), (via, next) -> admin.retire(via, OLD, next));
+          return realm.isRetired(OLD) ? null : reply;
+        });
+    scenario.runFor(dice.spread(1, 1_000));
+    realm.trace().count("run: cold restart after retirement");
+    realm.machines().forEach(Machine::powerOff);
+    realm.heal();
+    new Recovery(scenario).demand(List.of(), committers);
+  }
+}

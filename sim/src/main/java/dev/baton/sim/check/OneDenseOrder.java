@@ -1,0 +1,73 @@
+package dev.baton.sim.check;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.sim.world.Trace;
+import dev.baton.sim.world.Violation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * All acknowledgements and reads agree on one order: one batch at each offset, one offset for each
+ * batch, no gap within a read, and no batch that nobody sent.
+ */
+final class OneDenseOrder {
+  private final Map<ByteString, Sent> sent = new HashMap<>();
+  private final Map<ByteString, Long> offsets = new HashMap<>();
+  private final Map<PartitionId, TreeMap<Long, Sent>> logs = new HashMap<>();
+
+  void sent(Sent batch) {
+    sent.put(batch.payload(), batch);
+  }
+
+  void placed(Sent batch, long offset) {
+    Long known = offsets.putIfAbsent(batch.payload(), offset);
+    if (known != null) {
+      Violation.unless(
+          known == offset,
+          this,
+          () -> "%s has %s at both %d and %d".formatted(batch.partition(), batch, known, offset));
+      return;
+    }
+    var log = logs.computeIfAbsent(batch.partition(), _ -> new TreeMap<>());
+    var before = log.lowerEntry(offset + batch.count());
+    if (before != null) {
+      Violation.unless(
+          before.getKey() + before.getValue().count() <= offset,
+          this,
+          () ->
+              "%s has %s at %d, which overlaps %s at %d"
+                  .formatted(batch.partition(), batch, offset, before.getValue(), before.getKey()));
+    }
+    log.put(offset, batch);
+  }
+
+  /** Checks that the batches hold the offset and then follow one another. */
+  void dense(PartitionId partition, long offset, List<Batch> batches) {
+    for (int i = 0; i < batches.size(); i++) {
+      Batch batch = batches.get(i);
+      long base = batch.getBaseOffset();
+      Violation.unless(
+          i == 0
+              ? base <= offset && offset < base + batch.getCount()
+              : base == batches.get(i - 1).getBaseOffset() + batches.get(i - 1).getCount(),
+          this,
+          () -> "a read of %s from %d is not dense at %d".formatted(partition, offset, base));
+    }
+  }
+
+  /** Finds who sent a batch that was read. */
+  Sent identify(PartitionId partition, Batch batch) {
+    Sent original = sent.get(batch.getPayload());
+    if (original == null
+        || !original.partition().equals(partition)
+        || original.count() != batch.getCount()) {
+      throw new Violation(
+          "OneDenseOrder", "nobody sent {%s} to %s".formatted(Trace.text(batch), partition));
+    }
+    return original;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.baton.sim.check;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.model.PartitionId;
+
+/**
+ * A batch that a client made. No two are alike, and its payload spells out which one it is.
+ *
+ * @param writer the client that made it
+ * @param serial its place among that client's batches
+ * @param ordered whether the client is idempotent, and so was promised that order
+ */
+public record Sent(
+    PartitionId partition, int writer, int serial, boolean ordered, int count, ByteString payload) {
+
+  public static Sent of(
+      PartitionId partition, int writer, int serial, boolean ordered, int count, int padding) {
+    var payload = ByteString.copyFromUtf8(name(writer, serial) + ".".repeat(padding));
+    return new Sent(partition, writer, serial, ordered, count, payload);
+  }
+
+  private static String name(int writer, int serial) {
+    return "w" + writer + "#" + serial;
+  }
+
+  @Override
+  public String toString() {
+    return name(writer, serial) + " of " + count + " records";
+  }
+}

@@ -1,0 +1,93 @@
+package dev.baton.sim.client;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Topic;
+import dev.baton.sim.check.Checks;
+import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Realm;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * What all clients share: the way to reach nodes, the checks, and the topics that they have seen.
+ */
+public final class Clients {
+  private static final int PATIENT_TIMEOUT_MS = 5_000;
+  private static final int RECONNECT_MS = 100;
+
+  private final Realm realm;
+  private final Checks checks;
+  private final Dice dice;
+  private final Map<PartitionId, String> topicNames = new LinkedHashMap<>();
+  private int lastSerial;
+  private boolean flaky;
+
+  public Clients(Realm realm, Checks checks, Dice dice) {
+    this.realm = realm;
+    this.checks = checks;
+    this.dice = dice;
+  }
+
+  /** Flaky clients lose some replies, and some of them give up early. */
+  public void setFlaky(boolean flaky) {
+    this.flaky = flaky;
+  }
+
+  public Connection connectTo(Incarnation server) {
+    boolean hasty = flaky && dice.chance(0.7);
+    return new Connection(this, server, hasty ? dice.spread(20, 3_000) : PATIENT_TIMEOUT_MS);
+  }
+
+  /** Connects to any node that serves, as soon as there is one. */
+  public void connect(Consumer<Connection> connected) {
+    List<Incarnation> serving = realm.serving();
+    if (serving.isEmpty()) {
+      realm.timeline().afterMs(RECONNECT_MS, () -> connect(connected));
+    } else {
+      connected.accept(connectTo(dice.pick(serving)));
+    }
+  }
+
+  /** Notes a topic that some node's catalog has shown. From now on it must not vanish. */
+  public void discover(Topic topic) {
+    for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+      topicNames.put(new PartitionId(topic.getNumber(), index), topic.getName());
+    }
+  }
+
+  /** The partitions seen so far, but for those that somebody has asked to delete. */
+  public List<PartitionId> partitions() {
+    List<PartitionId> partitions = new ArrayList<>(topicNames.keySet());
+    partitions.removeIf(checks.errors::isDoomed);
+    return partitions;
+  }
+
+  public String topicName(PartitionId partition) {
+    return topicNames.getOrDefault(partition, "");
+  }
+
+  /** A number that no other client has drawn. */
+  int nextSerial() {
+    return ++lastSerial;
+  }
+
+  boolean losesReply() {
+    return flaky && dice.chance(0.02);
+  }
+
+  Realm realm() {
+    return realm;
+  }
+
+  Checks checks() {
+    return checks;
+  }
+
+  Dice dice() {
+    return dice;
+  }
+}

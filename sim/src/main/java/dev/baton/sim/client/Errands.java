@@ -1,0 +1,101 @@
+package dev.baton.sim.client;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Broker.Reading;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Trim;
+import dev.baton.sim.check.Checks;
+import dev.baton.sim.check.Sent;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Single requests to a partition, each with its check. None is retried here. */
+public final class Errands {
+  private final Clients clients;
+  private final Checks checks;
+
+  public Errands(Clients clients) {
+    this.clients = clients;
+    checks = clients.checks();
+  }
+
+  /** Asks for the start and end offsets. */
+  public void barrier(Connection through, PartitionId partition, Consumer<Optional<Reply>> next) {
+    long knownEnd = checks.ends.known(partition);
+    through.call(
+        partition,
+        new About(partition, "barrier", "after " + knownEnd),
+        Requests.BARRIER,
+        reply -> {
+          if (Replies.isOk(reply)) {
+            checks.ends.confirmed(partition, knownEnd, reply.getOffset());
+            checks.errors.startsAt(partition, reply.getStartOffset());
+          } else {
+            checks.errors.refused(partition, reply.getStatus(), "a barrier");
+          }
+        },
+        next);
+  }
+
+  /** The offset must not lie beyond an end that some client has been shown. */
+  public void read(
+      Connection through,
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      Consumer<Optional<Reading>> next) {
+    through.<Reading>ask(
+        new About(partition, "read", offset),
+        (server, done) -> {
+          Broker broker = server.broker();
+          through.ifKnown(
+              partition,
+              () -> broker.read(partition, offset, maxBytes, done),
+              status -> done.accept(new Reading(status, List.of(), 0, 0)));
+        },
+        reading -> checks.read(partition, offset, reading),
+        next);
+  }
+
+  /** Sends one batch without idempotence, once. */
+  void writeOnce(Connection through, PartitionId partition, Consumer<Optional<Reply>> next) {
+    Sent batch = Batches.make(clients, partition, clients.nextSerial(), 0, false);
+    through.call(
+        partition,
+        new About(partition, "write once", batch),
+        Requests.write(Entry.newBuilder().setRecords(Batches.records(batch))),
+        reply -> {
+          Status status = reply.getStatus();
+          if (status == Status.OK) {
+            checks.placed(batch, reply.getOffset());
+            return;
+          }
+          checks.errors.refused(partition, status, batch);
+          if (status == Status.NO_LEADER || status == Status.OVERLOADED) {
+            checks.refused(batch);
+          }
+        },
+        next);
+  }
+
+  void trim(
+      Connection through, PartitionId partition, long before, Consumer<Optional<Reply>> next) {
+    checks.errors.trimAsked(partition, before);
+    through.call(
+        partition,
+        new About(partition, "trim", before),
+        Requests.write(Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(before))),
+        reply -> {
+          if (!Replies.isOk(reply)) {
+            checks.errors.refused(partition, reply.getStatus(), "a trim to " + before);
+          }
+        },
+        next);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.baton.sim.client;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.sim.world.Dice;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** An operator who never looks before acting, so any command may come in any phase of a move. */
+public final class MoveAdmin {
+  /** One command to a node's {@link Operator}. */
+  public interface Command extends BiConsumer<Operator, Consumer<Reply>> {}
+
+  private final Clients clients;
+  private final Dice dice;
+
+  public MoveAdmin(Clients clients) {
+    this.clients = clients;
+    dice = clients.dice();
+  }
+
+  public void order(
+      Connection through, String name, Command command, Consumer<Optional<Reply>> next) {
+    through.<Reply>ask(
+        name,
+        (server, done) -> command.accept(server.operator(), done),
+        reply -> {
+          if (Replies.isOk(reply)) {
+            clients.realm().trace().count("operator: " + name);
+          }
+        },
+        next);
+  }
+
+  /** Takes "yes" at its word: the cluster is destroyed at once. */
+  public void retire(Connection through, String cluster, Consumer<Optional<Reply>> next) {
+    order(
+        through,
+        "retire",
+        (operator, done) ->
+            operator.retire(
+                cluster,
+                reply -> {
+                  if (Replies.isOk(reply)) {
+                    clients.realm().retired(cluster);
+                  }
+                  done.accept(reply);
+                }),
+        next);
+  }
+
+  void doSomething(Connection through, boolean mayRetire, Consumer<Optional<Reply>> next) {
+    switch (dice.nextInt(mayRetire ? 12 : 10)) {
+      case 0 -> order(through, "pause move", Operator::pauseMove, next);
+      case 1, 2 -> order(through, "resume move", Operator::resumeMove, next);
+      case 3 -> order(through, "cancel move", Operator::cancelMove, next);
+      case 4, 5 -> order(through, "move back", Operator::moveBack, next);
+      case 6 -> start(through, NEW, OLD, next);
+      case 7, 8, 9 -> start(through, OLD, NEW, next);
+      default -> retire(through, dice.chance(0.8) ? OLD : NEW, next);
+    }
+  }
+
+  void start(Connection through, String from, String to, Consumer<Optional<Reply>> next) {
+    var request =
+        new MoveRequest(
+            from,
+            to,
+            dice.chance(0.6) ? List.of() : List.of(dice.pick(List.of("a", "b", "*"))),
+            dice.nextBoolean() ? 0 : dice.spread(10, 1_000),
+            dice.nextBoolean() ? 0 : dice.spread(100_000, 10_000_000));
+    clients.realm().trace().headline("ask " + through.server() + " for " + request);
+    order(through, "start move", (operator, done) -> operator.startMove(request, done), next);
+  }
+}

@@ -1,0 +1,172 @@
+package dev.baton.sim.client;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.check.Checks;
+import dev.baton.sim.check.Sent;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An idempotent producer on one partition. It has up to five batches in flight. After any failure
+ * it connects to another node, and sends all that are unacknowledged again, for as long as it
+ * takes.
+ */
+public final class Producer {
+  private static final int MAX_IN_FLIGHT = 5;
+
+  private static final class Flight {
+    final Sent batch;
+    final int epoch;
+    final int firstSequence;
+    boolean acknowledged;
+
+    Flight(Sent batch, int epoch, int firstSequence) {
+      this.batch = batch;
+      this.epoch = epoch;
+      this.firstSequence = firstSequence;
+    }
+  }
+
+  private final Clients clients;
+  private final Checks checks;
+  private final PartitionId partition;
+  private final int writer;
+  private final Deque<Flight> window = new ArrayDeque<>();
+  private OptionalLong producerId = OptionalLong.empty();
+  private @Nullable Connection connection;
+  private boolean connecting;
+  private int epoch;
+  private int nextSequence;
+  private int nextSerial;
+  private String lastFailure = "none";
+
+  public Producer(Clients clients, PartitionId partition) {
+    this.clients = clients;
+    this.partition = partition;
+    checks = clients.checks();
+    writer = clients.nextSerial();
+  }
+
+  /** Sends new batches, as many of them as the window has room for. */
+  public void produce(int batches) {
+    for (int i = 0; i < batches && window.size() < MAX_IN_FLIGHT; i++) {
+      Sent batch = Batches.make(clients, partition, writer, nextSerial++, true);
+      var flight = new Flight(batch, epoch, nextSequence);
+      nextSequence += batch.count();
+      window.add(flight);
+      if (connection != null) {
+        send(connection, flight);
+      }
+    }
+    if (connection == null) {
+      reconnect();
+    }
+  }
+
+  /** Whether everything has been acknowledged, or no longer can be. */
+  public boolean isDrained() {
+    return window.isEmpty() || checks.errors.isDoomed(partition);
+  }
+
+  /** Starts its sequence over, as Kafka's clients do after some errors. */
+  void bumpEpochIfDrained() {
+    if (window.isEmpty()) {
+      epoch++;
+      nextSequence = 0;
+    }
+  }
+
+  @Override
+  public String toString() {
+    List<Sent> waiting = window.stream().map(flight -> flight.batch).toList();
+    return "a producer on %s waits for %s, last told: %s"
+        .formatted(partition, waiting, lastFailure);
+  }
+
+  private void reconnect() {
+    connection = null;
+    if (!connecting && !isDrained()) {
+      connecting = true;
+      int backoffMs = clients.dice().spread(1, 200);
+      clients.realm().timeline().afterMs(backoffMs, () -> clients.connect(this::resume));
+    }
+  }
+
+  private void resume(Connection fresh) {
+    if (producerId.isEmpty()) {
+      askForId(fresh);
+      return;
+    }
+    connecting = false;
+    connection = fresh;
+    window.stream().filter(flight -> !flight.acknowledged).forEach(flight -> send(fresh, flight));
+  }
+
+  private void askForId(Connection through) {
+    through.<OptionalLong>ask(
+        "producer id",
+        (server, done) -> done.accept(server.broker().nextProducerId()),
+        id -> id.ifPresent(value -> checks.producerIds.issued(through.server().id(), value)),
+        id -> {
+          producerId = id.orElse(OptionalLong.empty());
+          lastFailure = producerId.isEmpty() ? "no producer id" : lastFailure;
+          connecting = false;
+          reconnect();
+        });
+  }
+
+  private void send(Connection through, Flight flight) {
+    Records.Builder records =
+        Batches.records(flight.batch)
+            .setProducerId(producerId.orElseThrow())
+            .setProducerEpoch(flight.epoch)
+            .setFirstSequence(flight.firstSequence);
+    Request request = Requests.write(Entry.newBuilder().setRecords(records));
+    boolean followsAnAck = window.getFirst().batch.equals(flight.batch);
+    through.call(
+        partition,
+        new About(partition, "produce", flight.batch),
+        request,
+        reply -> check(flight, followsAnAck, reply),
+        reply -> settle(through, flight, reply));
+  }
+
+  private void check(Flight flight, boolean followsAnAck, Reply reply) {
+    Status status = reply.getStatus();
+    boolean current = flight.epoch == epoch;
+    switch (status) {
+      case OK -> checks.placed(flight.batch, reply.getOffset());
+      case SEQUENCE_GAP, OUT_OF_SEQUENCE -> {
+        boolean recent = nextSerial - flight.batch.serial() <= MAX_IN_FLIGHT;
+        checks.errors.sequenceError(flight.batch, status, followsAnAck && recent && current);
+      }
+      case STALE_PRODUCER_EPOCH -> checks.errors.sequenceError(flight.batch, status, current);
+      default -> checks.errors.refused(partition, status, flight.batch);
+    }
+  }
+
+  private void settle(Connection through, Flight flight, Optional<Reply> reply) {
+    if (reply.filter(Replies::isOk).isPresent()) {
+      clients.realm().trace().count("client: batches acknowledged");
+      flight.acknowledged = true;
+      while (!window.isEmpty() && window.getFirst().acknowledged) {
+        window.removeFirst();
+      }
+    } else if (through.equals(connection)) {
+      lastFailure =
+          reply.map(it -> it.getStatus().name()).orElse("nothing") + " by " + through.server();
+      reconnect();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.baton.sim.client;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import dev.baton.sim.check.Checks;
+import dev.baton.sim.world.Dice;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Creates, grows, configures and deletes topics. It has few names, so they are used again. */
+public final class TopicAdmin {
+  private static final List<String> NAMES = List.of("a", "b", "c");
+  private static final List<Integer> REPLICAS = List.of(-1, -1, 1, 3, 3, 5);
+  private static final int MAX_PARTITIONS = 3;
+
+  private final Clients clients;
+  private final Checks checks;
+  private final Dice dice;
+
+  public TopicAdmin(Clients clients) {
+    this.clients = clients;
+    checks = clients.checks();
+    dice = clients.dice();
+  }
+
+  public void create(
+      Connection through,
+      String name,
+      int partitions,
+      int replicas,
+      Consumer<Optional<Reply>> next) {
+    ask(
+        through,
+        "create " + name + " with " + partitions + " x " + replicas,
+        (server, done) ->
+            server.broker().topics().create(name, partitions, replicas, Map.of(), done),
+        next);
+  }
+
+  /** Learns of every topic, those whose creation was never acknowledged included. */
+  public void list(Connection through, Consumer<Optional<Reply>> next) {
+    ask(through, "list topics", (server, done) -> server.broker().topics().confirm(done), next);
+  }
+
+  void changeSomething(Connection through, Consumer<Optional<Reply>> next) {
+    String name = dice.pick(NAMES);
+    Topic topic = through.server().broker().catalog().topic(name);
+    double draw = dice.nextDouble();
+    if (topic == null || draw < 0.1) {
+      create(through, name, dice.between(1, MAX_PARTITIONS - 1), dice.pick(REPLICAS), next);
+    } else if (draw < 0.4) {
+      delete(through, topic, next);
+    } else if (draw < 0.55) {
+      shortenRetention(through, topic, next);
+    } else {
+      int partitions = Math.min(topic.getFirstLegsCount() + 1, MAX_PARTITIONS);
+      ask(
+          through,
+          "grow " + name + " to " + partitions,
+          (server, done) -> server.broker().topics().grow(topic, partitions, done),
+          next);
+    }
+  }
+
+  private void delete(Connection through, Topic topic, Consumer<Optional<Reply>> next) {
+    checks.errors.deletionAsked(topic.getNumber());
+    through.<Reply>ask(
+        "delete topic" + topic.getNumber(),
+        (server, done) -> server.broker().topics().delete(topic, done),
+        reply -> {
+          if (Replies.isOk(reply)) {
+            clients.realm().trace().count("client: topics deleted");
+            checks.deletions.deleted(topic.getNumber());
+          }
+        },
+        next);
+  }
+
+  private void shortenRetention(Connection through, Topic topic, Consumer<Optional<Reply>> next) {
+    checks.errors.retentionAsked(topic.getNumber());
+    TopicSetting setting =
+        dice.nextBoolean() ? TopicSetting.RETENTION_MS : TopicSetting.RETENTION_BYTES;
+    Map<String, String> set = Map.of(setting.key, Integer.toString(dice.spread(100, 5_000)));
+    ask(
+        through,
+        "configure " + topic.getName() + " with " + set,
+        (server, done) -> server.broker().topics().configure(topic, set, List.of(), done),
+        next);
+  }
+
+  private void ask(
+      Connection through,
+      String name,
+      Connection.Call<Reply> call,
+      Consumer<Optional<Reply>> next) {
+    Broker broker = through.server().broker();
+    through.ask(name, call, _ -> broker.catalog().topics().forEach(clients::discover), next);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.baton.sim.client;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Timeline;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Runs a random crowd of clients on every partition, from {@link #start} until {@link #stop}. */
+public final class Workload {
+  private static final int DISCOVERY_MS = 20;
+
+  /** One turn of a client. It reports whether its connection is worth keeping. */
+  private interface Step extends BiConsumer<Connection, Consumer<Boolean>> {}
+
+  private final Clients clients;
+  private final Timeline timeline;
+  private final Dice dice;
+  private final Errands errands;
+  private final int paceMs;
+  private final Set<PartitionId> crowded = new HashSet<>();
+  private final List<Producer> producers = new ArrayList<>();
+  private final List<Committer> committers = new ArrayList<>();
+  private boolean running;
+
+  public Workload(Clients clients) {
+    this.clients = clients;
+    timeline = clients.realm().timeline();
+    dice = clients.dice();
+    errands = new Errands(clients);
+    paceMs = dice.spread(40, 600);
+  }
+
+  /** Starts producers, readers and committers. */
+  public void start() {
+    running = true;
+    every(DISCOVERY_MS, () -> running, () -> clients.partitions().forEach(this::crowd));
+  }
+
+  /** Adds operators, who move the realm about and change its topics. */
+  public void meddle(boolean mayRetire) {
+    if (dice.chance(0.5)) {
+      var topics = new TopicAdmin(clients);
+      loop(
+          dice.spread(300, 3_000),
+          () -> running,
+          (via, next) -> topics.changeSomething(via, ok(next)));
+    }
+    if (dice.chance(0.85)) {
+      var moves = new MoveAdmin(clients);
+      int gapMs = dice.spread(200, 6_000);
+      clients.connect(via -> moves.start(via, Layout.OLD, Layout.NEW, _ -> {}));
+      loop(gapMs, () -> running, (via, next) -> moves.doSomething(via, mayRetire, ok(next)));
+    }
+  }
+
+  /** No new work starts. Producers carry on until their batches are acknowledged. */
+  public void stop() {
+    running = false;
+  }
+
+  public List<Producer> producers() {
+    return producers;
+  }
+
+  public List<Committer> committers() {
+    return committers;
+  }
+
+  private void crowd(PartitionId partition) {
+    if (!crowded.add(partition)) {
+      return;
+    }
+    BooleanSupplier wanted = () -> running && !clients.checks().errors.isDoomed(partition);
+    for (int i = dice.between(0, 2); i > 0; i--) {
+      addProducer(partition, wanted);
+    }
+    for (int i = dice.between(0, 2); i > 0; i--) {
+      loop(paceMs, wanted, new Reader(clients, partition)::fetch);
+    }
+    if (dice.chance(0.7)) {
+      loop(paceMs, wanted, (via, next) -> errands.barrier(via, partition, ok(next)));
+    }
+    if (dice.chance(0.4)) {
+      // This one outlives the topic, to see that a deleted one takes no writes.
+      loop(2 * paceMs, () -> running, (via, next) -> errands.writeOnce(via, partition, ok(next)));
+    }
+    if (dice.chance(0.25)) {
+      loop(10 * paceMs, wanted, (via, next) -> trimSome(via, partition, next));
+    }
+    for (int i = dice.between(-1, 2); i > 0; i--) {
+      var committer = new Committer(clients, partition, dice.between(0, 1));
+      committers.add(committer);
+      loop(2 * paceMs, wanted, (via, next) -> committer.commit(via, succeeded(next)));
+      loop(2 * paceMs, wanted, (via, next) -> committer.fetch(via, succeeded(next)));
+    }
+  }
+
+  /** Producers come and go, so that new ones meet every phase and ask for ids throughout. */
+  private void addProducer(PartitionId partition, BooleanSupplier wanted) {
+    var producer = new Producer(clients, partition);
+    producers.add(producer);
+    int lifetimeMs = dice.spread(500, 30_000);
+    long endMs = timeline.nowMs() + lifetimeMs;
+    every(
+        paceMs,
+        () -> wanted.getAsBoolean() && timeline.nowMs() < endMs,
+        () -> {
+          if (dice.chance(0.02)) {
+            producer.bumpEpochIfDrained();
+          }
+          producer.produce(dice.spread(1, 5));
+        });
+    timeline.afterMs(
+        lifetimeMs,
+        () -> {
+          if (wanted.getAsBoolean()) {
+            addProducer(partition, wanted);
+          }
+        });
+  }
+
+  private void trimSome(Connection via, PartitionId partition, Consumer<Boolean> next) {
+    long end = clients.checks().ends.known(partition);
+    errands.trim(via, partition, dice.chance(0.2) ? end : dice.nextLong(end + 1), ok(next));
+  }
+
+  private void every(int meanGapMs, BooleanSupplier wanted, Runnable action) {
+    afterPause(
+        meanGapMs,
+        wanted,
+        () -> {
+          action.run();
+          every(meanGapMs, wanted, action);
+        });
+  }
+
+  /** Repeats a step, through one node until it fails or a whim picks another. */
+  private void loop(int meanGapMs, BooleanSupplier wanted, Step step) {
+    clients.connect(via -> loopThrough(via, meanGapMs, wanted, step));
+  }
+
+  private void loopThrough(Connection via, int meanGapMs, BooleanSupplier wanted, Step step) {
+    Consumer<Boolean> next =
+        keep -> {
+          if (keep && dice.chance(0.8)) {
+            loopThrough(via, meanGapMs, wanted, step);
+          } else {
+            loop(meanGapMs, wanted, step);
+          }
+        };
+    afterPause(meanGapMs, wanted, () -> step.accept(via, next));
+  }
+
+  private void afterPause(int meanMs, BooleanSupplier wanted, Runnable action) {
+    timeline.afterMicros(
+        dice.nextLong(2_000L * meanMs),
+        () -> {
+          if (wanted.getAsBoolean()) {
+            action.run();
+          }
+        });
+  }
+
+  private static Consumer<Optional<Reply>> ok(Consumer<Boolean> next) {
+    return reply -> next.accept(reply.filter(Replies::isOk).isPresent());
+  }
+
+  private static Consumer<Optional<Committer.Result>> succeeded(Consumer<Boolean> next) {
+    return result -> next.accept(result.filter(Committer.Result::isOk).isPresent());
+  }
+}

@@ -1,0 +1,23 @@
+package dev.baton.sim.fault;
+
+/** The kinds of fault. Each storm draws its own mix of them. */
+enum Fault {
+  BAD_WEATHER,
+  ISOLATE_NODE,
+  CUT_PAIR,
+  CUT_LINK,
+  SPLIT,
+  STALL,
+  RESET_CONNECTION,
+  PAUSE,
+  CLOCK_JUMP,
+  SLOW_DISK,
+  FAILING_DISK,
+  KILL,
+  POWER_LOSS,
+  CLUSTER_CRASH,
+  REALM_CRASH,
+  EMPTY_DISK,
+  OLD_DISK,
+  FLIPPED_BIT
+}

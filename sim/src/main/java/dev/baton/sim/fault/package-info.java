@@ -1,0 +1,5 @@
+/** Chooses what goes wrong, and when. */
+@NullMarked
+package dev.baton.sim.fault;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,47 @@
+package dev.baton.sim.world;
+
+import java.util.List;
+
+/**
+ * What a realm is built from. The cluster "old" has nodes 1, 2 and so on, and the cluster "new" has
+ * nodes 11, 12 and so on.
+ *
+ * @param newNodes zero for a realm of one cluster
+ * @param zones how many zones each cluster's nodes are dealt over
+ * @param hopMicros the least delay inside a cluster
+ * @param linkMicros the least delay between the clusters
+ * @param diskMicros the least time that a disk takes for its work
+ */
+public record Layout(
+    int oldNodes,
+    String oldStore,
+    int newNodes,
+    String newStore,
+    int zones,
+    int hopMicros,
+    int linkMicros,
+    int diskMicros,
+    int checkpointBytes) {
+  public static final String OLD = "old";
+  public static final String NEW = "new";
+
+  private static final List<Integer> SIZES = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7);
+  private static final List<String> STORES = List.of("segments", "packs");
+
+  public static Layout of(int oldNodes, int newNodes) {
+    return new Layout(oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 16 << 10);
+  }
+
+  public static Layout random(Dice dice) {
+    return new Layout(
+        dice.pick(SIZES),
+        dice.pick(STORES),
+        dice.pick(SIZES),
+        dice.pick(STORES),
+        dice.between(1, 4),
+        dice.spread(50, 2_000),
+        dice.spread(200, 15_000),
+        dice.spread(100, 5_000),
+        dice.spread(8 << 10, 256 << 10));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.baton.sim.world;
+
+import dev.baton.core.port.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** The protocol loop of one process. It can be frozen, and once stopped it runs nothing more. */
+final class Loop implements Scheduler {
+  private static final int MAX_TIMER_LATENESS_MICROS = 500;
+
+  private static final class Task implements Timer, Runnable {
+    private final Runnable action;
+    private boolean cancelled;
+
+    Task(Runnable action) {
+      this.action = action;
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        action.run();
+      }
+    }
+  }
+
+  private final int node;
+  private final Timeline timeline;
+  private final Dice dice;
+  private final LongSupplier wallClockMs;
+  private final List<Runnable> backlog = new ArrayList<>();
+  private final long originMicros;
+  private boolean paused;
+  private boolean stopped;
+
+  Loop(int node, Timeline timeline, Dice dice, LongSupplier wallClockMs) {
+    this.node = node;
+    this.timeline = timeline;
+    this.dice = dice;
+    this.wallClockMs = wallClockMs;
+    originMicros = (dice.nextBoolean() ? 0 : dice.nextLong(1L << 40)) - timeline.nowMicros();
+  }
+
+  @Override
+  public long nowMs() {
+    return (originMicros + timeline.nowMicros()) / 1000;
+  }
+
+  @Override
+  public long wallClockMs() {
+    return wallClockMs.getAsLong();
+  }
+
+  @Override
+  public Timer after(long delayMs, Runnable action) {
+    var task = new Task(action);
+    long delayMicros = Math.clamp(delayMs, 0, Integer.MAX_VALUE) * 1000L;
+    timeline.afterMicros(delayMicros + dice.nextInt(MAX_TIMER_LATENESS_MICROS), () -> run(task));
+    return task;
+  }
+
+  @Override
+  public void soon(Runnable action) {
+    timeline.afterMicros(0, () -> run(action));
+  }
+
+  /** Runs the action now, or when the pause ends. */
+  void run(Runnable action) {
+    if (stopped) {
+      return;
+    }
+    if (paused) {
+      backlog.add(action);
+      return;
+    }
+    try {
+      action.run();
+    } catch (RuntimeException | StackOverflowError e) {
+      throw new Violation("NoException", "node " + node + " threw " + e, e);
+    }
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  /** A woken loop may see its timers before its sockets, or after them. */
+  void resume() {
+    paused = false;
+    boolean timersFirst = dice.nextBoolean();
+    List<Runnable> due = List.copyOf(backlog);
+    backlog.clear();
+    due.stream().filter(action -> action instanceof Task == timersFirst).forEach(this::run);
+    due.stream().filter(action -> action instanceof Task != timersFirst).forEach(this::run);
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  void stop() {
+    stopped = true;
+    backlog.clear();
+  }
+}

@@ -1,0 +1,192 @@
+package dev.baton.sim.world;
+
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One node's host: a disk, a wall clock, and at most one process. Any verb is safe at any time. */
+public final class Machine {
+  private static final long EPOCH_MS = 1_800_000_000_000L;
+
+  /** Ids are random, as in production, but short enough to read in a trace. */
+  private static final int MAX_INCARNATION = 99_999;
+
+  private final Realm realm;
+  private final Dice dice;
+  private final NodeInfo info;
+  private final List<String> seeds;
+  private final List<String> link;
+  private final Drive drive;
+  private final Set<Integer> incarnations = new HashSet<>();
+  private @Nullable Incarnation process;
+  private long clockSkewMs;
+  private boolean destroyed;
+
+  Machine(Realm realm, Dice dice, NodeInfo info, List<String> seeds, List<String> link) {
+    this.realm = realm;
+    this.dice = dice;
+    this.info = info;
+    this.seeds = seeds;
+    this.link = link;
+    drive = new Drive(realm, dice.fork(), info.getId());
+  }
+
+  public int id() {
+    return info.getId();
+  }
+
+  public String cluster() {
+    return info.getCluster();
+  }
+
+  public Drive drive() {
+    return drive;
+  }
+
+  public @Nullable Incarnation process() {
+    return process;
+  }
+
+  /**
+   * Starts a process, unless one runs. As an operator would, it wipes a disk that is beyond use.
+   */
+  public void start() {
+    if (process != null || destroyed) {
+      return;
+    }
+    int incarnation = dice.between(1, MAX_INCARNATION);
+    while (!incarnations.add(incarnation)) {
+      incarnation = dice.between(1, MAX_INCARNATION);
+    }
+    realm.trace().headline("start " + this + " as incarnation " + incarnation);
+    try {
+      process = Incarnation.recover(realm, this, dice.fork(), incarnation);
+    } catch (IOException e) {
+      if (!drive.isCorrupt()) {
+        throw new Violation("NoException", this + " cannot start on a sound disk: " + e, e);
+      }
+      realm.trace().count("disk: unusable after a flipped bit");
+      drive.wipe();
+      start();
+      return;
+    } catch (RuntimeException e) {
+      throw new Violation("NoException", this + " threw " + e + " in recovery", e);
+    }
+    process.start();
+  }
+
+  /** SIGKILL. Peers see their connections close, and unsynced writes stay, still at risk. */
+  public void kill() {
+    if (process != null) {
+      realm.trace().headline("kill " + this);
+      Member dead = process.member();
+      halt();
+      realm.allBut(List.of(this)).forEach(peer -> realm.wires().reset(this, dead, peer));
+    }
+  }
+
+  /** Peers hear nothing, and unsynced writes are dropped or torn. */
+  public void powerOff() {
+    realm.trace().headline("power off " + this);
+    halt();
+    drive.losePower();
+  }
+
+  public void pause() {
+    if (process != null) {
+      realm.trace().headline("pause " + this);
+      process.loop().pause();
+    }
+  }
+
+  public void resume() {
+    if (process != null && process.loop().isPaused()) {
+      realm.trace().headline("resume " + this);
+      process.loop().resume();
+    }
+  }
+
+  /** Leaves the machine off, with an empty disk. */
+  public void wipe() {
+    powerOff();
+    drive.wipe();
+  }
+
+  /** Leaves the machine off, with an old disk. */
+  public void restore(MemoryDisk backup) {
+    powerOff();
+    drive.restore(backup);
+  }
+
+  public void skewWallClock(long skewMs) {
+    realm.trace().headline("set the wall clock of " + this + " off by " + skewMs + " ms");
+    clockSkewMs = skewMs;
+  }
+
+  @Override
+  public String toString() {
+    return "n" + id();
+  }
+
+  NodeInfo info() {
+    return info;
+  }
+
+  List<String> seeds() {
+    return seeds;
+  }
+
+  List<String> link() {
+    return link;
+  }
+
+  public long wallClockMs() {
+    return EPOCH_MS + clockSkewMs + realm.timeline().nowMs();
+  }
+
+  void receive(Envelope envelope) {
+    if (process != null) {
+      process.receive(envelope);
+    }
+  }
+
+  void connectionLost(Member peer) {
+    if (process != null) {
+      process.connectionLost(peer);
+    }
+  }
+
+  /** Storage has given up, so the process ends, as it does in production. */
+  void storageFailed(Throwable cause) {
+    if (!drive.isFailing() && !drive.isCorrupt()) {
+      throw new Violation("NoException", this + " failed on a sound disk: " + cause, cause);
+    }
+    realm.trace().count("disk: failure stopped the node");
+    if (!drive.isFailing()) {
+      wipe();
+      realm.timeline().afterMs(1, this::start);
+    } else if (dice.nextBoolean()) {
+      powerOff();
+    } else {
+      kill();
+    }
+  }
+
+  void destroy() {
+    wipe();
+    destroyed = true;
+  }
+
+  private void halt() {
+    if (process != null) {
+      process.loop().stop();
+      process = null;
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.baton.sim.world;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Two clusters of simulated machines, the wires between them, and the time that they share. */
+public final class Realm {
+  private static final int FIRST_OLD_NODE = 1;
+  private static final int FIRST_NEW_NODE = 11;
+  private static final int MAX_SEEDS = 3;
+  private static final long POLL_MS = 100;
+  private static final long BOOT_LIMIT_MS = 20_000;
+
+  /** Long enough for all nodes to meet, as a cluster starts on those that are connected. */
+  private static final long MEETING_MS = 600;
+
+  private final Layout layout;
+  private final Dice dice;
+  private final Timeline timeline = new Timeline();
+  private final Trace trace;
+  private final Wires wires;
+  private final Map<String, Machine> byAddress = new LinkedHashMap<>();
+  private final List<Witness> witnesses = new ArrayList<>();
+  private final Set<String> retired = new HashSet<>();
+
+  public Realm(Layout layout, Dice dice, Trace.@Nullable Log log) {
+    this.layout = layout;
+    this.dice = dice;
+    trace = new Trace(timeline, log);
+    wires = new Wires(timeline, trace, dice.fork(), layout);
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  public Wires wires() {
+    return wires;
+  }
+
+  public void addWitness(Witness witness) {
+    witnesses.add(witness);
+  }
+
+  /** Brings up both clusters as an operator would, and waits until every node serves. */
+  public void boot() {
+    trace.headline(layout.toString());
+    List<String> oldSeeds = seeds(FIRST_OLD_NODE, layout.oldNodes());
+    bootCluster(OLD, layout.oldStore(), FIRST_OLD_NODE, layout.oldNodes(), List.of());
+    if (layout.newNodes() > 0) {
+      bootCluster(NEW, layout.newStore(), FIRST_NEW_NODE, layout.newNodes(), oldSeeds);
+    }
+  }
+
+  /** All machines that have not been destroyed, running or not. */
+  public List<Machine> machines() {
+    return List.copyOf(byAddress.values());
+  }
+
+  public List<Machine> cluster(String name) {
+    return byAddress.values().stream().filter(machine -> machine.cluster().equals(name)).toList();
+  }
+
+  public List<Machine> allBut(List<Machine> some) {
+    return byAddress.values().stream().filter(machine -> !some.contains(machine)).toList();
+  }
+
+  public Machine machine(int id) {
+    return Objects.requireNonNull(byAddress.get(address(id)), "no such machine");
+  }
+
+  /** The processes that accept clients. Some may be paused or cut off, which no client can tell. */
+  public List<Incarnation> serving() {
+    List<Incarnation> serving = new ArrayList<>();
+    for (Machine machine : byAddress.values()) {
+      Incarnation process = machine.process();
+      if (process != null && process.isServing()) {
+        serving.add(process);
+      }
+    }
+    return serving;
+  }
+
+  /** Ends every fault, and starts every machine that is off. */
+  public void heal() {
+    trace.headline("heal");
+    wires.heal();
+    for (Machine machine : machines()) {
+      machine.drive().heal();
+      machine.resume();
+      machine.start();
+    }
+  }
+
+  /** Some node has said that a cluster may be switched off for good, so it is, disks and all. */
+  public void retired(String cluster) {
+    if (retired.add(cluster)) {
+      timeline.afterMicros(0, () -> destroy(cluster));
+    }
+  }
+
+  public boolean isRetired(String cluster) {
+    return retired.contains(cluster);
+  }
+
+  /**
+   * Runs until nothing is in the way of a goal, and fails if that takes too long.
+   *
+   * @param obstacle says what is still missing, or gives null
+   */
+  public void demand(String goal, long limitMs, Supplier<@Nullable Object> obstacle) {
+    long deadlineMs = timeline.nowMs() + limitMs;
+    for (Object left = obstacle.get(); left != null; left = obstacle.get()) {
+      if (timeline.nowMs() >= deadlineMs) {
+        throw new Violation("Progress (" + goal + ")", "after " + limitMs + " ms: " + left);
+      }
+      timeline.runFor(POLL_MS);
+    }
+  }
+
+  public void demandAllServing(long limitMs) {
+    demand(
+        "every node serves",
+        limitMs,
+        () -> {
+          List<Machine> idle = allBut(serving().stream().map(Incarnation::machine).toList());
+          return idle.isEmpty() ? null : idle;
+        });
+  }
+
+  @Nullable Machine at(String address) {
+    return byAddress.get(address);
+  }
+
+  List<Witness> witnesses() {
+    return witnesses;
+  }
+
+  private void destroy(String cluster) {
+    trace.headline("destroy the retired cluster " + cluster);
+    for (Machine machine : cluster(cluster)) {
+      machine.destroy();
+      byAddress.remove(address(machine.id()));
+    }
+  }
+
+  private void bootCluster(String name, String store, int firstId, int size, List<String> link) {
+    for (int id = firstId; id < firstId + size; id++) {
+      NodeInfo info =
+          NodeInfo.newBuilder()
+              .setId(id)
+              .setCluster(name)
+              .setStore(store)
+              .setZone("zone" + id % layout.zones())
+              .setHost("n" + id)
+              .setPeerAddress(address(id))
+              .setKafkaAddress("n" + id + ":9092")
+              .setAdminAddress("n" + id + ":9094")
+              .build();
+      byAddress.put(address(id), new Machine(this, dice.fork(), info, seeds(firstId, size), link));
+    }
+    cluster(name).forEach(Machine::start);
+    timeline.runFor(MEETING_MS);
+    Incarnation firstSeed = Objects.requireNonNull(machine(firstId).process());
+    demand("init of " + name, BOOT_LIMIT_MS, () -> refusalOfInit(firstSeed));
+    demandAllServing(BOOT_LIMIT_MS);
+  }
+
+  private @Nullable String refusalOfInit(Incarnation seed) {
+    List<Reply> replies = new ArrayList<>();
+    seed.run(() -> seed.operator().init(replies::add));
+    if (!timeline.runUntil(() -> !replies.isEmpty(), BOOT_LIMIT_MS)) {
+      return "no answer";
+    }
+    return Replies.isOk(replies.getFirst()) ? null : Trace.text(replies.getFirst());
+  }
+
+  private static List<String> seeds(int firstId, int size) {
+    return IntStream.range(firstId, firstId + Math.min(size, MAX_SEEDS))
+        .mapToObj(Realm::address)
+        .toList();
+  }
+
+  private static String address(int id) {
+    return "n" + id + ":9093";
+  }
+}

@@ -1,0 +1,150 @@
+package dev.baton.sim.world;
+
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The network between nodes. Left alone, each wire delivers everything, in order. */
+public final class Wires {
+  /** The chance of each mishap, for each envelope. A late one is passed by those behind it. */
+  public record Weather(double lost, double doubled, double late, int maxLateMs) {
+    public static final Weather CLEAR = new Weather(0, 0, 0, 1);
+  }
+
+  /** Picks messages, for a scenario. */
+  public interface Filter {
+    boolean matches(int from, int to, PeerMessage message);
+  }
+
+  /** Undoes one fault. Doing so twice is harmless. */
+  public interface Mend {
+    void mend();
+  }
+
+  /** One direction between two machines. */
+  private static final class Wire {
+    final List<Object> cuts = new ArrayList<>();
+    long lastArrivalMicros;
+  }
+
+  private final Timeline timeline;
+  private final Trace trace;
+  private final Dice dice;
+  private final Layout layout;
+  private final Map<Integer, Wire> wires = new HashMap<>();
+  private final List<Filter> filters = new ArrayList<>();
+  private Weather weather = Weather.CLEAR;
+
+  Wires(Timeline timeline, Trace trace, Dice dice, Layout layout) {
+    this.timeline = timeline;
+    this.trace = trace;
+    this.dice = dice;
+    this.layout = layout;
+  }
+
+  public void setWeather(Weather weather) {
+    trace.headline(weather.toString());
+    this.weather = weather;
+  }
+
+  /** Loses all that the first machines send to the second. The other way stays open. */
+  public Mend cutOneWay(Collection<Machine> senders, Collection<Machine> receivers) {
+    trace.headline("cut " + senders + " > " + receivers);
+    var cut = new Object();
+    List<Wire> severed = new ArrayList<>();
+    senders.forEach(from -> receivers.forEach(to -> severed.add(wire(from, to))));
+    severed.forEach(wire -> wire.cuts.add(cut));
+    return () -> {
+      trace.headline("mend " + senders + " > " + receivers);
+      severed.forEach(wire -> wire.cuts.remove(cut));
+    };
+  }
+
+  public Mend cut(Collection<Machine> side, Collection<Machine> otherSide) {
+    Mend there = cutOneWay(side, otherSide);
+    Mend back = cutOneWay(otherSide, side);
+    return () -> {
+      there.mend();
+      back.mend();
+    };
+  }
+
+  /** Holds back what is sent for a while and then delivers it in order, as TCP would. */
+  public void stall(Collection<Machine> senders, Collection<Machine> receivers, long durationMs) {
+    trace.headline("stall " + senders + " > " + receivers + " for " + durationMs + " ms");
+    long untilMicros = timeline.nowMicros() + durationMs * 1000;
+    for (Machine from : senders) {
+      for (Machine to : receivers) {
+        Wire wire = wire(from, to);
+        wire.lastArrivalMicros = Math.max(wire.lastArrivalMicros, untilMicros);
+      }
+    }
+  }
+
+  /** Loses every envelope that holds a matching message, since no real network loses less. */
+  public Mend drop(Filter filter) {
+    filters.add(filter);
+    return () -> filters.remove(filter);
+  }
+
+  /** Ends every cut, filter and bad weather. What is already on its way still arrives. */
+  public void heal() {
+    wires.values().forEach(wire -> wire.cuts.clear());
+    filters.clear();
+    weather = Weather.CLEAR;
+  }
+
+  /** Tells a machine that its connection from a process has closed, unless the wire is cut. */
+  public void reset(Machine from, Member sender, Machine to) {
+    Wire wire = wire(from, to);
+    if (wire.cuts.isEmpty()) {
+      timeline.afterMicros(transitMicros(wire, from, to), () -> to.connectionLost(sender));
+    }
+  }
+
+  void send(Machine from, Machine to, Envelope envelope) {
+    Wire wire = wire(from, to);
+    if (!wire.cuts.isEmpty() || dice.chance(weather.lost) || isFiltered(from, to, envelope)) {
+      trace.envelope(to.id(), envelope, "LOST ");
+      return;
+    }
+    long transitMicros = transitMicros(wire, from, to);
+    Runnable arrival = () -> to.receive(envelope);
+    timeline.afterMicros(transitMicros + (dice.chance(weather.late) ? lateMicros() : 0), arrival);
+    if (dice.chance(weather.doubled)) {
+      timeline.afterMicros(transitMicros + lateMicros(), arrival);
+    }
+  }
+
+  private boolean isFiltered(Machine from, Machine to, Envelope envelope) {
+    for (Filter filter : filters) {
+      for (PeerMessage message : envelope.getMessagesList()) {
+        if (filter.matches(from.id(), to.id(), message)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private long lateMicros() {
+    return dice.spread(100, weather.maxLateMs * 1000);
+  }
+
+  private long transitMicros(Wire wire, Machine from, Machine to) {
+    boolean near = from.cluster().equals(to.cluster());
+    int leastMicros = near ? layout.hopMicros() : layout.linkMicros();
+    long arrivalMicros = timeline.nowMicros() + dice.between(leastMicros, 2 * leastMicros);
+    wire.lastArrivalMicros = Math.max(wire.lastArrivalMicros, arrivalMicros);
+    return wire.lastArrivalMicros - timeline.nowMicros();
+  }
+
+  private Wire wire(Machine from, Machine to) {
+    return wires.computeIfAbsent(from.id() * 257 + to.id(), _ -> new Wire());
+  }
+}

@@ -1,0 +1,18 @@
+package dev.baton.sim.world;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+
+/** Hears the observers of all nodes. It is called from inside a node, so it must not act on one. */
+public interface Witness {
+  default void applied(Member by, PartitionId partition, long index, Entry entry) {}
+
+  default void leading(Member leader, PartitionId partition, long leg, long term) {}
+
+  default void sent(Envelope envelope) {}
+
+  default void on(Member at, Observer.Event event, PartitionId partition) {}
+}

@@ -1,0 +1,201 @@
+package dev.baton.sim.check;
+
+import static dev.baton.sim.check.CommitsAreLinearizable.NONE;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.core.api.Broker.Reading;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seal;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.check.CommitsAreLinearizable.Register;
+import dev.baton.sim.world.Violation;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** Each check accepts a history up to its last step, and refuses that one. */
+class ChecksTest {
+  private static final PartitionId PARTITION = new PartitionId(16, 0);
+  private static final Register REGISTER = new Register("g", PARTITION);
+  private static final Member NODE = Member.newBuilder().setNode(1).setIncarnation(1).build();
+  private static final Member RESTARTED = NODE.toBuilder().setIncarnation(2).build();
+
+  private final Checks checks = new Checks();
+
+  @Test
+  void twoEntriesAtOneIndex() {
+    apply(1, Entry.newBuilder().setTerm(1));
+    apply(1, Entry.newBuilder().setTerm(1));
+    assertBreaks("OneEntryAtEachIndex", () -> apply(1, Entry.newBuilder().setTerm(2)));
+  }
+
+  @Test
+  void anEntryPastTheSeal() {
+    apply(1, Entry.newBuilder().setLeg(1).setSeal(Seal.getDefaultInstance()));
+    apply(2, Entry.newBuilder().setLeg(2));
+    assertBreaks("NothingAfterTheSeal", () -> apply(3, Entry.newBuilder().setLeg(1)));
+  }
+
+  @Test
+  void twoIncarnationsLeadingOneTerm() {
+    lead(NODE, 2);
+    lead(RESTARTED, 3);
+    assertBreaks("OneLeaderForEachTerm", () -> lead(RESTARTED, 2));
+  }
+
+  @Test
+  void aBatchStoredTwice() {
+    Sent batch = send(0);
+    checks.placed(batch, 0);
+    checks.placed(batch, 0);
+    assertBreaks("OneDenseOrder", () -> checks.placed(batch, 2));
+  }
+
+  @Test
+  void anAcknowledgedBatchReplacedByAnother() {
+    checks.placed(send(0), 0);
+    assertBreaks("OneDenseOrder", () -> read(1, stored(send(1), 1, 0)));
+  }
+
+  @Test
+  void aGapInARead() {
+    Batch first = stored(send(0), 0, 0);
+    read(1, first);
+    assertBreaks("OneDenseOrder", () -> read(0, first, stored(send(1), 3, 0)));
+  }
+
+  @Test
+  void aBatchThatNobodySent() {
+    Sent unsent = Sent.of(PARTITION, 1, 0, true, 2, 0);
+    assertBreaks("OneDenseOrder", () -> read(0, stored(unsent, 0, 0)));
+  }
+
+  @Test
+  void batchesOutOfSequence() {
+    checks.placed(send(1), 0);
+    assertBreaks("SequenceOrder", () -> checks.placed(send(0), 2));
+  }
+
+  @Test
+  void aRefusedBatchThatAppears() {
+    Sent batch = Sent.of(PARTITION, 1, 0, false, 2, 0);
+    checks.refused(batch);
+    assertBreaks("RefusedMeansAbsent", () -> checks.placed(batch, 0));
+  }
+
+  @Test
+  void anEndBelowAnAcknowledgement() {
+    checks.placed(send(0), 0);
+    checks.ends.confirmed(PARTITION, 0, 0);
+    assertBreaks(
+        "EndNeverFalls", () -> checks.ends.confirmed(PARTITION, checks.ends.known(PARTITION), 1));
+  }
+
+  @Test
+  void anEpochThatFallsInOneProcess() {
+    checks.epochs.published(NODE, PARTITION, route(9, 3));
+    checks.epochs.published(RESTARTED, PARTITION, route(5, 2));
+    assertBreaks("EpochsNeverFall", () -> checks.epochs.published(NODE, PARTITION, route(5, 2)));
+  }
+
+  @Test
+  void anEpochThatFallsAlongTheLog() {
+    read(0, stored(send(0), 0, 5));
+    assertBreaks("EpochsNeverFall", () -> read(2, stored(send(1), 2, 4)));
+  }
+
+  @Test
+  void outOfRangeAboveTheTrim() {
+    checks.errors.trimAsked(PARTITION, 5);
+    checks.errors.outOfRange(PARTITION, 4);
+    assertBreaks("ErrorsAreTrue", () -> checks.errors.outOfRange(PARTITION, 5));
+    assertBreaks("ErrorsAreTrue", () -> checks.errors.startsAt(PARTITION, 6));
+  }
+
+  @Test
+  void notFoundForATopicThatNobodyDeleted() {
+    checks.errors.deletionAsked(17);
+    checks.errors.refused(new PartitionId(17, 0), Status.NOT_FOUND, "a read");
+    assertBreaks(
+        "ErrorsAreTrue", () -> checks.errors.refused(PARTITION, Status.NOT_FOUND, "a read"));
+  }
+
+  @Test
+  void aWriteToADeletedTopic() {
+    Sent early = send(0);
+    checks.deletions.deleted(PARTITION.topic());
+    checks.placed(early, 0);
+    assertBreaks("DeletedStaysDeleted", () -> checks.placed(send(1), 2));
+  }
+
+  @Test
+  void aProducerIdIssuedTwice() {
+    checks.producerIds.issued(1, 7);
+    assertBreaks("ProducerIdsNeverRepeat", () -> checks.producerIds.issued(11, 7));
+  }
+
+  @Test
+  void aLostCommit() {
+    long earlyRead = checks.commits.now();
+    commit(1);
+    checks.commits.read(REGISTER, earlyRead, NONE);
+    assertBreaks("CommitsAreLinearizable", () -> fetch(NONE));
+  }
+
+  @Test
+  void anUnacknowledgedCommitMayLandLateButNotTwice() {
+    checks.commits.committing(REGISTER, 1);
+    commit(2);
+    fetch(1);
+    commit(3);
+    assertBreaks("CommitsAreLinearizable", () -> fetch(1));
+  }
+
+  private void commit(long offset) {
+    checks.commits.committing(REGISTER, offset);
+    checks.commits.acknowledged(REGISTER, offset);
+  }
+
+  private void fetch(long offset) {
+    checks.commits.read(REGISTER, checks.commits.now(), offset);
+  }
+
+  private void apply(long index, Entry.Builder entry) {
+    checks.witnesses().forEach(witness -> witness.applied(NODE, PARTITION, index, entry.build()));
+  }
+
+  private void lead(Member leader, long term) {
+    checks.witnesses().forEach(witness -> witness.leading(leader, PARTITION, 1, term));
+  }
+
+  private Sent send(int serial) {
+    Sent batch = Sent.of(PARTITION, 1, serial, true, 2, 0);
+    checks.sent(batch);
+    return batch;
+  }
+
+  private void read(long offset, Batch... batches) {
+    checks.read(PARTITION, offset, new Reading(Status.OK, List.of(batches), 0, 0));
+  }
+
+  private static Batch stored(Sent batch, long offset, int epoch) {
+    return Batch.newBuilder()
+        .setBaseOffset(offset)
+        .setCount(batch.count())
+        .setLeaderEpoch(epoch)
+        .setPayload(batch.payload())
+        .build();
+  }
+
+  private static Route route(long version, int epoch) {
+    return Route.newBuilder().setVersion(version).setLeaderEpoch(epoch).build();
+  }
+
+  private static void assertBreaks(String invariant, ThrowingCallable step) {
+    assertThatThrownBy(step).isInstanceOf(Violation.class).hasMessageStartingWith(invariant + ":");
+  }
+}
