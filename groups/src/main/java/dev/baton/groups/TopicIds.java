@@ -10,7 +10,11 @@ public final class TopicIds {
   private TopicIds() {}
 
   public static Uuid of(Catalog catalog, Topic topic) {
-    return new Uuid(catalog.realmId(), topic.getNumber());
+    return of(catalog.realmId(), topic);
+  }
+
+  static Uuid of(long realmId, Topic topic) {
+    return new Uuid(realmId, topic.getNumber());
   }
 
   /** The topic with this id, if the catalog shows it. */
@@ -18,5 +22,9 @@ public final class TopicIds {
     long number = id.getLeastSignificantBits();
     boolean ours = id.getMostSignificantBits() == catalog.realmId() && number == (int) number;
     return ours ? catalog.topic((int) number) : null;
+  }
+
+  static boolean has(Topic topic, int partition) {
+    return partition >= 0 && partition < topic.getFirstLegsCount();
   }
 }

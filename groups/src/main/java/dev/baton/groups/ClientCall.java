@@ -1,0 +1,60 @@
+package dev.baton.groups;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.groups.proto.GroupCall;
+import dev.baton.groups.proto.Origin;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.requests.AbstractRequest;
+
+/** A client's request with its origin, and its form between nodes. */
+record ClientCall(Origin origin, short version, ApiMessage request) {
+  static final int FORMAT = 1;
+
+  ApiKeys key() {
+    return ApiKeys.forId(request.apiKey());
+  }
+
+  ClientCall with(ApiMessage other) {
+    return new ClientCall(origin, version, other);
+  }
+
+  ByteString encode() {
+    return GroupCall.newBuilder()
+        .setFormat(FORMAT)
+        .setApiKey(request.apiKey())
+        .setApiVersion(version)
+        .setRequest(encode(request))
+        .setOrigin(origin)
+        .build()
+        .toByteString();
+  }
+
+  /** Encodes a request or response in this call's version. */
+  ByteString encode(ApiMessage message) {
+    return UnsafeByteOperations.unsafeWrap(
+        MessageUtil.toByteBufferAccessor(message, version).buffer());
+  }
+
+  ApiMessage decodeResponse(ByteString bytes) {
+    ApiMessage response = key().messageType.newResponse();
+    response.read(new ByteBufferAccessor(ByteBuffer.wrap(bytes.toByteArray())), version);
+    return response;
+  }
+
+  /** The response that gives this error for everything that was asked. */
+  ApiMessage failure(Errors error) {
+    return parse(key(), version, encode(request)).getErrorResponse(error.exception()).data();
+  }
+
+  /** Kafka's wrapper of a request, which evens out the differences between its versions. */
+  static AbstractRequest parse(ApiKeys key, short version, ByteString bytes) {
+    var reader = new ByteBufferAccessor(ByteBuffer.wrap(bytes.toByteArray()));
+    return AbstractRequest.parseRequest(key, version, reader).request;
+  }
+}

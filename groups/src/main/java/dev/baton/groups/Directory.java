@@ -1,0 +1,134 @@
+package dev.baton.groups;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Tells clients which node to use for a group, and when to leave this one. */
+final class Directory {
+  /** How long shedding waits for a moment at which a client has nothing else in flight. */
+  static final long SHED_PATIENCE_MS = 10_000;
+
+  private static final short BATCHED_FIND_VERSION = 4;
+
+  /** Since when this node has wanted to shed the clients of a shard's term. */
+  private record Shedding(int epoch, long sinceMs) {}
+
+  private final Broker broker;
+  private final Map<PartitionId, Shedding> shedding = new HashMap<>();
+
+  Directory(Broker broker) {
+    this.broker = broker;
+  }
+
+  FindCoordinatorResponseData find(FindCoordinatorRequestData request, short version) {
+    if (version >= BATCHED_FIND_VERSION) {
+      return new FindCoordinatorResponseData()
+          .setCoordinators(
+              request.coordinatorKeys().stream().map(key -> find(request.keyType(), key)).toList());
+    }
+    var found = find(request.keyType(), request.key());
+    return new FindCoordinatorResponseData()
+        .setErrorCode(found.errorCode())
+        .setErrorMessage(found.errorMessage())
+        .setNodeId(found.nodeId())
+        .setHost(found.host())
+        .setPort(found.port());
+  }
+
+  private FindCoordinatorResponseData.Coordinator find(byte type, String key) {
+    if (type == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()) {
+      return refuse(key, Errors.UNSUPPORTED_VERSION, "Baton does not support transactions.");
+    } else if (type == FindCoordinatorRequest.CoordinatorType.SHARE.id()) {
+      return refuse(key, Errors.UNSUPPORTED_VERSION, "Baton does not support share groups.");
+    } else if (type != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+      return refuse(key, Errors.INVALID_REQUEST, "Unknown coordinator type " + type + ".");
+    }
+    // A failed lookup makes some clients rejoin, so this node stands in for a missing leader.
+    NodeInfo node =
+        Objects.requireNonNullElse(servingLeader(PartitionId.shardOf(key)), broker.self());
+    return new FindCoordinatorResponseData.Coordinator()
+        .setKey(key)
+        .setErrorMessage(null)
+        .setNodeId(node.getId())
+        .setHost(Utils.getHost(node.getKafkaAddress()))
+        .setPort(Utils.getPort(node.getKafkaAddress()));
+  }
+
+  private static FindCoordinatorResponseData.Coordinator refuse(
+      String key, Errors error, String cause) {
+    return FindCoordinatorResponse.prepareCoordinatorResponse(error, key, Node.noNode())
+        .setErrorMessage(cause);
+  }
+
+  /**
+   * The shards whose groups this node lists. Clients ask every broker, so the first broker also
+   * answers for the shards whose leader they will not ask.
+   */
+  List<PartitionId> shardsToList() {
+    int self = broker.self().getId();
+    int first = broker.brokers().stream().mapToInt(NodeInfo::getId).min().orElse(self);
+    var shards = new ArrayList<PartitionId>();
+    for (int index = 0; index < PartitionId.GROUP_SHARDS; index++) {
+      var shard = new PartitionId(PartitionId.GROUPS_TOPIC, index);
+      NodeInfo leader = servingLeader(shard);
+      if ((leader == null ? first : leader.getId()) == self) {
+        shards.add(shard);
+      }
+    }
+    return shards;
+  }
+
+  /**
+   * Whether to send a member to the shard's leader now. A Java client that is sent away drops its
+   * connection, and fails what it had in flight, so a busy one is spared for a while.
+   */
+  boolean shouldShed(PartitionId shard, boolean busy) {
+    Route route = broker.route(shard);
+    if (route == null
+        || route.getLeader() == broker.self().getId()
+        || !route.getOpen()
+        || servingLeader(shard) == null) {
+      return false;
+    }
+    long nowMs = broker.scheduler().nowMs();
+    Shedding current = shedding.get(shard);
+    if (current == null || current.epoch() != route.getLeaderEpoch()) {
+      current = new Shedding(route.getLeaderEpoch(), nowMs);
+      shedding.put(shard, current);
+    }
+    return !busy || nowMs - current.sinceMs() >= SHED_PATIENCE_MS;
+  }
+
+  /** Whether the shard has left this node's cluster, which is about to be switched off. */
+  boolean hasLeftForGood(PartitionId shard) {
+    NodeInfo leader = broker.isVacating() ? servingLeader(shard) : null;
+    return leader != null && !leader.getCluster().equals(broker.self().getCluster());
+  }
+
+  private @Nullable NodeInfo servingLeader(PartitionId shard) {
+    Route route = broker.route(shard);
+    if (route != null) {
+      for (NodeInfo node : broker.brokers()) {
+        if (node.getId() == route.getLeader()) {
+          return node;
+        }
+      }
+    }
+    return null;
+  }
+}

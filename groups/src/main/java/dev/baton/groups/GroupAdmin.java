@@ -1,0 +1,166 @@
+package dev.baton.groups;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+
+/** Which groups exist: listing, describing and deleting them, and sweeping up unused ones. */
+final class GroupAdmin {
+  static final long SWEEP_INTERVAL_MS = 600_000;
+
+  private final Scheduler scheduler;
+  private final ShardLog log;
+  private final KafkaShard kafka;
+  private final Ledger ledger;
+  private final OffsetStore store;
+  private final ReplayGuard guard;
+  private Scheduler.Timer sweeper;
+
+  GroupAdmin(
+      Scheduler scheduler,
+      ShardLog log,
+      KafkaShard kafka,
+      Ledger ledger,
+      OffsetStore store,
+      ReplayGuard guard) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.kafka = kafka;
+    this.ledger = ledger;
+    this.store = store;
+    this.guard = guard;
+    sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
+    restoreGroupsWithOnlyOffsets();
+  }
+
+  /**
+   * Kafka logs nothing for a group that never had a member, and makes one in memory when it sees
+   * its commit. An empty commit does just that.
+   */
+  private void restoreGroupsWithOnlyOffsets() {
+    var missing = new LinkedHashSet<>(ledger.groups());
+    groupsIn(List.of()).forEach(missing::remove);
+    for (String group : missing) {
+      var commit = new OffsetCommitRequestData().setGroupId(group);
+      var context = RequestContext.internal(commit);
+      kafka.read(groups -> groups.commitOffset(context, commit));
+    }
+  }
+
+  void list(Exchange exchange, ListGroupsRequestData request) {
+    var listed =
+        kafka.read(
+            groups ->
+                groups.listGroups(
+                    request.statesFilter(), request.typesFilter(), KafkaShard.LATEST));
+    log.answerProven(exchange, new ListGroupsResponseData().setGroups(listed));
+  }
+
+  void describe(Exchange exchange, DescribeGroupsRequestData request) {
+    var described =
+        kafka.read(
+            groups ->
+                groups.describeGroups(exchange.context(), request.groups(), KafkaShard.LATEST));
+    log.answerProven(exchange, new DescribeGroupsResponseData().setGroups(described));
+  }
+
+  void describe(Exchange exchange, ConsumerGroupDescribeRequestData request) {
+    var described =
+        kafka.read(groups -> groups.consumerGroupDescribe(request.groupIds(), KafkaShard.LATEST));
+    log.answerProven(exchange, new ConsumerGroupDescribeResponseData().setGroups(described));
+  }
+
+  /**
+   * The groups' partitions are fenced first. Otherwise a deposed coordinator could acknowledge a
+   * commit after the deletion, under a creation id that is void.
+   */
+  void delete(Exchange exchange, DeleteGroupsRequestData request) {
+    log.stepWithCurrentCatalog(
+        exchange,
+        () -> {
+          var gather = new Gather();
+          var outcomes = new HashSet<Status>();
+          for (String group : request.groupsNames()) {
+            for (Topic topic : ledger.liveTopics(ledger.of(group))) {
+              for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+                var partition = new PartitionId(topic.getNumber(), index);
+                store.read(partition, group, gather.part(reply -> outcomes.add(reply.getStatus())));
+              }
+            }
+          }
+          gather.then(() -> log.step(exchange, () -> deleteFenced(exchange, request, outcomes)));
+        });
+  }
+
+  private void deleteFenced(
+      Exchange exchange, DeleteGroupsRequestData request, Set<Status> fences) {
+    if (!Set.of(Status.OK).containsAll(fences)) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+    }
+    var response = new DeleteGroupsResponseData();
+    for (String group : request.groupsNames()) {
+      response.results().add(deleteIfEmpty(exchange.context(), group));
+    }
+    // A committed write is proof enough. Handed back, the deletion would end in "not found".
+    if (response.results().stream().anyMatch(result -> result.errorCode() == Errors.NONE.code())) {
+      log.afterWrites(exchange, () -> exchange.answer(response));
+    } else {
+      log.answerProven(exchange, response);
+    }
+  }
+
+  private DeleteGroupsResponseData.DeletableGroupResult deleteIfEmpty(
+      AuthorizableRequestContext context, String group) {
+    var deletion = kafka.read(groups -> groups.deleteGroups(context, List.of(group)));
+    var result = deletion.response().find(group).duplicate();
+    if (result.errorCode() == Errors.NONE.code()) {
+      var write = KeyedWrite.newBuilder();
+      ledger.remove(group, write);
+      guard.forget(group);
+      kafka.commit(deletion, write);
+    }
+    return result;
+  }
+
+  /** Deletes the groups that have neither members nor a topic with offsets. */
+  private void sweep() {
+    sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
+    if (log.isEnded() || log.isCatalogBehind()) {
+      return;
+    }
+    var context = RequestContext.internal(new DeleteGroupsRequestData());
+    for (String group : groupsIn(List.of("Empty"))) {
+      if (ledger.liveTopics(ledger.of(group)).isEmpty()) {
+        deleteIfEmpty(context, group);
+      }
+    }
+  }
+
+  private List<String> groupsIn(List<String> states) {
+    return kafka.read(groups -> groups.listGroups(states, List.of(), KafkaShard.LATEST)).stream()
+        .map(ListedGroup::groupId)
+        .toList();
+  }
+
+  void close() {
+    sweeper.cancel();
+  }
+}

@@ -1,0 +1,194 @@
+package dev.baton.groups;
+
+import com.google.protobuf.ByteString;
+import com.yammer.metrics.core.MetricsRegistry;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.KeyedWrite;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.UnknownServerException;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.timeline.SnapshotRegistry;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Kafka's {@link GroupCoordinatorShard} for one term: loaded from the shard's state, with its
+ * records sent to the shard's log. It keeps members and assignments, and no offsets.
+ */
+final class KafkaShard {
+  static final int MAX_WRITE_BYTES = 8 << 20;
+
+  /** Reads see memory as it is, and their answers wait for the writes behind it. */
+  static final long LATEST = SnapshotRegistry.LATEST_EPOCH;
+
+  /** Kafka's sweep sees no offsets here, and would delete every group that has no members. */
+  private static final String KAFKA_SWEEP = "expire-group-metadata";
+
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaShard.class);
+  private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
+
+  /** Kafka stores timestamps in its records, so this is the wall clock. */
+  private record LoopTime(Scheduler scheduler) implements Time {
+    @Override
+    public long milliseconds() {
+      return scheduler.wallClockMs();
+    }
+
+    @Override
+    public long nanoseconds() {
+      return TimeUnit.MILLISECONDS.toNanos(scheduler.nowMs());
+    }
+
+    @Override
+    public void sleep(long ms) {
+      throw new IllegalStateException("The protocol loop never sleeps");
+    }
+  }
+
+  private final Broker broker;
+  private final ShardLog log;
+  private final LoopTasks tasks;
+  private final GroupCoordinatorShard groups;
+  private CatalogImage image;
+
+  KafkaShard(GroupShard shard, ShardLog log) {
+    this.broker = shard.broker();
+    this.log = log;
+    tasks = new LoopTasks(broker.scheduler(), this::runTask);
+    groups = build(shard.index(), broker.scheduler(), tasks);
+    image = new CatalogImage(broker.catalog());
+    shard.state().forEach((key, value) -> load(groups, key, value));
+    groups.onLoaded(image);
+    tasks.cancel(KAFKA_SWEEP);
+  }
+
+  static GroupCoordinatorShard build(int index, Scheduler scheduler, LoopTasks tasks) {
+    var time = new LoopTime(scheduler);
+    var logContext = new LogContext("[groups-" + index + "] ");
+    var builder = new GroupCoordinatorShard.Builder(Settings.KAFKA, Settings.PER_GROUP);
+    builder.withAuthorizerPlugin(Optional.empty());
+    return builder
+        .withLogContext(logContext)
+        .withSnapshotRegistry(new SnapshotRegistry(logContext))
+        .withTime(time)
+        .withTimer(tasks)
+        .withExecutor(tasks)
+        .withCoordinatorMetrics(
+            new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(time)))
+        .withTopicPartition(new TopicPartition("groups", index))
+        .build();
+  }
+
+  /** Runs an operation whose records, if any, are dropped. A refusal is an {@link ApiException}. */
+  <T> T read(Function<GroupCoordinatorShard, T> operation) {
+    Catalog catalog = broker.catalog();
+    if (catalog.version() != image.version()) {
+      CatalogImage old = image;
+      image = new CatalogImage(catalog);
+      groups.onMetadataUpdate(image.changesSince(old), image);
+    }
+    try {
+      return operation.apply(groups);
+    } catch (ApiException refusal) {
+      throw refusal;
+    } catch (RuntimeException e) {
+      // Kafka throws these at some odd requests, which must not stop a node.
+      LOG.error("A group operation failed", e);
+      throw new UnknownServerException(e);
+    }
+  }
+
+  <T> T write(Function<GroupCoordinatorShard, CoordinatorResult<T, CoordinatorRecord>> operation) {
+    var result = read(operation);
+    commit(result, KeyedWrite.newBuilder());
+    return result.response();
+  }
+
+  /** Applies an operation's records, and logs them in one entry with what the write holds. */
+  void commit(CoordinatorResult<?, CoordinatorRecord> result, KeyedWrite.Builder write) {
+    CompletableFuture<Void> appended = result.appendFuture();
+    Runnable onCommit = appended == null ? () -> {} : () -> appended.complete(null);
+    if (result.records().isEmpty() && write.getPairsCount() == 0) {
+      onCommit.run();
+      return;
+    }
+    try {
+      encode(result.records(), write);
+    } catch (RuntimeException e) {
+      LOG.warn("Refused a change to a group: {}", e.getMessage());
+      var refusal = new UnknownServerException(e.getMessage(), e);
+      if (appended != null) {
+        appended.completeExceptionally(refusal);
+      }
+      throw refusal;
+    }
+    if (result.replayRecords()) {
+      result.records().forEach(record -> replay(groups, record));
+    }
+    log.append(write, onCommit);
+  }
+
+  void close() {
+    tasks.cancelAll();
+  }
+
+  static void encode(List<CoordinatorRecord> records, KeyedWrite.Builder write) {
+    long bytes = 0;
+    for (CoordinatorRecord record : records) {
+      var pair = write.addPairsBuilder().setKey(ByteString.copyFrom(SERDE.serializeKey(record)));
+      if (record.value() != null) {
+        pair.setValue(ByteString.copyFrom(SERDE.serializeValue(record)));
+      }
+      bytes += pair.getKey().size() + (long) pair.getValue().size();
+    }
+    if (bytes > MAX_WRITE_BYTES) {
+      throw new RecordTooLargeException(
+          "The change takes " + bytes + " bytes, and the limit is " + MAX_WRITE_BYTES);
+    }
+  }
+
+  static void load(GroupCoordinatorShard groups, ByteString key, ByteString value) {
+    if (ShardLog.isKafkaKey(key)) {
+      replay(groups, SERDE.deserialize(buffer(key), buffer(value)));
+    }
+  }
+
+  private void runTask(CoordinatorTimer.TimeoutOperation<CoordinatorRecord> task) {
+    if (log.isEnded()) {
+      return;
+    }
+    try {
+      commit(read(_ -> task.generateRecords()), KeyedWrite.newBuilder());
+    } catch (ApiException e) {
+      LOG.warn("A group's timer failed: {}", e.getMessage());
+    }
+  }
+
+  /** The offset and producer matter only to committed offsets, which are not kept here. */
+  private static void replay(GroupCoordinatorShard groups, CoordinatorRecord record) {
+    groups.replay(0, -1, (short) -1, record);
+  }
+
+  private static ByteBuffer buffer(ByteString bytes) {
+    return ByteBuffer.wrap(bytes.toByteArray());
+  }
+}

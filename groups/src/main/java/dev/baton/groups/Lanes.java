@@ -1,0 +1,173 @@
+package dev.baton.groups;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Carries requests to coordinators. A lane is one connection's requests to one shard, and has one
+ * of them in flight. So a request that a closing coordinator hands back can go to the next one with
+ * no risk of overtaking, and the client sees no error.
+ *
+ * <p>A lane exists only while it is busy. Its length is limited by the number of requests that a
+ * connection may have unanswered.
+ */
+final class Lanes {
+  static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** How long after its first loss a request is still repeated. */
+  static final long REPEAT_FOR_MS = 2_000;
+
+  private static final long REPEAT_PAUSE_MS = 10;
+
+  private record Key(long connection, PartitionId shard) {}
+
+  private record Job(ClientCall call, Consumer<ApiMessage> done) {}
+
+  private final Broker broker;
+  private final Directory directory;
+  private final Map<Key, Lane> busy = new HashMap<>();
+
+  Lanes(Broker broker, Directory directory) {
+    this.broker = broker;
+    this.directory = directory;
+  }
+
+  void send(PartitionId shard, ClientCall call, Consumer<ApiMessage> done) {
+    var key = new Key(call.origin().getConnection(), shard);
+    var job = new Job(call, done);
+    Lane lane = busy.get(key);
+    if (lane == null) {
+      lane = new Lane(key);
+      busy.put(key, lane);
+      lane.start(job);
+    } else {
+      lane.waiting.add(job);
+    }
+  }
+
+  private final class Lane {
+    private final Key key;
+    private final Queue<Job> waiting = new ArrayDeque<>(0);
+
+    Lane(Key key) {
+      this.key = key;
+    }
+
+    void start(Job first) {
+      Job job = withFollowingCommits(first);
+      if (isPlainHeartbeat(job.call()) && directory.shouldShed(key.shard(), !waiting.isEmpty())) {
+        finish(job, job.call().failure(Errors.NOT_COORDINATOR));
+        return;
+      }
+      ByteString bytes = job.call().encode();
+      if (bytes.size() > MAX_REQUEST_BYTES) {
+        finish(job, job.call().failure(Errors.MESSAGE_TOO_LARGE));
+      } else {
+        attempt(job, Request.newBuilder().setGroup(bytes).build(), Long.MAX_VALUE);
+      }
+    }
+
+    private void attempt(Job job, Request request, long giveUpMs) {
+      broker.call(
+          key.shard(),
+          request,
+          reply -> {
+            ClientCall call = job.call();
+            Scheduler scheduler = broker.scheduler();
+            if (Replies.isOk(reply)) {
+              finish(
+                  job,
+                  shedsByCommit(call)
+                      ? call.failure(Errors.NOT_COORDINATOR)
+                      : call.decodeResponse(reply.getGroup()));
+            } else if (reply.getStatus() == Status.OUTCOME_UNKNOWN
+                && isRepeatable(call)
+                && scheduler.nowMs() < giveUpMs) {
+              long limitMs = Math.min(giveUpMs, scheduler.nowMs() + REPEAT_FOR_MS);
+              scheduler.after(REPEAT_PAUSE_MS, () -> attempt(job, request, limitMs));
+            } else {
+              finish(job, call.failure(tryAgain(call.key())));
+            }
+          });
+    }
+
+    private void finish(Job job, ApiMessage response) {
+      if (waiting.isEmpty()) {
+        busy.remove(key);
+      } else {
+        broker.scheduler().soon(() -> start(waiting.remove()));
+      }
+      job.done().accept(response);
+    }
+
+    /** Commits that queued up travel as one, so a client can commit faster than a round trip. */
+    private Job withFollowingCommits(Job first) {
+      if (!(first.call().request() instanceof OffsetCommitRequestData commit)
+          || waiting.isEmpty()) {
+        return first;
+      }
+      var merged = new MergedCommits(commit, first.done());
+      ClientCall last = first.call();
+      while (!waiting.isEmpty()
+          && waiting.element().call().version() == last.version()
+          && waiting.element().call().request() instanceof OffsetCommitRequestData next
+          && merged.accepts(next)) {
+        Job job = waiting.remove();
+        merged.add(next, job.done());
+        last = job.call();
+      }
+      return new Job(last.with(merged.request()), merged::answer);
+    }
+
+    /**
+     * A consumer that assigns its own partitions never heartbeats, so only a commit can send it
+     * away. That commit has been stored by now, in case the client does not repeat it.
+     */
+    private boolean shedsByCommit(ClientCall call) {
+      return call.request() instanceof OffsetCommitRequestData commit
+          && commit.generationIdOrMemberEpoch() < 0
+          && directory.hasLeftForGood(key.shard())
+          && directory.shouldShed(key.shard(), !waiting.isEmpty());
+    }
+  }
+
+  /** A KIP-848 heartbeat may also join or leave, and a client that leaves does not try twice. */
+  private static boolean isPlainHeartbeat(ClientCall call) {
+    return call.request() instanceof HeartbeatRequestData
+        || (call.request() instanceof ConsumerGroupHeartbeatRequestData beat
+            && beat.memberEpoch() > 0);
+  }
+
+  /**
+   * A KIP-848 heartbeat holds only what has changed, so repeating one that took effect would fence
+   * its member. After an error the client sends a full one by itself.
+   */
+  private static boolean isRepeatable(ClientCall call) {
+    return !(call.request() instanceof ConsumerGroupHeartbeatRequestData beat)
+        || beat.memberEpoch() <= 0;
+  }
+
+  /** The code after which every client repeats this kind of request. */
+  private static Errors tryAgain(ApiKeys key) {
+    return switch (key) {
+      case HEARTBEAT, SYNC_GROUP, OFFSET_COMMIT -> Errors.NOT_COORDINATOR;
+      default -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    };
+  }
+}

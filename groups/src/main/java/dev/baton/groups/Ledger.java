@@ -1,0 +1,87 @@
+package dev.baton.groups;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.proto.LedgerEntry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * For each group that has committed: its creation id and its topics. A topic is logged here before
+ * the first commit to it is sent, so the ledger finds every offset that the group has.
+ */
+final class Ledger {
+  private final GroupShard shard;
+  private final ShardLog log;
+  private final Map<String, LedgerEntry> entries = new LinkedHashMap<>();
+
+  Ledger(GroupShard shard, ShardLog log) {
+    this.shard = shard;
+    this.log = log;
+    shard
+        .state()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(ShardLog.LEDGER_PREFIX)) {
+                String group = key.substring(ShardLog.LEDGER_PREFIX.size()).toStringUtf8();
+                entries.put(group, ShardLog.parse(LedgerEntry.parser(), value));
+              }
+            });
+  }
+
+  Set<String> groups() {
+    return entries.keySet();
+  }
+
+  /** The entry of a group that has never committed has no topics. */
+  LedgerEntry of(String group) {
+    return entries.getOrDefault(group, LedgerEntry.getDefaultInstance());
+  }
+
+  /** The entry's topics that have not been deleted, provided that the catalog is not behind. */
+  List<Topic> liveTopics(LedgerEntry entry) {
+    var topics = new ArrayList<Topic>();
+    for (int number : entry.getTopicsList()) {
+      Topic topic = shard.broker().catalog().topic(number);
+      if (topic != null) {
+        topics.add(topic);
+      }
+    }
+    return topics;
+  }
+
+  /** Logs those of the topics that are new to the group, and returns its creation id. */
+  long enter(String group, Set<Integer> topics) {
+    LedgerEntry old = of(group);
+    if (old.getTopicsList().containsAll(topics)) {
+      return old.getCreation();
+    }
+    var all = new LinkedHashSet<Integer>();
+    liveTopics(old).forEach(topic -> all.add(topic.getNumber()));
+    all.addAll(topics);
+    long creation = entries.containsKey(group) ? old.getCreation() : shard.random().nextLong();
+    var entry = LedgerEntry.newBuilder().setCreation(creation).addAllTopics(all).build();
+    entries.put(group, entry);
+    var write = KeyedWrite.newBuilder();
+    write.addPairsBuilder().setKey(key(group)).setValue(entry.toByteString());
+    log.append(write, () -> {});
+    return creation;
+  }
+
+  /** Voids the group's offsets, by a pair that the caller must log at once. */
+  void remove(String group, KeyedWrite.Builder write) {
+    if (entries.remove(group) != null) {
+      write.addPairsBuilder().setKey(key(group));
+    }
+  }
+
+  private static ByteString key(String group) {
+    return ShardLog.LEDGER_PREFIX.concat(ByteString.copyFromUtf8(group));
+  }
+}

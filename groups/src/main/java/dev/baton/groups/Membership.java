@@ -1,0 +1,191 @@
+package dev.baton.groups;
+
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.port.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.UnsupportedAssignorException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+
+/** Joining, staying in and leaving a group, by the classic protocol and by KIP-848. */
+final class Membership {
+  private static final Set<String> ASSIGNORS =
+      Settings.KAFKA.consumerGroupAssignors().stream()
+          .map(assignor -> assignor.name())
+          .collect(Collectors.toUnmodifiableSet());
+
+  /** A member that has no id yet is known by its connection. */
+  private record Seat(ApiKeys api, String group, String member, long connection) {}
+
+  private final GroupShard shard;
+  private final ShardLog log;
+  private final KafkaShard kafka;
+
+  /** Joins and syncs that wait for other members. */
+  private final Map<Seat, Exchange> parked = new LinkedHashMap<>();
+
+  Membership(GroupShard shard, ShardLog log, KafkaShard kafka) {
+    this.shard = shard;
+    this.log = log;
+    this.kafka = kafka;
+  }
+
+  void join(Exchange exchange, JoinGroupRequestData request) {
+    requireGroup(request.groupId());
+    if (request.sessionTimeoutMs() < Settings.KAFKA.classicGroupMinSessionTimeoutMs()
+        || request.sessionTimeoutMs() > Settings.KAFKA.classicGroupMaxSessionTimeoutMs()) {
+      throw Errors.INVALID_SESSION_TIMEOUT.exception();
+    }
+    var response = new CompletableFuture<JoinGroupResponseData>();
+    kafka.write(groups -> groups.classicGroupJoin(exchange.context(), request, response, true));
+    park(
+        exchange,
+        request.groupId(),
+        request.memberId(),
+        response.thenApply(data -> new JoinGroupResponse(data, exchange.version()).data()));
+  }
+
+  void sync(Exchange exchange, SyncGroupRequestData request) {
+    requireGroup(request.groupId());
+    var response = new CompletableFuture<SyncGroupResponseData>();
+    kafka.write(groups -> groups.classicGroupSync(exchange.context(), request, response));
+    park(exchange, request.groupId(), request.memberId(), response);
+  }
+
+  void heartbeat(Exchange exchange, HeartbeatRequestData request) {
+    requireGroup(request.groupId());
+    var response = kafka.write(groups -> groups.classicGroupHeartbeat(exchange.context(), request));
+    answerHeartbeat(exchange, response, response.errorCode() == Errors.NONE.code());
+  }
+
+  void heartbeat(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
+    check(request, exchange.version());
+    if (request.memberId().isEmpty()) {
+      var random = shard.random();
+      request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
+    }
+    var response =
+        kafka.write(groups -> groups.consumerGroupHeartbeat(exchange.context(), request));
+    answerHeartbeat(
+        exchange,
+        response,
+        response.memberEpoch() == request.memberEpoch() && response.assignment() == null);
+  }
+
+  void leave(Exchange exchange, LeaveGroupRequest request) {
+    requireGroup(request.data().groupId());
+    var response =
+        kafka.write(
+            groups -> groups.classicGroupLeave(exchange.context(), request.normalizedData()));
+    log.answerProven(exchange, new LeaveGroupResponse(response, exchange.version()).data());
+  }
+
+  /** The next coordinator takes over the wait. */
+  void close() {
+    List<Exchange> waiting = List.copyOf(parked.values());
+    parked.clear();
+    waiting.forEach(Exchange::handBack);
+  }
+
+  /**
+   * "Carry on" needs no proof: it grants nothing, and a deposed coordinator's commits are fenced.
+   */
+  private void answerHeartbeat(Exchange exchange, ApiMessage response, boolean carryOn) {
+    if (carryOn) {
+      log.afterWrites(exchange, () -> exchange.answer(response));
+    } else {
+      log.answerProven(exchange, response);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Kafka completes these futures only with values.
+  private void park(
+      Exchange exchange,
+      String group,
+      String member,
+      CompletableFuture<? extends ApiMessage> response) {
+    if (log.isEnded()) {
+      exchange.handBack();
+      return;
+    }
+    long connection = member.isEmpty() ? exchange.origin().getConnection() : 0;
+    var seat = new Seat(exchange.request().apiKey(), group, member, connection);
+    Exchange replaced = parked.put(seat, exchange);
+    if (replaced != null) {
+      // Kafka forgets a member's earlier request without answering it.
+      replaced.answer(replaced.failure(Errors.REBALANCE_IN_PROGRESS.exception()));
+    }
+    // Kafka completes the future in the middle of an operation, before its records are logged.
+    Scheduler scheduler = shard.broker().scheduler();
+    response.thenAccept(
+        data ->
+            scheduler.soon(
+                () -> {
+                  if (parked.remove(seat, exchange)) {
+                    log.answerProven(exchange, data);
+                  }
+                }));
+  }
+
+  private static void requireGroup(String group) {
+    if (group.isEmpty()) {
+      throw Errors.INVALID_GROUP_ID.exception();
+    }
+  }
+
+  /** KIP-848's rules for a request, which Kafka's shard class takes for granted. */
+  private static void check(ConsumerGroupHeartbeatRequestData request, short version) {
+    int epoch = request.memberEpoch();
+    require(!request.groupId().isBlank(), "The group id is empty.");
+    require(
+        !request.memberId().isBlank() || (version == 0 && epoch == 0), "The member id is empty.");
+    require(
+        request.instanceId() == null || !request.instanceId().isBlank(),
+        "The instance id is empty.");
+    require(request.rackId() == null || !request.rackId().isBlank(), "The rack id is empty.");
+    require(
+        epoch >= ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH,
+        "The member epoch is invalid.");
+    require(
+        epoch != ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH
+            || request.instanceId() != null,
+        "Only a member with an instance id can leave for a while.");
+    if (epoch == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
+      require(request.rebalanceTimeoutMs() >= 0, "A joining member needs a rebalance timeout.");
+      require(
+          request.topicPartitions() != null && request.topicPartitions().isEmpty(),
+          "A joining member must report that it owns no partitions.");
+      require(
+          request.subscribedTopicNames() != null || request.subscribedTopicRegex() != null,
+          "A joining member needs topic names or a regular expression.");
+    }
+    if (request.serverAssignor() != null && !ASSIGNORS.contains(request.serverAssignor())) {
+      throw new UnsupportedAssignorException(
+          "The assignor must be one of " + ASSIGNORS.stream().sorted().toList() + ".");
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new InvalidRequestException(otherwise);
+    }
+  }
+}

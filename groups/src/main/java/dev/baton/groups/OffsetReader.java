@@ -1,0 +1,187 @@
+package dev.baton.groups;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.proto.LedgerEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * OffsetFetch, linearizably. "No offset" makes a consumer reset its position, so it is said only as
+ * a fact. Any doubt fails the whole group with the one code that every client retries.
+ */
+final class OffsetReader {
+  private final Broker broker;
+  private final ShardLog log;
+  private final KafkaShard kafka;
+  private final Ledger ledger;
+  private final OffsetStore store;
+
+  OffsetReader(Broker broker, ShardLog log, KafkaShard kafka, Ledger ledger, OffsetStore store) {
+    this.broker = broker;
+    this.log = log;
+    this.kafka = kafka;
+    this.ledger = ledger;
+    this.store = store;
+  }
+
+  void fetch(Exchange exchange, OffsetFetchRequest request) {
+    List<OffsetFetchRequestGroup> asked = request.groups();
+    if (asked.stream().allMatch(group -> namesKnownPartitions(exchange, group))) {
+      fetchKnown(exchange, asked);
+    } else {
+      log.stepWithCurrentCatalog(exchange, () -> fetchKnown(exchange, asked));
+    }
+  }
+
+  private void fetchKnown(Exchange exchange, List<OffsetFetchRequestGroup> asked) {
+    var reads = asked.stream().map(group -> new GroupRead(exchange, group)).toList();
+    log.afterProof(
+        exchange,
+        () -> {
+          var gather = new Gather();
+          var results = new ArrayList<OffsetFetchResponseGroup>();
+          reads.forEach(read -> read.run(gather.part(results::add)));
+          gather.then(
+              () -> {
+                if (reads.stream().anyMatch(read -> read.fenced)) {
+                  exchange.handBack();
+                } else {
+                  var response = new OffsetFetchResponse.Builder(results);
+                  exchange.answer(response.build(exchange.version()).data());
+                }
+              });
+        });
+  }
+
+  private boolean namesKnownPartitions(Exchange exchange, OffsetFetchRequestGroup group) {
+    return group.topics() != null
+        && group.topics().stream()
+            .allMatch(
+                asked ->
+                    find(exchange, asked) instanceof Topic topic
+                        && asked.partitionIndexes().stream().allMatch(i -> TopicIds.has(topic, i)));
+  }
+
+  private @Nullable Topic find(Exchange exchange, OffsetFetchRequestTopics asked) {
+    return OffsetFetchRequest.useTopicIds(exchange.version())
+        ? TopicIds.find(broker.catalog(), asked.topicId())
+        : broker.catalog().topic(asked.name());
+  }
+
+  /** One group's part. It takes what it needs from memory at once, for the proof to cover. */
+  private final class GroupRead {
+    private record Slot(PartitionId partition, OffsetFetchResponsePartitions result) {}
+
+    private final Exchange exchange;
+    private final OffsetFetchRequestGroup asked;
+    private final LedgerEntry entry;
+    private final OffsetFetchResponseGroup response;
+    private final List<Slot> slots = new ArrayList<>();
+    private Errors error = Errors.NONE;
+    private boolean fenced;
+
+    GroupRead(Exchange exchange, OffsetFetchRequestGroup asked) {
+      this.exchange = exchange;
+      this.asked = asked;
+      entry = ledger.of(asked.groupId());
+      response = new OffsetFetchResponseGroup().setGroupId(asked.groupId());
+      try {
+        var member = asked.duplicate().setTopics(List.of());
+        kafka.read(groups -> groups.fetchOffsets(member, KafkaShard.LATEST));
+      } catch (ApiException refusal) {
+        error = Errors.forException(refusal);
+        return;
+      }
+      if (asked.topics() == null) {
+        ledger.liveTopics(entry).forEach(topic -> plan(topic, whole(topic)));
+      } else {
+        asked.topics().forEach(named -> plan(find(exchange, named), named));
+      }
+    }
+
+    private OffsetFetchRequestTopics whole(Topic topic) {
+      return new OffsetFetchRequestTopics()
+          .setName(topic.getName())
+          .setTopicId(TopicIds.of(broker.catalog(), topic))
+          .setPartitionIndexes(IntStream.range(0, topic.getFirstLegsCount()).boxed().toList());
+    }
+
+    private void plan(@Nullable Topic topic, OffsetFetchRequestTopics named) {
+      var results =
+          new OffsetFetchResponseTopics().setName(named.name()).setTopicId(named.topicId());
+      response.topics().add(results);
+      boolean committed = topic != null && entry.getTopicsList().contains(topic.getNumber());
+      for (int index : named.partitionIndexes()) {
+        var result =
+            new OffsetFetchResponsePartitions()
+                .setPartitionIndex(index)
+                .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET);
+        results.partitions().add(result);
+        if (topic == null && OffsetFetchRequest.useTopicIds(exchange.version())) {
+          result.setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
+        } else if (topic != null && committed && TopicIds.has(topic, index)) {
+          slots.add(new Slot(new PartitionId(topic.getNumber(), index), result));
+        }
+      }
+    }
+
+    void run(Consumer<OffsetFetchResponseGroup> done) {
+      store.afterCommits(
+          asked.groupId(),
+          () -> {
+            var gather = new Gather();
+            for (Slot slot : slots) {
+              store.read(
+                  slot.partition(), asked.groupId(), gather.part(reply -> fill(slot, reply)));
+            }
+            gather.then(() -> done.accept(result()));
+          });
+    }
+
+    private void fill(Slot slot, Reply reply) {
+      Commit commit = reply.getCommit();
+      if (!Replies.isOk(reply)) {
+        fenced |= reply.getStatus() == Status.FENCED;
+        error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+      } else if (commit.hasOffset() && commit.getGroupCreation() == entry.getCreation()) {
+        slot.result()
+            .setCommittedOffset(commit.getOffset())
+            .setCommittedLeaderEpoch(commit.getLeaderEpoch())
+            .setMetadata(commit.getMetadata());
+      }
+    }
+
+    private OffsetFetchResponseGroup result() {
+      if (error != Errors.NONE) {
+        return OffsetFetchResponse.groupError(asked, error, exchange.version());
+      }
+      if (asked.topics() == null) {
+        for (var topic : response.topics()) {
+          topic
+              .partitions()
+              .removeIf(result -> result.committedOffset() == OffsetFetchResponse.INVALID_OFFSET);
+        }
+        response.topics().removeIf(topic -> topic.partitions().isEmpty());
+      }
+      return response;
+    }
+  }
+}

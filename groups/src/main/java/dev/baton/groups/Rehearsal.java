@@ -1,0 +1,90 @@
+package dev.baton.groups;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.proto.GroupCall;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+
+/**
+ * Takes a throwaway instance of Kafka's coordinator through both protocols. In a cold JVM that
+ * costs hundreds of milliseconds, which would otherwise stall the protocol loop inside a handoff.
+ */
+final class Rehearsal {
+  private static final String TOPIC = "rehearsal";
+
+  /** Time stands still, and nothing that is scheduled runs. */
+  private static final class Stopped implements Scheduler {
+    @Override
+    public long nowMs() {
+      return 0;
+    }
+
+    @Override
+    public long wallClockMs() {
+      return 0;
+    }
+
+    @Override
+    public Scheduler.Timer after(long delayMs, Runnable action) {
+      return () -> {};
+    }
+
+    @Override
+    public void soon(Runnable action) {}
+  }
+
+  private Rehearsal() {}
+
+  static void run() {
+    var scheduler = new Stopped();
+    var groups = KafkaShard.build(0, scheduler, new LoopTasks(scheduler, _ -> {}));
+    var topic = Topic.newBuilder().setName(TOPIC).addFirstLegs(Leg.getDefaultInstance()).build();
+    groups.onLoaded(new CatalogImage(1, 1, List.of(topic)));
+
+    var join =
+        new JoinGroupRequestData()
+            .setGroupId("classic")
+            .setProtocolType("consumer")
+            .setSessionTimeoutMs(Settings.KAFKA.classicGroupMinSessionTimeoutMs());
+    join.protocols().add(new JoinGroupRequestProtocol().setName("range"));
+    reload(groups, groups.classicGroupJoin(context(join), join, new CompletableFuture<>(), true));
+
+    var beat =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId("modern")
+            .setMemberId("member")
+            .setRebalanceTimeoutMs(1)
+            .setSubscribedTopicNames(List.of(TOPIC))
+            .setTopicPartitions(List.of());
+    reload(groups, groups.consumerGroupHeartbeat(context(beat), beat));
+
+    var commit = new OffsetCommitRequestData().setGroupId("simple");
+    groups.commitOffset(context(commit), commit);
+    groups.listGroups(List.of(), List.of(), KafkaShard.LATEST);
+  }
+
+  /** Also takes the request through its form between nodes. */
+  private static RequestContext context(ApiMessage request) {
+    ByteString bytes = RequestContext.internal(request).call().encode();
+    return new Exchange(ShardLog.parse(GroupCall.parser(), bytes), _ -> {}).context();
+  }
+
+  private static void reload(
+      GroupCoordinatorShard groups, CoordinatorResult<?, CoordinatorRecord> result) {
+    var write = KeyedWrite.newBuilder();
+    KafkaShard.encode(result.records(), write);
+    write.getPairsList().forEach(pair -> KafkaShard.load(groups, pair.getKey(), pair.getValue()));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.baton.groups;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.groups.proto.GroupCall;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.jspecify.annotations.Nullable;
+
+/** One term of a shard's coordinator: it puts the parts together, and gives each its requests. */
+final class ShardCoordinator implements GroupShard.Coordinator {
+  private final ShardLog log;
+  private final KafkaShard kafka;
+  private final Membership membership;
+  private final OffsetWriter writer;
+  private final OffsetReader reader;
+  private final GroupAdmin admin;
+
+  ShardCoordinator(GroupShard shard) {
+    Broker broker = shard.broker();
+    log = new ShardLog(shard);
+    kafka = new KafkaShard(shard, log);
+    var ledger = new Ledger(shard, log);
+    var store = new OffsetStore(shard, log);
+    var guard = new ReplayGuard(broker);
+    membership = new Membership(shard, log, kafka);
+    writer = new OffsetWriter(broker, log, kafka, ledger, store, guard);
+    reader = new OffsetReader(broker, log, kafka, ledger, store);
+    admin = new GroupAdmin(broker.scheduler(), log, kafka, ledger, store, guard);
+  }
+
+  @Override
+  public void handle(ByteString request, Consumer<Reply> done) {
+    if (log.isEnded()) {
+      done.accept(Replies.of(Status.NO_LEADER));
+      return;
+    }
+    GroupCall call = readable(request);
+    if (call == null) {
+      done.accept(Replies.refused("The group request comes from a newer version of Baton."));
+      return;
+    }
+    var exchange = new Exchange(call, done);
+    if (log.isCatalogBehind()) {
+      log.stepWithCurrentCatalog(exchange, () -> dispatch(exchange));
+    } else {
+      log.step(exchange, () -> dispatch(exchange));
+    }
+  }
+
+  @Override
+  public void close() {
+    log.end();
+    kafka.close();
+    admin.close();
+    membership.close();
+  }
+
+  private void dispatch(Exchange exchange) {
+    AbstractRequest request = exchange.request();
+    switch (request.data()) {
+      case OffsetCommitRequestData commit -> writer.commit(exchange, commit);
+      case HeartbeatRequestData beat -> membership.heartbeat(exchange, beat);
+      case ConsumerGroupHeartbeatRequestData beat -> membership.heartbeat(exchange, beat);
+      case JoinGroupRequestData join -> membership.join(exchange, join);
+      case SyncGroupRequestData sync -> membership.sync(exchange, sync);
+      case LeaveGroupRequestData _ -> membership.leave(exchange, (LeaveGroupRequest) request);
+      case OffsetFetchRequestData _ -> reader.fetch(exchange, (OffsetFetchRequest) request);
+      case OffsetDeleteRequestData delete -> writer.delete(exchange, delete);
+      case ListGroupsRequestData list -> admin.list(exchange, list);
+      case DescribeGroupsRequestData describe -> admin.describe(exchange, describe);
+      case ConsumerGroupDescribeRequestData describe -> admin.describe(exchange, describe);
+      case DeleteGroupsRequestData delete -> admin.delete(exchange, delete);
+      default -> throw new InvalidRequestException("Not for a coordinator: " + request.apiKey());
+    }
+  }
+
+  /** The call, unless its format, request or version is unknown here. */
+  private static @Nullable GroupCall readable(ByteString request) {
+    GroupCall call;
+    try {
+      call = GroupCall.parseFrom(request);
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
+    GroupApi.Versions versions =
+        ApiKeys.hasId(call.getApiKey())
+            ? GroupApi.supported().get(ApiKeys.forId(call.getApiKey()))
+            : null;
+    boolean known =
+        call.getFormat() == ClientCall.FORMAT
+            && versions != null
+            && call.getApiVersion() <= versions.max();
+    return known ? call : null;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.baton.groups;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.groups.proto.CatalogMark;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * A term's writes to its shard, and the waits that make answers safe. Memory runs ahead of the log,
+ * so nothing is told to a client until the writes before it have committed. After a failed write
+ * memory is wrong, and the term answers nothing more.
+ *
+ * <p>Kafka's keys start with a record type, which is never negative. Baton's start with 0xFF.
+ */
+final class ShardLog {
+  static final ByteString LEDGER_PREFIX = ByteString.fromHex("ff01");
+  private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
+
+  private record Waiter(long appends, Exchange exchange, Runnable action) {}
+
+  private final GroupShard shard;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private long appended;
+  private long committed;
+  private long catalogVersion;
+  private boolean ended;
+
+  ShardLog(GroupShard shard) {
+    this.shard = shard;
+    ByteString mark = shard.state().get(CATALOG_KEY);
+    catalogVersion = mark == null ? 0 : parse(CatalogMark.parser(), mark).getVersion();
+  }
+
+  static boolean isKafkaKey(ByteString key) {
+    return key.byteAt(0) >= 0;
+  }
+
+  static <T> T parse(Parser<T> parser, ByteString value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("A group shard holds a value that it did not write", e);
+    }
+  }
+
+  boolean isEnded() {
+    return ended;
+  }
+
+  /**
+   * Whether this node lacks topics that an earlier coordinator knew. Kafka's coordinator would take
+   * them for deleted, and revoke their partitions.
+   */
+  boolean isCatalogBehind() {
+    return shard.broker().catalog().version() < catalogVersion;
+  }
+
+  void append(KeyedWrite.Builder write, Runnable onCommit) {
+    if (ended) {
+      return;
+    }
+    long version = shard.broker().catalog().version();
+    if (version > catalogVersion) {
+      catalogVersion = version;
+      var mark = CatalogMark.newBuilder().setVersion(version).build();
+      write.addPairsBuilder().setKey(CATALOG_KEY).setValue(mark.toByteString());
+    }
+    appended++;
+    shard.append(
+        write.build(),
+        reply -> {
+          if (!Replies.isOk(reply)) {
+            end();
+          } else if (!ended) {
+            committed++;
+            onCommit.run();
+            while (!waiters.isEmpty() && waiters.element().appends() <= committed) {
+              waiters.remove().action().run();
+            }
+          }
+        });
+  }
+
+  /** Runs the action once the writes so far have committed, or else hands the request back. */
+  void afterWrites(Exchange exchange, Runnable action) {
+    if (ended) {
+      exchange.handBack();
+    } else if (committed == appended) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(appended, exchange, action));
+    }
+  }
+
+  /** As {@link #afterWrites}, and only if no later term had begun when this was called. */
+  void afterProof(Exchange exchange, Runnable action) {
+    prove(
+        current -> {
+          if (current) {
+            afterWrites(exchange, action);
+          } else {
+            exchange.handBack();
+          }
+        });
+  }
+
+  /** Asks a quorum whether this is still the shard's latest term. */
+  void prove(Consumer<Boolean> done) {
+    if (ended) {
+      done.accept(false);
+    } else {
+      shard.barrier(reply -> done.accept(Replies.isOk(reply)));
+    }
+  }
+
+  /** Gives an answer that would be wrong if it came from a deposed coordinator's memory. */
+  void answerProven(Exchange exchange, ApiMessage response) {
+    afterProof(exchange, () -> exchange.answer(response));
+  }
+
+  /** Runs a step of a request, which may refuse it by throwing, unless the term is over. */
+  void step(Exchange exchange, Runnable step) {
+    if (ended) {
+      exchange.handBack();
+      return;
+    }
+    try {
+      step.run();
+    } catch (ApiException refusal) {
+      answerProven(exchange, exchange.failure(refusal));
+    }
+  }
+
+  /** Runs a step once a topic's absence from the catalog is a fact. */
+  void stepWithCurrentCatalog(Exchange exchange, Runnable step) {
+    shard
+        .broker()
+        .topics()
+        .confirm(
+            reply -> {
+              if (Replies.isOk(reply) && !isCatalogBehind()) {
+                step(exchange, step);
+              } else {
+                exchange.tryLater();
+              }
+            });
+  }
+
+  void end() {
+    ended = true;
+    while (!waiters.isEmpty()) {
+      waiters.remove().exchange().handBack();
+    }
+  }
+}
