@@ -103,8 +103,11 @@ final class RunningNode implements AutoCloseable {
   /** Closes every socket and ends the core. Any thread may call it, more than once. */
   void stop() {
     var groups = List.of(clientLoops, loop, adminLoop);
-    groups.forEach(group -> group.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS));
-    groups.forEach(group -> group.terminationFuture().awaitUninterruptibly(STOP_TIMEOUT_MS));
+    var endings =
+        groups.stream()
+            .map(group -> group.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS))
+            .toList();
+    endings.forEach(ending -> ending.awaitUninterruptibly(STOP_TIMEOUT_MS));
     turns.add(new Turn.Stopped());
   }
 
