@@ -54,7 +54,8 @@ public final class AdminListener {
       return;
     }
     connections++;
-    var timeout = loop.schedule(() -> channel.close(), MAX_CONNECTION_SECONDS, SECONDS);
+    Runnable expire = channel::close;
+    var timeout = loop.schedule(expire, MAX_CONNECTION_SECONDS, SECONDS);
     channel
         .closeFuture()
         .addListener(
