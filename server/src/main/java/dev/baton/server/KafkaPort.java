@@ -5,6 +5,7 @@ import dev.baton.kafka.KafkaListener;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Sockets;
 import io.netty.channel.EventLoopGroup;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,8 +41,8 @@ final class KafkaPort {
       listener =
           KafkaListener.start(
               broker, protocolLoop, clientLoops, Sockets.serverChannelType(), address);
-    } catch (Exception e) { // Netty throws a failure to bind without declaring it.
-      throw StartupException.cannotListen("kafka.listen", address, e);
+    } catch (UncheckedIOException e) {
+      throw new StartupException(String.valueOf(e.getMessage()));
     }
     LOG.info("Serving Kafka clients on port {}", address.getPort());
   }

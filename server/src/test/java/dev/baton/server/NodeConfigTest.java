@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,7 @@ class NodeConfigTest {
   void defaultsAreOneNodeOnLoopback() throws IOException {
     var config = load(MINIMAL);
 
-    assertThat(config.kafka().listen()).isEqualTo(new InetSocketAddress("127.0.0.1", 9092));
+    assertThat(config.kafka().listen()).isEqualTo(Loopback.at(9092));
     assertThat(config.peer().advertise()).hasToString("127.0.0.1:9192");
     assertThat(config.admin().advertise()).hasToString("127.0.0.1:9292");
     assertThat(config.seeds()).containsExactly(config.peer().advertise());

@@ -1,7 +1,5 @@
 package dev.baton.server.admin;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
@@ -20,7 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class AdminListener {
   static final int MAX_BODY_BYTES = 256 << 10;
   private static final int MAX_CONNECTIONS = 128;
-  private static final long MAX_CONNECTION_SECONDS = 20;
+  private static final long MAX_CONNECTION_MS = 20_000;
 
   private final EventLoop loop;
   private final Secret secret;
@@ -50,19 +48,12 @@ public final class AdminListener {
   private void accept(SocketChannel channel) {
     if (connections >= MAX_CONNECTIONS) {
       complaints.warn("Refusing admin connections, as " + MAX_CONNECTIONS + " are open");
-      var unused = channel.close();
+      var _ = channel.close();
       return;
     }
     connections++;
-    Runnable expire = channel::close;
-    var timeout = loop.schedule(expire, MAX_CONNECTION_SECONDS, SECONDS);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              connections--;
-              timeout.cancel(false);
-            });
+    var _ = Sockets.closeAfter(channel, MAX_CONNECTION_MS);
+    channel.closeFuture().addListener(_ -> connections--);
     var exchange = new Exchange(secret, api, complaints, channel.remoteAddress().getHostString());
     var wholeRequests =
         new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true) {

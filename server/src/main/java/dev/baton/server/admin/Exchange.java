@@ -76,7 +76,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     if (!(cause instanceof IOException || cause instanceof PrematureChannelClosureException)) {
       complaints.warn("An admin request from " + remoteHost + " failed: " + cause);
     }
-    var unused = context.close();
+    var _ = context.close();
   }
 
   void refuseOversized(ChannelHandlerContext context) {
@@ -94,7 +94,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void ask(ChannelHandlerContext context, Route route, byte[] body) {
     Answer tooLate = Answer.of(Replies.of(Status.OUTCOME_UNKNOWN));
     try {
-      var unused =
+      var _ =
           api.ask(route, body)
               .completeOnTimeout(tooLate, CORE_TIMEOUT_SECONDS, SECONDS)
               .thenAcceptAsync(answer -> answered(context, route, answer), context.executor());

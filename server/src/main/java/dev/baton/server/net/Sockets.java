@@ -1,7 +1,11 @@
 package dev.baton.server.net;
 
+import static io.netty.channel.ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -16,6 +20,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Future;
 
 /** The one place that knows which of Netty's transports is in use: epoll, or else NIO. */
 public final class Sockets {
@@ -62,6 +67,14 @@ public final class Sockets {
             .option(EpollChannelOption.TCP_USER_TIMEOUT, unacknowledgedMs)
             .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
         : bootstrap.channel(NioSocketChannel.class);
+  }
+
+  /** Cancelling the result keeps the connection open. */
+  public static Future<?> closeAfter(Channel channel, long delayMs) {
+    Runnable close = () -> channel.close().addListener(FIRE_EXCEPTION_ON_FAILURE);
+    Future<?> timer = channel.eventLoop().schedule(close, delayMs, MILLISECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
+    return timer;
   }
 
   static IoHandlerFactory ioHandlers() {

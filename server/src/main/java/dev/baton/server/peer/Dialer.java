@@ -115,7 +115,7 @@ final class Dialer {
     /** A listener says nothing after the handshake. */
     @Override
     protected void channelRead0(ChannelHandlerContext context, Object unexpected) {
-      var unused = context.close();
+      var _ = context.close();
     }
 
     @Override
@@ -129,7 +129,7 @@ final class Dialer {
         loop.fail(cause);
       }
       ready.tryFailure(cause);
-      var unused = context.close();
+      var _ = context.close();
     }
   }
 }

@@ -1,9 +1,9 @@
 package dev.baton.server.peer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.server.net.Secret;
+import dev.baton.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -91,7 +91,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    timeout = context.executor().schedule(() -> context.close(), role.timeoutMs, MILLISECONDS);
+    timeout = Sockets.closeAfter(context.channel(), role.timeoutMs);
     send(context, ownHello);
     context.fireChannelActive();
   }
@@ -164,6 +164,6 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   private static void send(ChannelHandlerContext context, byte[] message) {
-    var unused = context.writeAndFlush(Unpooled.wrappedBuffer(message));
+    var _ = context.writeAndFlush(Unpooled.wrappedBuffer(message));
   }
 }

@@ -64,7 +64,7 @@ public final class PeerListener {
   private void accept(SocketChannel channel) {
     if (unauthenticated.size() >= MAX_HANDSHAKES) {
       complaints.warn("Refusing peer connections, as " + MAX_HANDSHAKES + " are in a handshake");
-      var unused = channel.close();
+      var _ = channel.close();
       return;
     }
     var connection = new Connection(accepted++, channel.remoteAddress().getHostString());
@@ -123,7 +123,7 @@ public final class PeerListener {
         case IOException _ -> {} // The core reports a peer that is gone.
         default -> loop.fail(cause);
       }
-      var unused = context.close();
+      var _ = context.close();
     }
   }
 }

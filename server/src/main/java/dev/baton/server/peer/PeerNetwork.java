@@ -87,12 +87,12 @@ public final class PeerNetwork implements Network {
 
     private void write(Channel open, Envelope envelope) {
       if (open.isWritable()) {
-        var unused = open.writeAndFlush(frames.encode(envelope, open.alloc()), open.voidPromise());
+        var _ = open.writeAndFlush(frames.encode(envelope, open.alloc()), open.voidPromise());
       } else if (open.isActive()) {
         complaints.warn(
             "Closed the connection to %s, which was over %d bytes behind"
                 .formatted(address, Dialer.MAX_BACKLOG_BYTES));
-        var unused = open.close();
+        var _ = open.close();
       }
     }
 
