@@ -72,12 +72,17 @@ final class OffsetReader {
   }
 
   private boolean namesKnownPartitions(Exchange exchange, OffsetFetchRequestGroup group) {
-    return group.topics() != null
-        && group.topics().stream()
-            .allMatch(
-                asked ->
-                    find(exchange, asked) instanceof Topic topic
-                        && asked.partitionIndexes().stream().allMatch(i -> TopicIds.has(topic, i)));
+    if (group.topics() == null) {
+      return false;
+    }
+    for (var asked : group.topics()) {
+      Topic topic = find(exchange, asked);
+      if (topic == null
+          || !asked.partitionIndexes().stream().allMatch(i -> TopicIds.has(topic, i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private @Nullable Topic find(Exchange exchange, OffsetFetchRequestTopics asked) {

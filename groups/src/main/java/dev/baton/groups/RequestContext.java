@@ -32,8 +32,13 @@ record RequestContext(ClientCall call) implements AuthorizableRequestContext {
 
   @Override
   public InetAddress clientAddress() {
-    // An IPv6 scope names an interface of the client's node, which this node may not have.
-    return InetAddress.ofLiteral(call.origin().getClientHost().replaceFirst("%.*", ""));
+    String host = call.origin().getClientHost();
+    try {
+      return InetAddress.ofLiteral(host);
+    } catch (IllegalArgumentException e) {
+      // Such as an IPv6 scope that names another node's interface. It is only ever displayed.
+      return InetAddress.ofLiteral("0.0.0.0");
+    }
   }
 
   @Override

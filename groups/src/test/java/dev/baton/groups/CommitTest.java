@@ -1,0 +1,204 @@
+package dev.baton.groups;
+
+import static dev.baton.groups.Connection.GROUP;
+import static dev.baton.groups.Connection.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.Connection.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+final class CommitTest extends RealmFixture {
+  @Test
+  void onlyTheFirstCommitToATopicWritesToTheShard() {
+    Member member = client.join();
+    assertThat(client.committed()).isEqualTo(-1);
+    int appends = shard.appends;
+    for (int offset = 1; offset <= 5; offset++) {
+      assertThat(client.commit(member, offset)).isEqualTo(Errors.NONE);
+    }
+    assertThat(shard.appends).isEqualTo(appends + 1);
+    assertThat(client.committed()).isEqualTo(5);
+    assertThat(client.committed(1)).isEqualTo(-1);
+  }
+
+  @Test
+  void refusesStrangersOldGenerationsAndHugeMetadata() {
+    Member member = client.join();
+    assertThat(client.commit(new Member("x", 1), 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(client.commit(Member.NONE, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(client.commit(new Member(member.id(), 0), 1)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    var huge = Connection.commitRequest(member, 0, 1);
+    huge.topics().get(0).partitions().get(0).setCommittedMetadata("m".repeat(5_000));
+    assertThat(client.await(client.sendCommit(huge))).isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
+    assertThat(client.committed()).isEqualTo(-1);
+  }
+
+  @Test
+  void commitsThatQueueUpTravelTogetherAndKeepTheirOwnOutcomes() {
+    Member member = client.join();
+    var outcomes = new ArrayList<CompletableFuture<Errors>>();
+    for (int offset = 1; offset <= 100; offset++) {
+      outcomes.add(client.sendCommit(Connection.commitRequest(member, offset % 2, offset)));
+    }
+    var missing = client.sendCommit(Connection.commitRequest(member, 2, 1));
+    assertThat(client.await(missing)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(outcomes).allMatch(outcome -> outcome.getNow(null) == Errors.NONE);
+    assertThat(realm.one.dataCalls).isEqualTo(3);
+    assertThat(client.committed(0)).isEqualTo(100);
+    assertThat(client.committed(1)).isEqualTo(99);
+  }
+
+  @Test
+  void aReadWaitsForCommitsInFlight() {
+    client.commit(Member.NONE, 1);
+    realm.one.dataDelayMs = 500;
+    var slow = client.sendCommit(Member.NONE, 2);
+    realm.one.dataDelayMs = 1;
+    assertThat(new Connection(realm.one).committed()).isEqualTo(2);
+    assertThat(slow).isCompletedWithValue(Errors.NONE);
+  }
+
+  @Test
+  void aCommitThatIsOvertakenDoesNotRewind() {
+    client.commit(Member.NONE, 1);
+    realm.one.dataDelayMs = 500;
+    var slow = client.sendCommit(Member.NONE, 2);
+    realm.one.dataDelayMs = 1;
+    assertThat(new Connection(realm.one).commit(Member.NONE, 3)).isEqualTo(Errors.NONE);
+    assertThat(client.await(slow)).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(3);
+  }
+
+  @Test
+  void aLowerCommitIsRefusedJustAfterAChangeOfCoordinatorAndAppliesLater() {
+    Member member = client.join();
+    realm.clock.advance(ReplayGuard.GUARD_MS);
+    client.commit(member, 50);
+    assertThat(client.commit(member, 40)).isEqualTo(Errors.NONE);
+    shard.handOff(realm.one);
+    assertThat(client.commit(member, 30)).isEqualTo(OffsetWriter.REWIND_REFUSED);
+    assertThat(client.committed()).isEqualTo(40);
+    realm.clock.advance(ReplayGuard.GUARD_MS);
+    assertThat(client.commit(member, 30)).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(30);
+  }
+
+  @Test
+  void aCommitRepeatedAfterAnErrorDoesNotRewind() {
+    Member member = client.join();
+    realm.clock.advance(ReplayGuard.GUARD_MS);
+    realm.partitionsDown = true;
+    assertThat(client.commit(member, 1)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    realm.partitionsDown = false;
+    assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
+    assertThat(client.commit(member, 1)).isEqualTo(OffsetWriter.REWIND_REFUSED);
+  }
+
+  @Test
+  void anAdminsResetAppliesJustAfterAChangeOfCoordinator() {
+    client.commit(Member.NONE, 50);
+    shard.handOff(realm.two);
+    assertThat(new Connection(realm.two).commit(Member.NONE, 20)).isEqualTo(Errors.NONE);
+    assertThat(new Connection(realm.two).commit(Member.NONE, 10)).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(10);
+  }
+
+  @Test
+  void refusesAConnectionThatTheMemberHasLeft() {
+    Member member = client.join();
+    shard.handOff(realm.three);
+    assertThat(new Connection(realm.three).commit(member, 5)).isEqualTo(Errors.NONE);
+    assertThat(client.commit(member, 9)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(5);
+  }
+
+  @Test
+  void aMemberMayReturnToAnOlderConnectionWhoseNodeNowCoordinates() {
+    shard.handOff(realm.two);
+    var newer = new Connection(realm.two);
+    Member member = newer.join();
+    shard.handOff(realm.one);
+    assertThat(newer.commit(member, 5)).isEqualTo(Errors.NONE);
+    assertThat(client.commit(member, 6)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void saysUnknownTopicOrNoOffsetOnlyAsAFact() {
+    realm.one.lagging = true;
+    realm.topic(TOPIC, 4);
+    realm.catalogDown = true;
+    var grown = Connection.commitRequest(Member.NONE, 3, 7);
+    assertThat(client.await(client.sendCommit(grown)).exception())
+        .isInstanceOf(RetriableException.class)
+        .isNotEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.exception());
+    assertUnsure(3);
+    realm.catalogDown = false;
+    assertThat(client.await(client.sendCommit(grown))).isEqualTo(Errors.NONE);
+    realm.partitionsDown = true;
+    assertUnsure(3);
+    realm.partitionsDown = false;
+    assertThat(client.committed(3)).isEqualTo(7);
+  }
+
+  @Test
+  void aRecreatedTopicHasNoOffsets() {
+    client.commit(Member.NONE, 7);
+    realm.deleteTopic(TOPIC);
+    assertThat(client.commit(Member.NONE, 8)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    realm.topic(TOPIC, 2);
+    assertThat(client.committed()).isEqualTo(-1);
+  }
+
+  @Test
+  void commitsAndFetchesByTopicId() {
+    Uuid id = TopicIds.of(realm.one.catalog(), orders);
+    var commit = Connection.commitRequest(Member.NONE, 1, 7);
+    commit.topics().get(0).setTopicId(id);
+    commit.topics().get(0).partitions().get(0).setCommittedMetadata("é").setCommittedLeaderEpoch(4);
+    client.ask(commit, OffsetCommitResponseData.class);
+
+    var all = new OffsetFetchRequestGroup().setGroupId(GROUP).setTopics(null);
+    var fetch =
+        new OffsetFetchRequestData().setGroups(List.of(all, all.duplicate().setGroupId("b")));
+    var expected =
+        new OffsetFetchResponsePartitions()
+            .setPartitionIndex(1)
+            .setCommittedOffset(7)
+            .setCommittedLeaderEpoch(4)
+            .setMetadata("é");
+    assertThat(client.ask(fetch, OffsetFetchResponseData.class).groups())
+        .containsExactlyInAnyOrder(
+            new OffsetFetchResponseGroup().setGroupId("b"),
+            new OffsetFetchResponseGroup()
+                .setGroupId(GROUP)
+                .setTopics(
+                    List.of(
+                        new OffsetFetchResponseTopics()
+                            .setTopicId(id)
+                            .setPartitions(List.of(expected)))));
+
+    commit.topics().get(0).setTopicId(new Uuid(1, orders.getNumber()));
+    var refused = client.ask(commit, OffsetCommitResponseData.class);
+    assertThat(refused.topics().get(0).partitions().get(0).errorCode())
+        .isEqualTo(Errors.UNKNOWN_TOPIC_ID.code());
+  }
+
+  private void assertUnsure(int partition) {
+    var group = client.await(client.sendFetch(partition));
+    assertThat(group.errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    assertThat(group.topics()).isEmpty();
+  }
+}

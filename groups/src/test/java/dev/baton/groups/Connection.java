@@ -1,0 +1,200 @@
+package dev.baton.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.proto.Origin;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
+
+/** A client's connection to a node. Requests and responses pass through Kafka's encoding. */
+final class Connection {
+  static final String GROUP = "billing";
+  static final String TOPIC = "orders";
+
+  private static final short NAMED_TOPICS_VERSION = 9;
+
+  /** A group's member, or with {@link #NONE} a client that assigns its own partitions. */
+  record Member(String id, int generation) {
+    static final Member NONE = new Member("", -1);
+  }
+
+  private final FakeNode node;
+  private final FakeClock clock;
+  private final GroupApi.Client client;
+
+  Connection(FakeNode node) {
+    this.node = node;
+    clock = (FakeClock) node.scheduler();
+    clock.advance(1);
+    client = new GroupApi.Client("127.0.0.1", clock.nowMs(), clock.wallClockMs());
+  }
+
+  <R extends ApiMessage> CompletableFuture<R> send(ApiMessage request, int version, Class<R> type) {
+    var call = new ClientCall(Origin.getDefaultInstance(), (short) version, request);
+    ApiMessage parsed = ClientCall.parse(call.key(), call.version(), call.encode(request)).data();
+    var future = new CompletableFuture<R>();
+    node.api.handle(
+        client,
+        new RequestHeader(call.key(), call.version(), "app", 0),
+        parsed,
+        response -> {
+          R decoded = type.cast(call.decodeResponse(call.encode(response)));
+          assertThat(future.complete(decoded)).as("answered once").isTrue();
+        });
+    return future;
+  }
+
+  <R extends ApiMessage> R ask(ApiMessage request, Class<R> type) {
+    return await(send(request, request.highestSupportedVersion(), type));
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    for (int ms = 0; ms < 5_000 && !future.isDone(); ms++) {
+      clock.advance(1);
+    }
+    assertThat(future).isDone();
+    return future.join();
+  }
+
+  static JoinGroupRequestData joinRequest(String member) {
+    var request =
+        new JoinGroupRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(member)
+            .setProtocolType("consumer")
+            .setSessionTimeoutMs(45_000)
+            .setRebalanceTimeoutMs(60_000);
+    var subscription = new ConsumerPartitionAssignor.Subscription(List.of(TOPIC));
+    request
+        .protocols()
+        .add(
+            new JoinGroupRequestProtocol()
+                .setName("range")
+                .setMetadata(Utils.toArray(ConsumerProtocol.serializeSubscription(subscription))));
+    return request;
+  }
+
+  String newMemberId() {
+    var response = ask(joinRequest(""), JoinGroupResponseData.class);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.MEMBER_ID_REQUIRED);
+    return response.memberId();
+  }
+
+  CompletableFuture<JoinGroupResponseData> sendJoin(String member) {
+    return send(joinRequest(member), 9, JoinGroupResponseData.class);
+  }
+
+  /** Joins the classic group as its only member. */
+  Member join() {
+    var joined = await(sendJoin(newMemberId()));
+    var sync =
+        new SyncGroupRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(joined.memberId())
+            .setGenerationId(joined.generationId());
+    assertThat(await(send(sync, 3, SyncGroupResponseData.class)).errorCode()).isZero();
+    return new Member(joined.memberId(), joined.generationId());
+  }
+
+  CompletableFuture<Errors> sendHeartbeat(Member member) {
+    var request =
+        new HeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId(member.id())
+            .setGenerationId(member.generation());
+    return send(request, 4, HeartbeatResponseData.class)
+        .thenApply(response -> Errors.forCode(response.errorCode()));
+  }
+
+  Errors heartbeat(Member member) {
+    return await(sendHeartbeat(member));
+  }
+
+  static OffsetCommitRequestData commitRequest(Member member, int partition, long offset) {
+    var offsets =
+        List.of(
+            new OffsetCommitRequestPartition()
+                .setPartitionIndex(partition)
+                .setCommittedOffset(offset));
+    return new OffsetCommitRequestData()
+        .setGroupId(GROUP)
+        .setMemberId(member.id())
+        .setGenerationIdOrMemberEpoch(member.generation())
+        .setTopics(List.of(new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(offsets)));
+  }
+
+  CompletableFuture<Errors> sendCommit(OffsetCommitRequestData request) {
+    return send(request, NAMED_TOPICS_VERSION, OffsetCommitResponseData.class)
+        .thenApply(done -> Errors.forCode(done.topics().get(0).partitions().get(0).errorCode()));
+  }
+
+  CompletableFuture<Errors> sendCommit(Member member, long offset) {
+    return sendCommit(commitRequest(member, 0, offset));
+  }
+
+  Errors commit(Member member, long offset) {
+    return await(sendCommit(member, offset));
+  }
+
+  CompletableFuture<OffsetFetchResponseGroup> sendFetch(int partition) {
+    var topic =
+        new OffsetFetchRequestTopics().setName(TOPIC).setPartitionIndexes(List.of(partition));
+    var group = new OffsetFetchRequestGroup().setGroupId(GROUP).setTopics(List.of(topic));
+    return send(
+            new OffsetFetchRequestData().setGroups(List.of(group)),
+            NAMED_TOPICS_VERSION,
+            OffsetFetchResponseData.class)
+        .thenApply(response -> response.groups().get(0));
+  }
+
+  long committed(int partition) {
+    var group = await(sendFetch(partition));
+    assertThat(Errors.forCode(group.errorCode())).isEqualTo(Errors.NONE);
+    var result = group.topics().get(0).partitions().get(0);
+    assertThat(result.errorCode()).isZero();
+    return result.committedOffset();
+  }
+
+  long committed() {
+    return committed(0);
+  }
+
+  Errors deleteGroup() {
+    var request = new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP));
+    return Errors.forCode(
+        ask(request, DeleteGroupsResponseData.class).results().find(GROUP).errorCode());
+  }
+
+  List<String> listGroups() {
+    var response = ask(new ListGroupsRequestData(), ListGroupsResponseData.class);
+    assertThat(response.errorCode()).isZero();
+    return response.groups().stream().map(ListedGroup::groupId).toList();
+  }
+}

@@ -1,0 +1,219 @@
+package dev.baton.groups;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** One node's view of a {@link FakeRealm}. */
+final class FakeNode implements Broker {
+  final GroupApi api;
+
+  /** How long this node's calls to data partitions take to arrive. */
+  long dataDelayMs = 1;
+
+  /** A term that this node still believes in. */
+  FakeShard.Term staleTerm;
+
+  /** Whether the catalog here changes only when it is confirmed. */
+  boolean lagging;
+
+  boolean vacating;
+  int dataCalls;
+
+  private final FakeRealm realm;
+  private final NodeInfo self;
+  private Catalog catalog = new Copy(0, Map.of());
+
+  private record Copy(long version, Map<String, Topic> byName) implements Catalog {
+    @Override
+    public long realmId() {
+      return 77;
+    }
+
+    @Override
+    public Collection<Topic> topics() {
+      return byName.values();
+    }
+
+    @Override
+    public Topic topic(String name) {
+      return byName.get(name);
+    }
+
+    @Override
+    public Topic topic(int number) {
+      return topics().stream().filter(t -> t.getNumber() == number).findAny().orElse(null);
+    }
+  }
+
+  FakeNode(FakeRealm realm, int id, String cluster) {
+    this.realm = realm;
+    self =
+        NodeInfo.newBuilder()
+            .setId(id)
+            .setCluster(cluster)
+            .setKafkaAddress("node" + id + ":9092")
+            .build();
+    api = new GroupApi(this);
+  }
+
+  void catchUp() {
+    catalog = new Copy(realm.catalogVersion, Map.copyOf(realm.topics));
+  }
+
+  @Override
+  public void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    if (partition.isData()) {
+      dataCalls++;
+      scheduler().after(dataDelayMs, () -> done.accept(realm.apply(partition, request)));
+    } else {
+      term(partition)
+          .coordinator
+          .handle(
+              request.getGroup(),
+              reply -> {
+                if (reply.getStatus() == Status.NO_LEADER) {
+                  scheduler().after(1, () -> call(partition, request, done));
+                } else {
+                  done.accept(reply);
+                }
+              });
+    }
+  }
+
+  private FakeShard.Term term(PartitionId shard) {
+    return staleTerm != null && !staleTerm.closed ? staleTerm : realm.shard(shard).current();
+  }
+
+  @Override
+  public Route route(PartitionId shard) {
+    FakeShard.Term term = term(shard);
+    return Route.newBuilder()
+        .setLeader(term.broker().self.getId())
+        .setLeaderEpoch(term.epoch())
+        .setOpen(true)
+        .build();
+  }
+
+  @Override
+  public Topics topics() {
+    return new Topics() {
+      @Override
+      public void confirm(Consumer<Reply> done) {
+        scheduler()
+            .after(
+                1,
+                () -> {
+                  if (!realm.catalogDown) {
+                    catchUp();
+                  }
+                  done.accept(realm.catalogDown ? Replies.of(Status.NO_LEADER) : Replies.OK);
+                });
+      }
+
+      @Override
+      public void create(
+          String name, int count, int replicas, Map<String, String> configs, Consumer<Reply> done) {
+        throw unused();
+      }
+
+      @Override
+      public void grow(Topic topic, int partitions, Consumer<Reply> done) {
+        throw unused();
+      }
+
+      @Override
+      public void configure(
+          Topic topic, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
+        throw unused();
+      }
+
+      @Override
+      public void delete(Topic topic, Consumer<Reply> done) {
+        throw unused();
+      }
+    };
+  }
+
+  @Override
+  public NodeInfo self() {
+    return self;
+  }
+
+  @Override
+  public Scheduler scheduler() {
+    return realm.clock;
+  }
+
+  @Override
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public List<NodeInfo> brokers() {
+    return realm.serving.stream().map(FakeNode::self).toList();
+  }
+
+  @Override
+  public boolean isVacating() {
+    return vacating;
+  }
+
+  @Override
+  public NodeInfo node(int id) {
+    throw unused();
+  }
+
+  @Override
+  public boolean isCutOff() {
+    throw unused();
+  }
+
+  @Override
+  public OptionalLong nextProducerId() {
+    throw unused();
+  }
+
+  @Override
+  public long endOffset(PartitionId partition) {
+    throw unused();
+  }
+
+  @Override
+  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+    throw unused();
+  }
+
+  @Override
+  public void readByTime(PartitionId partition, long offset, long time, Consumer<Reading> done) {
+    throw unused();
+  }
+
+  @Override
+  public Watch watch(PartitionId partition, Runnable listener) {
+    throw unused();
+  }
+
+  @Override
+  public void setDependentClients(int connections) {
+    throw unused();
+  }
+
+  private static AssertionError unused() {
+    return new AssertionError("Groups have no use for this");
+  }
+}

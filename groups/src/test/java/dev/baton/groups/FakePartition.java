@@ -1,0 +1,54 @@
+package dev.baton.groups;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Fence;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Token;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The part of a data partition's fold that concerns commits. */
+final class FakePartition {
+  private static final Comparator<Token> ORDER =
+      Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
+
+  private final Map<String, Commit> commits = new HashMap<>();
+  private final Map<Integer, Integer> fences = new HashMap<>();
+
+  Reply apply(Request request) {
+    return request.hasReadCommit()
+        ? read(request.getReadCommit())
+        : Replies.of(store(request.getWrite().getCommit()));
+  }
+
+  private Reply read(Request.ReadCommit read) {
+    Fence fence = read.getFence();
+    if (fences.merge(fence.getShard(), fence.getShardEpoch(), Math::max) > fence.getShardEpoch()) {
+      return Replies.of(Status.FENCED);
+    }
+    Commit stored = commits.get(read.getGroup());
+    return stored == null ? Replies.OK : Reply.newBuilder().setCommit(stored).build();
+  }
+
+  private Status store(Commit commit) {
+    Token token = commit.getToken();
+    Commit stored = commits.getOrDefault(commit.getGroup(), Commit.getDefaultInstance());
+    if (ORDER.compare(token, stored.getToken()) < 0) {
+      return Status.SUPERSEDED;
+    } else if (token.getShardEpoch() < fences.getOrDefault(token.getShard(), 0)) {
+      return Status.FENCED;
+    } else if (commit.getForbidRewind()
+        && commit.getCommitter() == stored.getCommitter()
+        && commit.getGroupCreation() == stored.getGroupCreation()
+        && commit.getOffset() < stored.getOffset()) {
+      return Status.REWIND;
+    }
+    commits.put(commit.getGroup(), commit);
+    fences.put(token.getShard(), token.getShardEpoch());
+    return Status.OK;
+  }
+}

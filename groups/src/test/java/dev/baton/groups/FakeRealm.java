@@ -1,0 +1,71 @@
+package dev.baton.groups;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Nodes 1 and 2 of the cluster "old", node 3 of "new", and the state that they share. */
+final class FakeRealm {
+  final FakeClock clock = new FakeClock();
+  final Map<String, Topic> topics = new LinkedHashMap<>();
+  final FakeNode one = new FakeNode(this, 1, "old");
+  final FakeNode two = new FakeNode(this, 2, "old");
+  final FakeNode three = new FakeNode(this, 3, "new");
+  final List<FakeNode> serving = new ArrayList<>(List.of(one, two, three));
+  long catalogVersion;
+  boolean catalogDown;
+  boolean partitionsDown;
+
+  private final Map<PartitionId, FakePartition> partitions = new HashMap<>();
+  private final Map<PartitionId, FakeShard> shards = new HashMap<>();
+  private int nextTopic = PartitionId.FIRST_USER_TOPIC;
+
+  /** Creates the topic, or grows it. */
+  Topic topic(String name, int partitionCount) {
+    Topic old = topics.get(name);
+    Topic topic =
+        Topic.newBuilder()
+            .setName(name)
+            .setNumber(old == null ? nextTopic++ : old.getNumber())
+            .addAllFirstLegs(Collections.nCopies(partitionCount, Leg.getDefaultInstance()))
+            .build();
+    topics.put(name, topic);
+    publish();
+    return topic;
+  }
+
+  void deleteTopic(String name) {
+    topics.remove(name);
+    publish();
+  }
+
+  private void publish() {
+    catalogVersion++;
+    Stream.of(one, two, three).filter(node -> !node.lagging).forEach(FakeNode::catchUp);
+  }
+
+  FakeShard shardOf(String group) {
+    return shard(PartitionId.shardOf(group));
+  }
+
+  FakeShard shard(PartitionId id) {
+    return shards.computeIfAbsent(id, _ -> new FakeShard(id.index(), one));
+  }
+
+  Reply apply(PartitionId partition, Request request) {
+    return partitionsDown
+        ? Replies.of(Status.NO_LEADER)
+        : partitions.computeIfAbsent(partition, _ -> new FakePartition()).apply(request);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.baton.groups;
+
+import static dev.baton.groups.Connection.GROUP;
+import static dev.baton.groups.Connection.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.Connection.Member;
+import java.util.List;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+final class GroupAdminTest extends RealmFixture {
+  @Test
+  void aGroupWithOnlyOffsetsOutlivesHandoffsAndSweeps() {
+    client.commit(Member.NONE, 7);
+    shard.handOff(realm.one);
+    realm.clock.advance(3 * GroupAdmin.SWEEP_INTERVAL_MS);
+    assertThat(client.listGroups()).containsExactly(GROUP);
+    var describe = new DescribeGroupsRequestData().setGroups(List.of(GROUP, "nobody"));
+    assertThat(client.ask(describe, DescribeGroupsResponseData.class).groups())
+        .extracting(group -> group.groupId() + " " + group.groupState())
+        .containsExactlyInAnyOrder("billing Empty", "nobody Dead");
+    assertThat(client.committed()).isEqualTo(7);
+  }
+
+  @Test
+  void aGroupIsSweptOnceItsTopicsAreGone() {
+    client.commit(Member.NONE, 7);
+    realm.deleteTopic(TOPIC);
+    realm.clock.advance(GroupAdmin.SWEEP_INTERVAL_MS + 1);
+    shard.handOff(realm.one);
+    assertThat(client.listGroups()).isEmpty();
+  }
+
+  @Test
+  void aDeletedGroupsOffsetsStayVoidWhenItsNameIsUsedAgain() {
+    Member member = client.join();
+    client.commit(member, 7);
+    assertThat(client.deleteGroup()).isEqualTo(Errors.NON_EMPTY_GROUP);
+    var leave = new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(member.id());
+    assertThat(client.await(client.send(leave, 1, LeaveGroupResponseData.class)).errorCode())
+        .isZero();
+    assertThat(client.deleteGroup()).isEqualTo(Errors.NONE);
+    shard.handOff(realm.one);
+    assertThat(client.deleteGroup()).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
+
+    client.await(client.sendCommit(Connection.commitRequest(Member.NONE, 1, 3)));
+    assertThat(client.committed(0)).isEqualTo(-1);
+    assertThat(client.committed(1)).isEqualTo(3);
+  }
+
+  @Test
+  void deletesAnOffsetUnlessTheGroupIsSubscribed() {
+    client.commit(Member.NONE, 7);
+    assertThat(deleteOffset()).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(-1);
+    client.commit(client.join(), 8);
+    assertThat(deleteOffset()).isEqualTo(Errors.GROUP_SUBSCRIBED_TO_TOPIC);
+    assertThat(client.committed()).isEqualTo(8);
+  }
+
+  @Test
+  void exactlyOneBrokerListsAGroupEvenIfItsCoordinatorIsNoBroker() {
+    client.commit(Member.NONE, 7);
+    shard.handOff(realm.three);
+    assertThat(client.listGroups()).isEmpty();
+    assertThat(new Connection(realm.three).listGroups()).containsExactly(GROUP);
+    realm.serving.remove(realm.three);
+    assertThat(client.listGroups()).containsExactly(GROUP);
+    assertThat(new Connection(realm.two).listGroups()).isEmpty();
+  }
+
+  private Errors deleteOffset() {
+    var request = new OffsetDeleteRequestData().setGroupId(GROUP);
+    request
+        .topics()
+        .add(
+            new OffsetDeleteRequestTopic()
+                .setName(TOPIC)
+                .setPartitions(List.of(new OffsetDeleteRequestPartition())));
+    var response = client.ask(request, OffsetDeleteResponseData.class);
+    return Errors.forCode(response.topics().find(TOPIC).partitions().find(0).errorCode());
+  }
+}

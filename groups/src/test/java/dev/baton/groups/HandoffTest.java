@@ -1,0 +1,189 @@
+package dev.baton.groups;
+
+import static dev.baton.groups.Connection.GROUP;
+import static dev.baton.groups.Connection.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.Connection.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+final class HandoffTest extends RealmFixture {
+  @Test
+  void aClassicMemberKeepsItsGenerationAndIsShedOnlyByAHeartbeat() {
+    Member member = client.join();
+    shard.handOff(realm.three);
+    assertThat(client.commit(member, 5)).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(5);
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(new Connection(realm.three).heartbeat(member)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void nobodyIsSentToANodeThatDoesNotServe() {
+    Member member = client.join();
+    realm.serving.remove(realm.three);
+    shard.handOff(realm.three);
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.NONE);
+    assertThat(coordinator()).isEqualTo("node1");
+    realm.serving.add(realm.three);
+    assertThat(coordinator()).isEqualTo("node3");
+  }
+
+  @Test
+  void aMemberWithCommitsInFlightIsSparedForAWhile() {
+    Member member = client.join();
+    shard.handOff(realm.three);
+    assertThat(heartbeatBetweenCommits(member)).isEqualTo(Errors.NONE);
+    realm.clock.advance(Directory.SHED_PATIENCE_MS);
+    assertThat(heartbeatBetweenCommits(member)).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void aClientThatOnlyCommitsIsShedFromAVacatedNodeAndLosesNothing() {
+    shard.handOff(realm.three);
+    assertThat(client.commit(Member.NONE, 1)).isEqualTo(Errors.NONE);
+    realm.one.vacating = true;
+    assertThat(client.commit(Member.NONE, 2)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(2);
+
+    var moved = new Connection(realm.three);
+    assertThat(moved.commit(Member.NONE, 3)).isEqualTo(Errors.NONE);
+    assertThat(moved.commit(Member.NONE, 2)).isEqualTo(OffsetWriter.REWIND_REFUSED);
+  }
+
+  @Test
+  void aCommitThatTheNextCoordinatorFencesIsRepeatedThere() {
+    Member member = client.join();
+    client.commit(member, 1);
+    realm.one.dataDelayMs = 100;
+    var inFlight = client.sendCommit(member, 2);
+    shard.handOff(realm.three);
+    assertThat(new Connection(realm.three).committed()).isEqualTo(1);
+    assertThat(client.await(inFlight)).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(2);
+  }
+
+  @Test
+  void aWaitingJoinCarriesOverToTheNextCoordinator() {
+    Member first = client.join();
+    var second = new Connection(realm.one);
+    var newcomer = second.sendJoin(second.newMemberId());
+    var rejoin = client.sendJoin(first.id());
+    shard.handOff(realm.three);
+    // The newcomer was never logged, so it starts again, as its client does by itself.
+    assertThat(second.await(newcomer).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    assertThat(client.await(rejoin).errorCode()).isZero();
+  }
+
+  @Test
+  void aDeposedCoordinatorGivesNoAnswerFromItsMemory() {
+    realm.one.staleTerm = shard.elect(realm.two);
+    var elsewhere = new Connection(realm.two);
+    Member member = elsewhere.join();
+    elsewhere.commit(member, 5);
+
+    var heartbeat = client.sendHeartbeat(member);
+    var fetch = new Connection(realm.one).sendFetch(0);
+    var commit = new Connection(realm.one).sendCommit(Member.NONE, 1);
+    realm.clock.advance(100);
+    realm.one.staleTerm.close();
+    assertThat(client.await(heartbeat)).isEqualTo(Errors.NONE);
+    assertThat(client.await(fetch).topics().get(0).partitions().get(0).committedOffset())
+        .isEqualTo(5);
+    assertThat(client.await(commit)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void aDeposedCoordinatorNeverAcknowledgesACommitThatItDrops() {
+    client.commit(Member.NONE, 1);
+    realm.one.staleTerm = shard.elect(realm.two);
+    var elsewhere = new Connection(realm.two);
+    elsewhere.commit(Member.NONE, 5);
+    assertThat(client.commit(Member.NONE, 3)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(elsewhere.committed()).isEqualTo(5);
+  }
+
+  @Test
+  void aDeposedCoordinatorDoesNotCommitToADeletedGroup() {
+    client.commit(Member.NONE, 1);
+    realm.one.staleTerm = shard.elect(realm.two);
+    assertThat(new Connection(realm.two).deleteGroup()).isEqualTo(Errors.NONE);
+    assertThat(client.commit(Member.NONE, 3)).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void aClosedCoordinatorLeavesNoTimer() {
+    client.join();
+    shard.current().close();
+    realm.clock.advance(1);
+    assertThat(realm.clock.pendingTasks()).isZero();
+  }
+
+  /** Commits are pipelined while the shard changes hands, and another client reads. */
+  @Property(tries = 200)
+  void handoffsAreInvisibleToAnAsyncCommitter(@ForAll long seed) {
+    var random = new Random(seed);
+    var fresh = new FakeRealm();
+    fresh.topic(TOPIC, 1);
+    var committer = new Connection(fresh.one);
+    var reader = new Connection(fresh.two);
+    Member member = committer.join();
+    var acknowledged = new ArrayList<Long>(List.of(-1L));
+    var checks = new ArrayList<CompletableFuture<Void>>();
+    long offset = 0;
+    for (int step = 0; step < 60; step++) {
+      FakeNode node = fresh.serving.get(random.nextInt(3));
+      switch (random.nextInt(8)) {
+        case 0 -> fresh.shardOf(GROUP).handOff(node);
+        case 1 -> node.dataDelayMs = random.nextInt(30);
+        case 2, 3 -> fresh.clock.advance(random.nextInt(20));
+        case 4 -> {
+          long floor = acknowledged.getLast();
+          checks.add(
+              reader
+                  .sendFetch(0)
+                  .thenAccept(
+                      group ->
+                          assertThat(group.topics().get(0).partitions().get(0).committedOffset())
+                              .isGreaterThanOrEqualTo(floor)));
+        }
+        default -> {
+          long sent = ++offset;
+          checks.add(
+              committer
+                  .sendCommit(member, sent)
+                  .thenAccept(
+                      error -> {
+                        assertThat(error).isEqualTo(Errors.NONE);
+                        acknowledged.add(sent);
+                      }));
+        }
+      }
+    }
+    checks.forEach(committer::await);
+    assertThat(acknowledged).isSorted();
+    assertThat(reader.committed()).isEqualTo(acknowledged.getLast());
+  }
+
+  private Errors heartbeatBetweenCommits(Member member) {
+    var before = client.sendCommit(member, 1);
+    var heartbeat = client.sendHeartbeat(member);
+    assertThat(client.commit(member, 1)).isEqualTo(Errors.NONE);
+    assertThat(before).isCompletedWithValue(Errors.NONE);
+    return heartbeat.join();
+  }
+
+  private String coordinator() {
+    var find = new FindCoordinatorRequestData().setKey(GROUP);
+    return client.await(client.send(find, 0, FindCoordinatorResponseData.class)).host();
+  }
+}

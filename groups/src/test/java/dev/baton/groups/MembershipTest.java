@@ -1,0 +1,146 @@
+package dev.baton.groups;
+
+import static dev.baton.groups.Connection.GROUP;
+import static dev.baton.groups.Connection.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.Connection.Member;
+import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+final class MembershipTest extends RealmFixture {
+  @Test
+  void membersThatStartTogetherShareTheFirstGeneration() {
+    var other = new Connection(realm.two);
+    var first = client.sendJoin(client.newMemberId());
+    var second = other.sendJoin(other.newMemberId());
+    realm.clock.advance(500);
+    assertThat(first.getNow(null).members()).hasSize(2);
+    assertThat(second.getNow(null).generationId()).isEqualTo(1);
+  }
+
+  @Test
+  void aSilentMemberExpires() {
+    Member member = client.join();
+    realm.clock.advance(44_000);
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.NONE);
+    shard.handOff(realm.one);
+    realm.clock.advance(46_000);
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void aJoinThatItsMemberRepeatsIsStillAnswered() {
+    String member = client.newMemberId();
+    var abandoned = client.sendJoin(member);
+    assertThat(client.await(new Connection(realm.one).sendJoin(member)).errorCode()).isZero();
+    assertThat(abandoned.getNow(null).errorCode()).isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
+  }
+
+  @Test
+  void refusesBadJoins() {
+    assertThat(joinError(Connection.joinRequest("").setGroupId("")))
+        .isEqualTo(Errors.INVALID_GROUP_ID);
+    assertThat(joinError(Connection.joinRequest("").setSessionTimeoutMs(10)))
+        .isEqualTo(Errors.INVALID_SESSION_TIMEOUT);
+    var huge = Connection.joinRequest("");
+    huge.protocols().find("range").setMetadata(new byte[Lanes.MAX_REQUEST_BYTES]);
+    assertThat(joinError(huge)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(joinError(Connection.joinRequest(client.newMemberId()).setGroupInstanceId("late")))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void aKip848MemberKeepsItsEpochOnANodeWhoseCatalogLags() {
+    realm.three.lagging = true;
+    realm.topic("fresh", 3);
+    var joined = beat(joining().setSubscribedTopicNames(List.of("fresh")));
+    assertThat(partitions(joined)).containsExactly(0, 1, 2);
+
+    shard.handOff(realm.three);
+    var next =
+        new Connection(realm.three).ask(staying(joined), ConsumerGroupHeartbeatResponseData.class);
+    assertThat(next.errorCode()).isZero();
+    assertThat(next.memberEpoch()).isEqualTo(joined.memberEpoch());
+    assertThat(next.assignment()).isNull();
+    assertThat(beat(staying(joined)).errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+    assertThat(beat(staying(joined).setMemberEpoch(-1)).errorCode()).isZero();
+  }
+
+  @Test
+  void aKip848MemberGetsNewPartitionsAndCommitsToThem() {
+    var joined = beat(joining().setSubscribedTopicNames(List.of(TOPIC)));
+    realm.topic(TOPIC, 3);
+    realm.clock.advance(3_000);
+    var grown = beat(staying(joined));
+    assertThat(partitions(grown)).containsExactly(0, 1, 2);
+    assertThat(client.commit(new Member("m", grown.memberEpoch()), 4)).isEqualTo(Errors.NONE);
+    assertThat(client.commit(new Member("m", grown.memberEpoch() + 1), 5))
+        .isEqualTo(Errors.STALE_MEMBER_EPOCH);
+
+    var describe = new ConsumerGroupDescribeRequestData().setGroupIds(List.of(GROUP));
+    var group = client.ask(describe, ConsumerGroupDescribeResponseData.class).groups().get(0);
+    assertThat(group.members().get(0).assignment().topicPartitions().get(0).topicName())
+        .isEqualTo(TOPIC);
+  }
+
+  @Test
+  void aRegularExpressionFollowsNewTopics() {
+    var response = beat(joining().setSubscribedTopicRegex("ord.*"));
+    realm.clock.advance(3_000);
+    response = beat(staying(response));
+    assertThat(response.assignment().topicPartitions()).hasSize(1);
+
+    realm.topic("ordinals", 1);
+    realm.topic("other", 1);
+    shard.handOff(realm.one);
+    realm.clock.advance(10_000);
+    response = beat(staying(response));
+    realm.clock.advance(3_000);
+    assertThat(beat(staying(response)).assignment().topicPartitions()).hasSize(2);
+  }
+
+  @Test
+  void aBadKip848RequestIsToldWhy() {
+    assertThat(beat(joining()).errorMessage()).contains("topic names or a regular expression");
+    var subscribed = joining().setSubscribedTopicNames(List.of(TOPIC));
+    assertThat(beat(subscribed.setServerAssignor("mine")).errorMessage()).contains("uniform");
+    assertThat(beat(joining().setSubscribedTopicRegex("(")).errorCode())
+        .isEqualTo(Errors.INVALID_REGULAR_EXPRESSION.code());
+  }
+
+  private Errors joinError(JoinGroupRequestData request) {
+    return Errors.forCode(client.ask(request, JoinGroupResponseData.class).errorCode());
+  }
+
+  private ConsumerGroupHeartbeatResponseData beat(ConsumerGroupHeartbeatRequestData request) {
+    return client.ask(request, ConsumerGroupHeartbeatResponseData.class);
+  }
+
+  private static ConsumerGroupHeartbeatRequestData joining() {
+    return new ConsumerGroupHeartbeatRequestData()
+        .setGroupId(GROUP)
+        .setMemberId("m")
+        .setRebalanceTimeoutMs(60_000)
+        .setTopicPartitions(List.of());
+  }
+
+  private static ConsumerGroupHeartbeatRequestData staying(
+      ConsumerGroupHeartbeatResponseData last) {
+    return new ConsumerGroupHeartbeatRequestData()
+        .setGroupId(GROUP)
+        .setMemberId("m")
+        .setMemberEpoch(last.memberEpoch());
+  }
+
+  private static List<Integer> partitions(ConsumerGroupHeartbeatResponseData response) {
+    return response.assignment().topicPartitions().get(0).partitions().stream().sorted().toList();
+  }
+}
