@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node in the foreground.")
 final class NodeCommand implements Callable<Integer> {
   @Option(names = "--config", required = true, paramLabel = "FILE", description = "Its settings.")
-  Path config;
+  Path config = Path.of("");
 
   @Override
   public Integer call() throws Exception {

@@ -9,7 +9,8 @@ import java.time.Duration;
  */
 public final class ProgressDisplay implements AutoCloseable {
   private static final long PLAIN_INTERVAL_NS = Duration.ofSeconds(1).toNanos();
-  private static final String UP_AND_ERASE = "\033[%dF\033[J";
+  private static final String LINE_UP = "\033[F";
+  private static final String ERASE_BELOW = "\033[J";
   private static final String WRAP_OFF = "\033[?7l";
   private static final String WRAP_ON = "\033[?7h";
 
@@ -20,7 +21,7 @@ public final class ProgressDisplay implements AutoCloseable {
   private long shownAtNs;
 
   public ProgressDisplay(PrintWriter out) {
-    this(out, System.console() != null && !"dumb".equals(System.getenv("TERM")));
+    this(out, isTerminal());
   }
 
   ProgressDisplay(PrintWriter out, boolean live) {
@@ -40,12 +41,17 @@ public final class ProgressDisplay implements AutoCloseable {
     draw();
   }
 
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 is back to null for anything but a terminal.
+  private static boolean isTerminal() {
+    return System.console() != null && !"dumb".equals(System.getenv("TERM"));
+  }
+
   private void draw() {
     if (latest.equals(shown)) {
       return;
     }
     if (live && !shown.isEmpty()) {
-      out.print(UP_AND_ERASE.formatted(shown.lines().count()));
+      out.print(LINE_UP.repeat((int) shown.lines().count()) + ERASE_BELOW);
     }
     // A wrapped line would upset the count of lines to erase.
     out.println(live ? WRAP_OFF + latest + WRAP_ON : latest);

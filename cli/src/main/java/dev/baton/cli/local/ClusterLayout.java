@@ -2,14 +2,14 @@ package dev.baton.cli.local;
 
 import dev.baton.cli.console.Failure;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Properties;
+import java.util.Map;
 
 /** Gives a new cluster's nodes their ids, zones and addresses, and writes their folders. */
 final class ClusterLayout {
@@ -70,39 +70,34 @@ final class ClusterLayout {
       Files.createDirectories(nodeDraft.resolve(LocalNode.DATA));
       Files.writeString(
           nodeDraft.resolve(LocalNode.JVM_OPTIONS), "-Xmx" + (spec.heapBytes() >> 20) + "m\n");
-      Files.writeString(
-          nodeDraft.resolve(LocalNode.CONFIG), text(config(node, seeds(nodes), link)));
+      Files.writeString(nodeDraft.resolve(LocalNode.CONFIG), config(node, seeds(nodes), link));
     }
     Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private Properties config(LocalNode node, String seeds, String link) {
-    Properties config = new Properties();
-    config.setProperty("node.id", Integer.toString(node.id()));
-    config.setProperty("cluster", node.cluster());
-    config.setProperty("zone", "zone-" + ((node.id() % IDS_PER_CLUSTER - 1) % spec.zones() + 1));
-    config.setProperty("host", "host-" + node.id());
-    config.setProperty("data.dir", node.data().toString());
-    config.setProperty("store", node.store());
-    config.setProperty("kafka.listen", node.kafka());
-    config.setProperty("peer.listen", node.peer());
-    config.setProperty("admin.listen", node.admin());
-    config.setProperty("seeds", seeds);
-    config.setProperty("secret.file", realm.secretFile().toString());
-    if (spec.ownAddresses()) {
-      config.setProperty("peer.connect.from", address(node.id()));
-    }
+  /** Paths are relative, so that a copy of the realm's folder never uses the original's disks. */
+  private String config(LocalNode node, String seeds, String link) {
+    Map<String, Object> config = new LinkedHashMap<>();
+    config.put("node.id", node.id());
+    config.put("cluster", node.cluster());
+    config.put("zone", "zone-" + ((node.id() % IDS_PER_CLUSTER - 1) % spec.zones() + 1));
+    config.put("host", "host-" + node.id());
+    config.put("data.dir", LocalNode.DATA);
+    config.put("store", node.store());
+    config.put("kafka.listen", node.kafka());
+    config.put("peer.listen", node.peer());
+    config.put("admin.listen", node.admin());
+    config.put("secret.file", node.folder().relativize(realm.secretFile()));
+    config.put("seeds", seeds);
     if (!link.isEmpty()) {
-      config.setProperty("link", link);
+      config.put("link", link);
     }
-    return config;
-  }
-
-  /** Colons need no escape in a value, and addresses read better without one. */
-  private static String text(Properties config) throws IOException {
-    StringWriter text = new StringWriter();
-    config.store(text, null);
-    return text.toString().replace("\\:", ":");
+    if (spec.ownAddresses()) {
+      config.put("peer.connect.from", address(node.id()));
+    }
+    StringBuilder text = new StringBuilder();
+    config.forEach((key, value) -> text.append(key).append('=').append(value).append('\n'));
+    return text.toString();
   }
 
   /** The second byte follows the folder, so that one realm's firewall rules spare the others. */

@@ -1,0 +1,135 @@
+package dev.baton.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.baton.cli.ScriptedNode.Answer;
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.server.admin.Route;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OperatingTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @AutoClose ScriptedNode node;
+  @TempDir Path dir;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    node = new ScriptedNode();
+    Files.writeString(dir.resolve("secret"), "0123456789abcdef".repeat(4));
+  }
+
+  @Test
+  void drainingWaitsForTheLastSealAndForConfirmation() throws IOException {
+    List<String> polls =
+        node.on(
+            Route.MOVE_STATUS,
+            move("running", true, 1, 8, 0),
+            Answer.notYet("no leader"),
+            move("running", false, 0, 9, 0),
+            move("running", true, 0, 8, 1));
+
+    Invocation wait = run("move", "wait", "--phase", "draining", "--json");
+
+    assertThat(wait.exitCode()).isZero();
+    assertThat(polls).hasSize(4);
+    assertThat(JSON.readValue(wait.out(), MoveStatus.class).released()).isEqualTo(1);
+  }
+
+  @Test
+  void releasedWaitsForTheLastDrain() {
+    node.on(Route.MOVE_STATUS, move("paused", true, 0, 1, 8));
+    run("move", "wait", "--phase", "released", "--timeout", "200ms")
+        .assertFailsWith("1 of 9 partitions are not released yet, and the move is paused");
+  }
+
+  @Test
+  void aCancelledMoveIsNotWaitedFor() {
+    node.on(Route.MOVE_STATUS, move("cancelled", true, 0, 0, 4));
+    run("move", "wait").assertFailsWith("was cancelled");
+  }
+
+  @Test
+  void startPassesItsLimitsOnAndOutlastsAChangeOfLeader() throws IOException {
+    List<String> starts = node.on(Route.START_MOVE, Answer.notYet("no leader"), Answer.DONE);
+    node.on(Route.MOVE_STATUS, move("running", true, 9, 0, 0));
+
+    Invocation start =
+        startMove("--topics", "orders-*,audit", "--handoffs-per-second", "7", "--copy-rate", "5MB");
+
+    assertThat(start.exitCode()).isZero();
+    assertThat(starts).hasSize(2);
+    assertThat(JSON.readValue(starts.getLast(), MoveRequest.class))
+        .isEqualTo(new MoveRequest("old", "new", List.of("orders-*", "audit"), 7, 5_000_000));
+  }
+
+  @Test
+  void anEmptySelectionOrZeroLimitIsNotTakenForTheDefault() {
+    List<String> starts = node.on(Route.START_MOVE, Answer.DONE);
+    startMove("--topics", "").assertFailsWith("--topics");
+    startMove("--topics", ",").assertFailsWith("--topics");
+    startMove("--handoffs-per-second", "0").assertFailsWith("--handoffs-per-second");
+    startMove("--copy-rate", "0").assertFailsWith("--copy-rate");
+    assertThat(starts).isEmpty();
+  }
+
+  @Test
+  void backIsSentOnlyOnce() {
+    List<String> requests = node.on(Route.MOVE_BACK, Answer.notYet("no leader"), Answer.DONE);
+    run("move", "back").assertFailsWith("no leader");
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void retireWaitsOnlyWhenAsked() {
+    Answer notYet = Answer.notYet("3 partitions remain");
+    node.on(Route.RETIRE, notYet, notYet, Answer.DONE);
+
+    run("retire", "old").assertFailsWith("3 partitions remain");
+    Invocation wait = run("retire", "old", "--wait");
+    assertThat(wait.exitCode()).isZero();
+    assertThat(wait.out()).contains("3 partitions remain", "old is retired");
+  }
+
+  @Test
+  void retireDoesNotWaitOutARefusal() {
+    node.on(Route.RETIRE, Answer.refused("no move empties old"), Answer.DONE);
+    run("retire", "old", "--wait").assertFailsWith("no move empties old");
+  }
+
+  @Test
+  void namesAMissingSecretFile() throws IOException {
+    Files.delete(dir.resolve("secret"));
+    run("status").assertFailsWith("secret does not exist");
+  }
+
+  private static Answer move(
+      String state, boolean confirmed, int sealed, int draining, int released) {
+    return new Answer(
+        200,
+        new MoveStatus(1, "old", "new", state, confirmed, 0, 0, 0, sealed, draining, released));
+  }
+
+  private Invocation startMove(String... options) {
+    return run(join(Stream.of("move", "start", "--from", "old", "--to", "new"), options));
+  }
+
+  private Invocation run(String... args) {
+    String secret = dir.resolve("secret").toString();
+    return Invocation.of(join(Stream.of(args), "--admin", node.address(), "--secret-file", secret));
+  }
+
+  private static String[] join(Stream<String> first, String... rest) {
+    return Stream.concat(first, Stream.of(rest)).toArray(String[]::new);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.baton.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.baton.server.admin.Bodies;
+import dev.baton.server.admin.Route;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** An admin port that gives a list of answers in turn, and then repeats the last. */
+final class ScriptedNode implements AutoCloseable {
+  record Answer(int code, Object body) {
+    static final Answer DONE = new Answer(200, new Bodies.Outcome("OK", ""));
+
+    static Answer notYet(String reason) {
+      return new Answer(503, new Bodies.Outcome("NO_LEADER", reason));
+    }
+
+    static Answer refused(String reason) {
+      return new Answer(409, new Bodies.Outcome("REFUSED", reason));
+    }
+  }
+
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+
+  ScriptedNode() throws IOException {
+    server.start();
+    on(Route.READY, Answer.DONE);
+  }
+
+  String address() {
+    return "127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  /** Returns a list that fills with the bodies of the requests. */
+  List<String> on(Route route, Answer... answers) {
+    List<String> requests = new CopyOnWriteArrayList<>();
+    server.createContext(
+        route.path,
+        exchange -> {
+          requests.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          send(exchange, answers[Math.min(requests.size(), answers.length) - 1]);
+        });
+    return requests;
+  }
+
+  private static void send(HttpExchange exchange, Answer answer) throws IOException {
+    try (exchange) {
+      byte[] body = Bodies.write(answer.body());
+      exchange.sendResponseHeaders(answer.code(), body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

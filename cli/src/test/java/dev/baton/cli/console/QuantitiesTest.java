@@ -1,0 +1,30 @@
+package dev.baton.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QuantitiesTest {
+  @ParameterizedTest
+  @CsvSource({"500ms, 500", "30, 30000", "30s, 30000", "5m, 300000", "2h, 7200000"})
+  void readsTimes(String text, long ms) {
+    assertThat(Quantities.parseTime(text)).hasMillis(ms);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17, 17", "50MB, 50000000", "1MiB, 1048576", "2g, 2147483648"})
+  void readsSizes(String text, long bytes) {
+    assertThat(Quantities.parseBytes(text)).isEqualTo(bytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-1", "1.5g", "MB", "5 furlongs", "999999999999999999g"})
+  void refusesTheRest(String text) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Quantities.parseBytes(text))
+        .withMessageContaining("'" + text + "'");
+  }
+}
