@@ -9,11 +9,17 @@ import org.jspecify.annotations.Nullable;
  * A quiet partition would otherwise stall unseen.
  */
 public final class Probes implements Schedule {
+  /**
+   * Every topic gets a probe this often, quiet or not. A producer blocks on a topic that it has not
+   * used lately, and that wait would be charged to the probes of all other partitions.
+   */
+  private static final int ROUNDS_BETWEEN_TOPIC_PROBES = 100;
+
   private final List<PartitionLedger> partitions;
   private final long gapNanos;
   private final int valueBytes;
   private final int[] sentByLastVisit;
-  private int next;
+  private long visits;
 
   public Probes(List<PartitionLedger> partitions, long intervalNanos, int valueBytes) {
     this.partitions = partitions;
@@ -29,12 +35,14 @@ public final class Probes implements Schedule {
 
   @Override
   public @Nullable Send nextSend() {
-    int visited = next;
-    next = (next + 1) % partitions.size();
+    int visited = (int) (visits % partitions.size());
+    long round = visits++ / partitions.size();
     PartitionLedger partition = partitions.get(visited);
     int sent = partition.sent();
-    boolean quiet = sent == sentByLastVisit[visited];
-    sentByLastVisit[visited] = quiet ? sent + 1 : sent;
-    return quiet ? new Send(partition, "probe", valueBytes, true) : null;
+    boolean due =
+        sent == sentByLastVisit[visited]
+            || (partition.name().partition() == 0 && round % ROUNDS_BETWEEN_TOPIC_PROBES == 0);
+    sentByLastVisit[visited] = due ? sent + 1 : sent;
+    return due ? new Send(partition, "probe", valueBytes, true) : null;
   }
 }

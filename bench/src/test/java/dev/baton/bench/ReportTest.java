@@ -1,0 +1,90 @@
+package dev.baton.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.baton.bench.client.Recorder;
+import dev.baton.bench.timing.Latencies;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReportTest {
+  private static final long MS = 1_000_000;
+
+  private final Recorder recorder = new Recorder(List.of("t"), 200);
+  private long warmNanos;
+
+  /** Partition n has waited n + 1 ms for an acknowledgement. */
+  @BeforeEach
+  void timedRun() {
+    recorder.errors.add("send: TimeoutException", "too early to count");
+    recorder.clock.startTiming();
+    warmNanos = recorder.clock.nowNanos();
+    warmNanos -= recorder.clock.timedNanosAt(warmNanos);
+    for (int partition = 0; partition < 200; partition++) {
+      recorder.ackWaits.record(partition, warmNanos, (partition + 1) * MS);
+      recorder.acknowledged.increment();
+    }
+  }
+
+  @Test
+  void theWorstWaitIsOverPartitionsAndTakesTheLongerKind() {
+    recorder.deliveryWaits.record(5, warmNanos + 1_500 * MS, 900 * MS);
+    recorder.deliveryWaits.record(5, warmNanos + 1_600 * MS, 800 * MS);
+    Report report = report();
+
+    assertThat(report.ackWait().p99Ms()).isEqualTo(198);
+    assertThat(report.worstWait().p99Ms()).isEqualTo(199);
+    assertThat(report.worstWait().maxMs()).isEqualTo(900);
+    assertThat(report.timeline())
+        .containsExactly(new Report.Second(0, 200, 0), new Report.Second(1, 0, 900));
+    assertThat(report.toText(Limits.PLANNED)).contains("900.0 ms on t-5, due at +1.5 s", "PASSED");
+  }
+
+  @Test
+  void theWarmUpIsNotTimed() {
+    recorder.ackWaits.record(0, warmNanos - 1, Latencies.INFINITE);
+
+    assertThat(report().worstWait().maxMs()).isEqualTo(200);
+    assertThat(report().failures(Limits.PLANNED)).isEmpty();
+  }
+
+  @Test
+  void errorsRebalancesAndLongWaitsFailOnlyUnderLimits() throws IOException {
+    recorder.errors.add("commit: TimeoutException", "late");
+    recorder.rebalances.add("rebalance", "once");
+    recorder.ackWaits.record(3, warmNanos, Latencies.INFINITE);
+    Report report = report();
+
+    assertThat(report.failures(Limits.NONE)).isEmpty();
+    assertThat(report.toText(Limits.NONE)).contains("1 client errors, 1 rebalances", "infinite");
+    assertThat(report.failures(Limits.PLANNED)).hasSize(3);
+    JsonNode json = new ObjectMapper().readTree(report.toJson(Limits.PLANNED));
+    assertThat(json.at("/passed").asText()).isEqualTo("false");
+    assertThat(json.at("/worstWait/maxMs").asText()).isEqualTo("Infinity");
+    assertThat(json.at("/worstWait/partitionsOver3s").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aViolationAlwaysFails() {
+    recorder.violations.add("NoGaps", "t-0: a gap");
+
+    assertThat(report().failures(Limits.NONE)).containsExactly("NoGaps broken 1 times: t-0: a gap");
+    assertThat(report().toText(Limits.NONE)).contains("FAILED").doesNotContain("PASSED");
+  }
+
+  @Test
+  void aRunThatTimedNothingFails() {
+    Report empty = new Tally(Plan.fresh(Load.small()), new Recorder(List.of("t"), 1)).report(1);
+
+    assertThat(empty.failures(Limits.NONE))
+        .containsExactly("no message was sent after the warm-up");
+  }
+
+  private Report report() {
+    return new Tally(Plan.fresh(Load.small()), recorder).report(warmNanos + 2_000 * MS);
+  }
+}
