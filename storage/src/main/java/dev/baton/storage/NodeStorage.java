@@ -3,20 +3,59 @@ package dev.baton.storage;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.LocalDisk;
 import dev.baton.storage.host.StorageHost;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.Workers;
+import dev.baton.storage.journal.FileJournal;
+import dev.baton.storage.packs.PackFiles;
+import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.segments.SegmentFiles;
+import dev.baton.storage.store.BufferedStore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data folder: its identity, its journal and its record store. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class NodeStorage implements AutoCloseable {
-  private NodeStorage() {}
+  private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
 
-  /** Locks and opens a real folder, with threads of its own. */
+  private final Disk disk;
+  private final StorageSettings settings;
+  private final RandomGenerator random;
+  private final Workers workers;
+  private final BufferedStore store;
+  private Identity identity;
+  private FileJournal journal;
+  private Closeable resources = () -> {};
+
+  private NodeStorage(
+      Disk disk, Identity identity, RecordFiles files, StorageSettings settings, StorageHost host)
+      throws IOException {
+    this.disk = disk;
+    this.identity = identity;
+    this.settings = settings;
+    random = host.random();
+    workers = new Workers(host);
+    store = new BufferedStore(files, settings, workers);
+    journal = openJournal();
+  }
+
+  /**
+   * Locks and opens a real folder, with threads of its own. An empty or missing folder becomes a
+   * blank disk.
+   *
+   * @param fatal told once, on any thread, that storage has failed and the node must stop
+   * @throws IOException if the folder is in use, or is of another node, cluster or format
+   */
   public static NodeStorage open(
       Path dataDir,
       int nodeId,
@@ -25,10 +64,20 @@ public final class NodeStorage implements AutoCloseable {
       Executor protocolLoop,
       Consumer<Throwable> fatal)
       throws IOException {
-    throw new UnsupportedOperationException();
+    Disk disk = LocalDisk.at(dataDir);
+    var resources = LocalResources.acquire(dataDir);
+    try {
+      StorageHost host = resources.host(protocolLoop, fatal);
+      NodeStorage storage = open(disk, nodeId, cluster, format, StorageSettings.DEFAULT, host);
+      storage.resources = resources;
+      return storage;
+    } catch (IOException | RuntimeException refused) {
+      resources.close();
+      throw refused;
+    }
   }
 
-  /** Opens any disk, on the host's threads. */
+  /** Opens any disk, on the host's threads. It takes no lock. */
   public static NodeStorage open(
       Disk disk,
       int nodeId,
@@ -37,20 +86,45 @@ public final class NodeStorage implements AutoCloseable {
       StorageSettings settings,
       StorageHost host)
       throws IOException {
-    throw new UnsupportedOperationException();
+    disk.syncNames(); // A killed process may have left its last rename unsynced.
+    Optional<Identity> found = Identity.load(disk);
+    var wanted = new Identity(0, nodeId, cluster, format.label());
+    Identity identity =
+        found.isPresent() ? found.get() : startBlank(disk, wanted, settings, host.random());
+    identity.requireSameOwner(wanted, disk);
+    Disk folder = disk.folder(format.label());
+    RecordFiles files =
+        switch (format) {
+          case SEGMENTS -> SegmentFiles.open(folder, settings);
+          case PACKS -> PackFiles.open(folder, settings);
+        };
+    return new NodeStorage(disk, identity, files, settings, host);
   }
 
+  /** Random and never zero. It stays the same for as long as the journal does. */
   public long diskId() {
-    throw new UnsupportedOperationException();
+    return identity.diskId();
   }
 
   /**
    * Gives the journal's records in order. Call it once, on the protocol loop, before any append.
+   * What the consumer adds to the store is written inside this call when memory runs short.
    *
    * @throws DamagedJournalException if durable records are lost
    */
   public void replay(Consumer<JournalRecord> consumer) throws IOException {
-    throw new UnsupportedOperationException();
+    try {
+      journal.replay(
+          record -> {
+            consumer.accept(record);
+            store.spillIfFull();
+          });
+    } catch (DamagedFileException damage) {
+      throw new DamagedJournalException(
+          "%s in %s is damaged: %s".formatted(identity.journalFolder(), disk, damage.getMessage()),
+          damage);
+    }
+    store.start(journal::resume);
   }
 
   /**
@@ -59,17 +133,47 @@ public final class NodeStorage implements AutoCloseable {
    * {@link #journal}, and call {@link #replay} again.
    */
   public void resetJournal() throws IOException {
-    throw new UnsupportedOperationException();
+    String setAside = identity.journalFolder();
+    journal.close();
+    identity = startBlank(disk, identity, settings, random);
+    journal = openJournal();
+    LOG.warn("Starting as a blank disk. {} in {} is unused now and may be deleted", setAside, disk);
   }
 
   public Journal journal() {
-    throw new UnsupportedOperationException();
+    return journal;
   }
 
   public RecordStore store() {
-    throw new UnsupportedOperationException();
+    return store;
   }
 
+  /**
+   * Stops at once, as a crash would: what is not yet durable may be lost, and no callback follows.
+   * Do not call it from the {@code fatal} callback, whose thread it would wait for.
+   */
   @Override
-  public void close() {}
+  public void close() {
+    workers.stop();
+    try {
+      resources.close();
+      journal.close();
+    } catch (IOException failure) {
+      LOG.warn("Could not close {}", disk, failure);
+    }
+  }
+
+  private FileJournal openJournal() throws IOException {
+    Disk folder = disk.folder(identity.journalFolder());
+    return new FileJournal(folder, identity.diskId(), settings, workers, store::isOverBudget);
+  }
+
+  private static Identity startBlank(
+      Disk disk, Identity owner, StorageSettings settings, RandomGenerator random)
+      throws IOException {
+    Identity identity = owner.withDiskId(random.nextLong(1, Long.MAX_VALUE));
+    FileJournal.create(disk.folder(identity.journalFolder()), identity.diskId(), settings);
+    identity.save(disk);
+    return identity;
+  }
 }

@@ -1,0 +1,85 @@
+package dev.baton.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.storage.host.StorageHost;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** What storage holds in a real process: the lock on its folder, and its threads. */
+final class LocalResources implements Closeable {
+  private static final int CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final FileChannel lock;
+  private final ExecutorService journalWriter = pool("journal", 1);
+
+  /** One each for the store's writes, its merges, the next journal file and a discard. */
+  private final ExecutorService background = pool("storage", 4);
+
+  private final ExecutorService readers = pool("reader", 4);
+
+  private LocalResources(FileChannel lock) {
+    this.lock = lock;
+  }
+
+  static LocalResources acquire(Path dataDir) throws IOException {
+    var lock = FileChannel.open(dataDir.resolve("lock"), CREATE, WRITE);
+    if (!tryLock(lock)) {
+      lock.close();
+      throw new IOException(dataDir + " is in use by another running node");
+    }
+    return new LocalResources(lock);
+  }
+
+  StorageHost host(Executor protocolLoop, Consumer<Throwable> fatal) {
+    StorageHost.Delay delay =
+        (delayMs, action) ->
+            CompletableFuture.delayedExecutor(delayMs, MILLISECONDS, Runnable::run).execute(action);
+    return new StorageHost(
+        protocolLoop, journalWriter, background, readers, delay, new SecureRandom(), fatal);
+  }
+
+  /** Threads are never interrupted, since that would close the file that they are using. */
+  @Override
+  public void close() throws IOException {
+    var pools = List.of(journalWriter, background, readers);
+    pools.forEach(ExecutorService::shutdown);
+    try {
+      for (ExecutorService pool : pools) {
+        if (!pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS)) {
+          throw new IOException("the disk is still busy, so its folder stays locked");
+        }
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted, so the folder stays locked", interrupted);
+    }
+    lock.close();
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      return false;
+    }
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    return Executors.newFixedThreadPool(
+        threads, Thread.ofPlatform().name("baton-" + name + "-", 0).daemon().factory());
+  }
+}

@@ -1,0 +1,98 @@
+package dev.baton.storage.disk;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+
+/**
+ * Every kind of file, and the header that each starts with:
+ *
+ * <pre>magic:4 version:4 fieldBytes:4 crc:4 fields crc:4</pre>
+ *
+ * The version has a checksum of its own, so that a later format is told from damage.
+ */
+public enum FileKind {
+  IDENTITY("BTID", 1),
+  JOURNAL_MANIFEST("BTJM", 1),
+  JOURNAL("BTJL", 1),
+  SEGMENT("BTSG", 1),
+  SEGMENT_INDEX("BTSI", 1),
+  PACK("BTPK", 1);
+
+  private static final int PREFIX_BYTES = 16;
+
+  private final int magic;
+  private final int version;
+
+  FileKind(String magic, int version) {
+    this.magic = ByteBuffer.wrap(magic.getBytes(US_ASCII)).getInt();
+    this.version = version;
+  }
+
+  /** The size of a header with this many 64-bit fields. */
+  public static int headerBytes(int fields) {
+    return PREFIX_BYTES + fields * Long.BYTES + Checksums.BYTES;
+  }
+
+  public ByteBuffer header(long... fields) {
+    var bytes = ByteBuffer.allocate(fields.length * Long.BYTES);
+    bytes.asLongBuffer().put(fields);
+    return header(bytes);
+  }
+
+  public ByteBuffer header(ByteBuffer fields) {
+    var prefix = ByteBuffer.allocate(PREFIX_BYTES);
+    prefix.putInt(magic).putInt(version).putInt(fields.remaining());
+    var header = ByteBuffer.allocate(headerBytes(0) + fields.remaining());
+    return Checksums.seal(header.put(Checksums.seal(prefix, 0)).put(fields), 0);
+  }
+
+  /**
+   * Gives a header's fields, or nothing if it is torn or damaged.
+   *
+   * @throws IOException if the file has a later format version
+   */
+  public Optional<ByteBuffer> readHeader(DiskFile file, String name) throws IOException {
+    ByteBuffer prefix = file.read(0, PREFIX_BYTES);
+    if (!Checksums.isSealed(prefix, PREFIX_BYTES, 0) || prefix.getInt() != magic) {
+      return Optional.empty();
+    }
+    int fileVersion = prefix.getInt();
+    if (fileVersion > version) {
+      throw new IOException(
+          "file %s has format version %d, but this build of Baton reads only up to version %d"
+              .formatted(name, fileVersion, version));
+    }
+    int fieldBytes = prefix.getInt();
+    int size = headerBytes(0) + fieldBytes;
+    ByteBuffer header = file.read(0, size);
+    return Checksums.isSealed(header, size, 0)
+        ? Optional.of(header.slice(PREFIX_BYTES, fieldBytes))
+        : Optional.empty();
+  }
+
+  /** Gives the header's fields of a file that is known to have been durable. */
+  public ByteBuffer load(Disk folder, String name) throws IOException {
+    try (DiskFile file = folder.open(name)) {
+      return readHeader(file, name)
+          .orElseThrow(() -> new DamagedFileException("file " + name + " has a damaged header"));
+    } catch (NoSuchFileException missing) {
+      throw new DamagedFileException("file " + name + " is missing");
+    }
+  }
+
+  /** Replaces a file that is nothing but a header, atomically and durably. */
+  public static void save(Disk folder, String name, ByteBuffer header) throws IOException {
+    String draft = name + ".tmp";
+    try (DiskFile file = folder.openOrCreate(draft)) {
+      file.truncate(0);
+      file.write(0, header);
+      file.sync();
+    }
+    folder.rename(draft, name);
+    folder.syncNames();
+  }
+}

@@ -1,0 +1,30 @@
+package dev.baton.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Turns many small reads, going forward through a file, into a few large ones. */
+public final class ReadAhead {
+  private static final int WINDOW_BYTES = 256 << 10;
+
+  private final DiskFile file;
+  private final long endPosition;
+  private ByteBuffer window = ByteBuffer.allocate(0);
+  private long windowPosition;
+
+  public ReadAhead(DiskFile file, long endPosition) {
+    this.file = file;
+    this.endPosition = endPosition;
+  }
+
+  /** Gives fewer bytes than asked only at the end. They are never overwritten by later reads. */
+  public ByteBuffer read(long position, int length) throws IOException {
+    if (position < windowPosition || position + length > windowPosition + window.limit()) {
+      long left = Math.max(0, endPosition - position);
+      window = file.read(position, (int) Math.min(left, Math.max(length, WINDOW_BYTES)));
+      windowPosition = position;
+    }
+    int start = (int) (position - windowPosition);
+    return window.slice(start, Math.min(length, window.limit() - start));
+  }
+}

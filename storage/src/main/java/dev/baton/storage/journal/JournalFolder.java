@@ -1,0 +1,158 @@
+package dev.baton.storage.journal;
+
+import dev.baton.storage.disk.DamagedFileException;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.FileKind;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The journal's files, and the manifest that lists them so that a missing one is noticed. A file is
+ * durable before the manifest names it, and is reused only after the manifest has stopped naming
+ * it.
+ *
+ * <p>The synchronized methods do slow I/O, and the journal's writer never calls them.
+ */
+final class JournalFolder {
+  private static final String MANIFEST = "manifest";
+  private static final int DOUBLINGS = 5;
+  private static final int MAX_RECYCLED_FILES = 8;
+  private static final int ZEROS_BYTES = 256 << 10;
+
+  /** Zeros are synced in steps, since a large sync holds up the writer's small ones. */
+  private static final int ZEROS_SYNC_BYTES = 2 << 20;
+
+  /**
+   * @param firstFilePosition the position of the first file's first record
+   * @param startPosition where replay starts
+   */
+  record Manifest(long firstFile, long lastFile, long firstFilePosition, long startPosition) {}
+
+  private final Disk folder;
+  private final long diskId;
+  private final int fullFileBytes;
+  private final ConcurrentNavigableMap<Long, Long> fileByPosition = new ConcurrentSkipListMap<>();
+  private final Queue<String> recycled = new ArrayDeque<>();
+  private Manifest manifest = new Manifest(0, -1, 0, 0);
+
+  JournalFolder(Disk folder, long diskId, int fullFileBytes) {
+    this.folder = folder;
+    this.diskId = diskId;
+    this.fullFileBytes = fullFileBytes;
+  }
+
+  /** Reads the manifest, checks the files that it names, and deletes any others. */
+  synchronized List<JournalFile> load() throws IOException {
+    folder.syncNames();
+    ByteBuffer fields = FileKind.JOURNAL_MANIFEST.load(folder, MANIFEST);
+    manifest = new Manifest(fields.getLong(), fields.getLong(), fields.getLong(), fields.getLong());
+    var files = new ArrayList<JournalFile>();
+    var wanted = new HashSet<>(List.of(MANIFEST));
+    for (long number = manifest.firstFile(); number <= manifest.lastFile(); number++) {
+      files.add(loadFile(number));
+      wanted.add(JournalFile.name(number));
+    }
+    for (String name : folder.list()) {
+      if (!wanted.contains(name)) {
+        folder.delete(name);
+      }
+    }
+    return files;
+  }
+
+  synchronized Manifest manifest() {
+    return manifest;
+  }
+
+  DiskFile open(JournalFile file) throws IOException {
+    return folder.open(file.name());
+  }
+
+  /** Notes the position of a file's first record. */
+  void started(JournalFile file, long position) {
+    fileByPosition.put(position, file.number());
+  }
+
+  /** Adds a file whose space is allocated, so that syncs need not update the file system's maps. */
+  synchronized JournalFile prepareNext() throws IOException {
+    long number = manifest.lastFile() + 1;
+    long size = fullFileBytes >> Math.max(0, DOUBLINGS - number);
+    var next = new JournalFile(diskId, number, size);
+    if (!recycled.isEmpty()) {
+      folder.rename(recycled.remove(), next.name());
+    }
+    try (DiskFile file = folder.openOrCreate(next.name())) {
+      file.truncate(size);
+      fillWithZeros(file, size);
+      file.write(0, FileKind.JOURNAL.header(diskId, number, size));
+      file.sync();
+    }
+    folder.syncNames();
+    save(
+        new Manifest(
+            manifest.firstFile(), number, manifest.firstFilePosition(), manifest.startPosition()));
+    return next;
+  }
+
+  /** Moves the start of replay to a durable position, and frees the files wholly before it. */
+  synchronized void discardBefore(long position) throws IOException {
+    var first = fileByPosition.floorEntry(position);
+    if (first == null || position <= manifest.startPosition()) {
+      return;
+    }
+    long oldFirstFile = manifest.firstFile();
+    save(new Manifest(first.getValue(), manifest.lastFile(), first.getKey(), position));
+    fileByPosition.headMap(first.getKey()).clear();
+    for (long number = oldFirstFile; number < manifest.firstFile(); number++) {
+      if (recycled.size() < MAX_RECYCLED_FILES) {
+        recycled.add(JournalFile.name(number));
+      } else {
+        folder.delete(JournalFile.name(number));
+      }
+    }
+  }
+
+  private JournalFile loadFile(long number) throws IOException {
+    String name = JournalFile.name(number);
+    ByteBuffer fields = FileKind.JOURNAL.load(folder, name);
+    var found = new JournalFile(fields.getLong(), fields.getLong(), fields.getLong());
+    if (found.diskId() != diskId || found.number() != number) {
+      throw new DamagedFileException("file " + name + " belongs somewhere else");
+    }
+    try (DiskFile file = open(found)) {
+      if (file.size() < found.preparedBytes()) {
+        throw new DamagedFileException("file " + name + " has been cut short");
+      }
+    }
+    return found;
+  }
+
+  private static void fillWithZeros(DiskFile file, long size) throws IOException {
+    var zeros = ByteBuffer.allocate((int) Math.min(size, ZEROS_BYTES));
+    long synced = file.size();
+    for (long position = synced; position < size; position += zeros.limit()) {
+      file.write(position, zeros.limit((int) Math.min(size - position, zeros.capacity())));
+      if (position - synced >= ZEROS_SYNC_BYTES) {
+        file.sync();
+        synced = position;
+      }
+    }
+  }
+
+  private void save(Manifest next) throws IOException {
+    FileKind.save(
+        folder,
+        MANIFEST,
+        FileKind.JOURNAL_MANIFEST.header(
+            next.firstFile(), next.lastFile(), next.firstFilePosition(), next.startPosition()));
+    manifest = next;
+  }
+}

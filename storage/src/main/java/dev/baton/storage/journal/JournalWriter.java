@@ -1,0 +1,151 @@
+package dev.baton.storage.journal;
+
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.host.Workers;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
+
+/** Group commit: each write and sync takes all the records that arrived during the last one. */
+final class JournalWriter implements Closeable {
+  /** A frame is larger only if it has just one record. */
+  private static final int MAX_FRAME_BODY_BYTES = 4 << 20;
+
+  private final JournalFolder folder;
+  private final Workers workers;
+  private final LongConsumer onDurable;
+  private final Queue<JournalFile> prepared = new ConcurrentLinkedQueue<>();
+
+  // Shared with the protocol loop, under this object's lock.
+  private final Queue<JournalRecord> queue = new ArrayDeque<>();
+  private boolean writing;
+
+  // Used by one task of the journal writer at a time.
+  private JournalFile current;
+  private DiskFile file;
+  private long filePosition;
+  private long position;
+  private boolean nextFileOrdered;
+  private ByteBuffer reusedBuffer = ByteBuffer.allocate(Frame.HEADER_BYTES);
+
+  /**
+   * @param onDurable told, on the protocol loop, of a position below which all is durable
+   */
+  JournalWriter(JournalFolder folder, Replay.Tail tail, Workers workers, LongConsumer onDurable)
+      throws IOException {
+    this.folder = folder;
+    this.workers = workers;
+    this.onDurable = onDurable;
+    prepared.addAll(tail.files());
+    current = prepared.remove();
+    nextFileOrdered = !prepared.isEmpty();
+    file = folder.open(current);
+    filePosition = tail.filePosition();
+    position = tail.position();
+  }
+
+  void submit(List<JournalRecord> records) {
+    synchronized (this) {
+      queue.addAll(records);
+      if (writing) {
+        return;
+      }
+      writing = true;
+    }
+    workers.onJournalWriter(this::writeFrame);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private void writeFrame() throws IOException {
+    List<JournalRecord> records = takeRecords();
+    int bodyBytes = 0;
+    for (JournalRecord record : records) {
+      bodyBytes += Frame.bytesOf(record);
+    }
+    rollIfFull();
+    if (filePosition == JournalFile.HEADER_BYTES) {
+      folder.started(current, position);
+    }
+    write(records, bodyBytes);
+    file.sync();
+    filePosition += Frame.HEADER_BYTES + bodyBytes;
+    position += bodyBytes;
+    long durable = position;
+    workers.onLoop(() -> onDurable.accept(durable));
+    prepareNextIfHalfFull();
+    if (isIdle()) {
+      // With no header after it, later damage to the last frame would look like a torn write. This
+      // empty frame needs no sync, and the next one overwrites it.
+      write(List.of(), 0);
+    }
+    continueOrRest();
+  }
+
+  private void write(List<JournalRecord> records, int bodyBytes) throws IOException {
+    int size = Frame.HEADER_BYTES + bodyBytes;
+    ByteBuffer buffer = reusedBuffer;
+    if (bodyBytes > MAX_FRAME_BODY_BYTES) {
+      buffer = ByteBuffer.allocate(size);
+    } else if (size > buffer.capacity()) {
+      reusedBuffer = ByteBuffer.allocate(2 * size);
+      buffer = reusedBuffer;
+    }
+    file.write(filePosition, Frame.encode(buffer, position, records, current.salt(filePosition)));
+  }
+
+  /** If the next file is not ready, the full one grows: that is slower, but better than waiting. */
+  private void rollIfFull() throws IOException {
+    if (filePosition >= current.preparedBytes() && !prepared.isEmpty()) {
+      file.close();
+      current = prepared.remove();
+      nextFileOrdered = !prepared.isEmpty();
+      file = folder.open(current);
+      filePosition = JournalFile.HEADER_BYTES;
+    }
+  }
+
+  private void prepareNextIfHalfFull() {
+    if (!nextFileOrdered && filePosition >= current.preparedBytes() / 2) {
+      nextFileOrdered = true;
+      workers.inBackground(() -> prepared.add(folder.prepareNext()));
+    }
+  }
+
+  private synchronized List<JournalRecord> takeRecords() {
+    var records = new ArrayList<JournalRecord>();
+    long bodyBytes = 0;
+    while (!queue.isEmpty()) {
+      bodyBytes += Frame.bytesOf(queue.element());
+      if (bodyBytes > MAX_FRAME_BODY_BYTES && !records.isEmpty()) {
+        break;
+      }
+      records.add(queue.remove());
+    }
+    return records;
+  }
+
+  private synchronized boolean isIdle() {
+    return queue.isEmpty();
+  }
+
+  private void continueOrRest() {
+    synchronized (this) {
+      if (queue.isEmpty()) {
+        writing = false;
+        return;
+      }
+    }
+    workers.onJournalWriter(this::writeFrame);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.baton.storage.journal;
+
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.disk.DamagedFileException;
+import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.ReadAhead;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Reads the journal at a start. It follows frames for as long as each is whole and continues the
+ * last. What stops it is a torn tail, unless a header further on has a higher position: then the
+ * missing records were durable, and may have been acknowledged.
+ */
+final class Replay {
+  private static final int SCAN_BYTES = 1 << 20;
+
+  /**
+   * Where writing goes on.
+   *
+   * @param files the file that holds the last record, and the unused ones after it
+   */
+  record Tail(List<JournalFile> files, long filePosition, long position) {}
+
+  private final JournalFolder folder;
+  private final FileJournal.Reader reader;
+  private long startPosition;
+  private long position;
+
+  Replay(JournalFolder folder, FileJournal.Reader reader) {
+    this.folder = folder;
+    this.reader = reader;
+  }
+
+  Tail run() throws IOException {
+    List<JournalFile> files = folder.load();
+    startPosition = folder.manifest().startPosition();
+    position = folder.manifest().firstFilePosition();
+    var tail = new Tail(files, JournalFile.HEADER_BYTES, position);
+    for (int i = 0; i < files.size(); i++) {
+      long firstPosition = position;
+      long end = replayFrames(files.get(i));
+      if (position > firstPosition) {
+        folder.started(files.get(i), firstPosition);
+        tail = new Tail(files.subList(i, files.size()), end, position);
+      }
+    }
+    long from = tail.filePosition();
+    for (JournalFile file : tail.files()) {
+      requireNoLaterFrame(file, from);
+      from = JournalFile.HEADER_BYTES;
+    }
+    if (position < startPosition) {
+      throw lostRecords(tail.files().getFirst());
+    }
+    return tail;
+  }
+
+  /** Gives the place in the file after the last frame replayed. */
+  private long replayFrames(JournalFile source) throws IOException {
+    try (DiskFile file = folder.open(source)) {
+      file.sync(); // A killed process may have left its last frame in the page cache alone.
+      var bytes = new ReadAhead(file, file.size());
+      long at = JournalFile.HEADER_BYTES;
+      while (true) {
+        Frame frame = Frame.decode(bytes.read(at, Frame.HEADER_BYTES), source.salt(at));
+        if (frame == null || frame.position() != position || frame.bodyBytes() == 0) {
+          return at;
+        }
+        ByteBuffer body = bytes.read(at + Frame.HEADER_BYTES, frame.bodyBytes());
+        if (!frame.matches(body)) {
+          return at;
+        }
+        replayRecords(body);
+        at += Frame.HEADER_BYTES + frame.bodyBytes();
+      }
+    }
+  }
+
+  private void replayRecords(ByteBuffer body) throws IOException {
+    while (body.hasRemaining()) {
+      int length = body.getInt();
+      if (position >= startPosition) {
+        reader.accept(JournalRecord.parseFrom(body.slice(body.position(), length)));
+      }
+      body.position(body.position() + length);
+      position += Integer.BYTES + length;
+    }
+  }
+
+  private void requireNoLaterFrame(JournalFile source, long from) throws IOException {
+    try (DiskFile file = folder.open(source)) {
+      long size = file.size();
+      for (long start = from; start < size; start += SCAN_BYTES) {
+        int length = (int) Math.min(size - start, SCAN_BYTES + Frame.HEADER_BYTES);
+        ByteBuffer bytes = file.read(start, length);
+        for (int i = 0; i + Frame.HEADER_BYTES <= bytes.limit(); i++) {
+          if (bytes.getInt(i) == Frame.MAGIC) {
+            Frame frame = Frame.decode(bytes.slice(i, Frame.HEADER_BYTES), source.salt(start + i));
+            if (frame != null && frame.position() > position) {
+              throw lostRecords(source);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private DamagedFileException lostRecords(JournalFile near) {
+    return new DamagedFileException(
+        "durable records at position %d, in or before file %s, are unreadable"
+            .formatted(position, near.name()));
+  }
+}

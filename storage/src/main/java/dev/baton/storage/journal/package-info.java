@@ -1,0 +1,5 @@
+/** The node's one log of writes, with group commit and crash recovery. */
+@NullMarked
+package dev.baton.storage.journal;
+
+import org.jspecify.annotations.NullMarked;

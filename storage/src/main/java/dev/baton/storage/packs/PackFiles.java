@@ -1,0 +1,168 @@
+package dev.baton.storage.packs;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.storage.disk.DamagedFileException;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.DamagedRecordsException;
+import dev.baton.storage.run.RangeMap.Range;
+import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.run.Run;
+import dev.baton.storage.run.RunFile;
+import dev.baton.storage.run.RunReader;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@code packs} format. Each write makes a pack, and merges in the background keep them few.
+ *
+ * <p>There is no manifest. If a crash leaves a merged pack beside its inputs, its higher number
+ * hides them, and they are deleted as unused.
+ */
+public final class PackFiles extends RecordFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(PackFiles.class);
+  private static final Pattern NAME = Pattern.compile("(\\d{1,18})\\.pack(?:\\.damaged)?");
+
+  private final StorageSettings settings;
+  private final AtomicLong nextNumber = new AtomicLong();
+
+  /** Packs that may be merged or deleted. A new one enters only once all its runs are in use. */
+  private final SortedMap<RunFile, Long> totalBytes =
+      new ConcurrentSkipListMap<>(Comparator.comparingLong(RunFile::number));
+
+  private PackFiles(Disk folder, StorageSettings settings) {
+    super(folder);
+    this.settings = settings;
+  }
+
+  public static PackFiles open(Disk folder, StorageSettings settings) throws IOException {
+    var files = new PackFiles(folder, settings);
+    files.recover();
+    return files;
+  }
+
+  @Override
+  public void write(SortedMap<PartitionId, List<Batch>> batches) throws IOException {
+    try (var writer = new PackWriter(folder, Pack.file(nextNumber.getAndIncrement()), settings)) {
+      for (var entry : batches.entrySet()) {
+        for (Batch batch : entry.getValue()) {
+          writer.add(entry.getKey(), batch);
+        }
+      }
+      use(writer.commit());
+    }
+  }
+
+  /** A pack is durable as soon as it is written. */
+  @Override
+  public void sync() {}
+
+  @Override
+  public boolean tidy(BooleanSupplier stopped) throws IOException {
+    for (RunFile pack : totalBytes.keySet()) {
+      if (extents.liveBytes(pack) == 0) {
+        folder.delete(pack.name());
+        totalBytes.remove(pack);
+      }
+    }
+    List<MergePolicy.Usage> usage =
+        totalBytes.entrySet().stream()
+            .map(
+                it ->
+                    new MergePolicy.Usage(
+                        it.getKey(), extents.liveBytes(it.getKey()), it.getValue()))
+            .toList();
+    List<RunFile> inputs = MergePolicy.choose(usage, settings.packBytes(), folder.freeBytes() / 2);
+    if (!inputs.isEmpty()) {
+      merge(Set.copyOf(inputs), stopped);
+    }
+    return !inputs.isEmpty();
+  }
+
+  private void recover() throws IOException {
+    var numbers = new TreeSet<Long>();
+    for (String name : folder.list()) {
+      var parts = NAME.matcher(name);
+      if (parts.matches()) {
+        long number = Long.parseLong(parts.group(1));
+        nextNumber.accumulateAndGet(number + 1, Math::max);
+        if (name.endsWith(Pack.SUFFIX)) {
+          numbers.add(number);
+        }
+      } else if (name.endsWith(Pack.SUFFIX + PackWriter.DRAFT_SUFFIX)) {
+        folder.delete(name);
+      }
+    }
+    for (long number : numbers) {
+      RunFile pack = Pack.file(number);
+      try {
+        use(Pack.readDirectory(folder, pack));
+      } catch (DamagedFileException damage) {
+        LOG.warn("Setting a pack aside in {}: {}", folder, damage.getMessage());
+        folder.rename(pack.name(), pack.name() + ".damaged");
+      }
+    }
+    folder.syncNames();
+  }
+
+  private void merge(Set<RunFile> inputs, BooleanSupplier stopped) throws IOException {
+    // The number is taken first. So whatever is removed and added again after the extents are
+    // listed lands in a pack with a higher number, and hides the copy made here.
+    RunFile merged = Pack.file(nextNumber.getAndIncrement());
+    List<Range<Run>> sources = extents.in(inputs::contains);
+    if (sources.isEmpty()) {
+      return;
+    }
+    try (var writer = new PackWriter(folder, merged, settings)) {
+      for (Range<Run> source : sources) {
+        if (stopped.getAsBoolean() || !copy(source, writer)) {
+          return;
+        }
+      }
+      List<Run> runs = writer.commit();
+      runs.forEach(run -> extents.replace(inputs::contains, run));
+      enlist(runs);
+    }
+  }
+
+  /** Returns false on damage that has been dealt with since the merge began. */
+  private boolean copy(Range<Run> source, PackWriter writer) throws IOException {
+    Run run = source.value();
+    try {
+      return new RunReader(folder, source)
+          .scan(
+              source.from(),
+              block -> {
+                writer.add(run.partition(), block, source.from(), source.to());
+                return true;
+              });
+    } catch (DamagedRecordsException damage) {
+      if (extents.uses(run, damage.from())) {
+        throw damage;
+      }
+      return false;
+    }
+  }
+
+  private void use(List<Run> runs) {
+    runs.forEach(extents::put);
+    enlist(runs);
+  }
+
+  private void enlist(List<Run> runs) {
+    totalBytes.put(
+        runs.getFirst().file(),
+        runs.stream().mapToLong(run -> run.bytesBetween(run.firstOffset(), run.endOffset())).sum());
+  }
+}

@@ -1,0 +1,113 @@
+package dev.baton.storage.packs;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.Block;
+import dev.baton.storage.run.Run;
+import dev.baton.storage.run.RunFile;
+import dev.baton.storage.run.RunWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a pack under a draft name, so that a pack is either whole and durable, or absent. */
+final class PackWriter implements Closeable {
+  static final String DRAFT_SUFFIX = ".tmp";
+
+  /** A large pack is synced in steps, since one huge sync would hold up the journal's. */
+  private static final int SYNC_BYTES = 4 << 20;
+
+  private final Disk folder;
+  private final RunFile pack;
+  private final StorageSettings settings;
+  private final DiskFile file;
+  private final List<Run> runs = new ArrayList<>();
+  private @Nullable RunWriter openRun;
+  private @Nullable PartitionId openPartition;
+  private long runPosition = Pack.HEADER_BYTES;
+  private long syncedPosition;
+  private boolean committed;
+
+  PackWriter(Disk folder, RunFile pack, StorageSettings settings) throws IOException {
+    this.folder = folder;
+    this.pack = pack;
+    this.settings = settings;
+    file = folder.openOrCreate(draftName());
+  }
+
+  void add(PartitionId partition, Batch batch) throws IOException {
+    runAt(partition, batch.getBaseOffset()).add(batch);
+  }
+
+  /**
+   * Adds the part of a block that is in a range. A good-sized whole block is not compressed again.
+   */
+  void add(PartitionId partition, Block block, long from, long to) throws IOException {
+    Block.Header header = block.header();
+    if (header.firstOffset() >= from
+        && header.endOffset() <= to
+        && header.plainBytes() >= settings.blockBytes() / 2) {
+      runAt(partition, header.firstOffset()).add(block);
+    } else {
+      for (Batch batch : block.batches(from, to)) {
+        add(partition, batch);
+      }
+    }
+  }
+
+  List<Run> commit() throws IOException {
+    closeRun();
+    Pack.writeDirectory(file, runPosition, runs);
+    file.sync();
+    folder.rename(draftName(), pack.name());
+    committed = true;
+    folder.syncNames();
+    return runs;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+    if (!committed) {
+      folder.delete(draftName());
+    }
+  }
+
+  private RunWriter runAt(PartitionId partition, long offset) throws IOException {
+    RunWriter run = openRun;
+    if (run == null
+        || !partition.equals(openPartition)
+        || run.endOffset() != offset
+        || run.runBytes() >= settings.runBytes()) {
+      closeRun();
+      Run start = Run.empty(pack, partition, offset, runPosition);
+      run = new RunWriter(file, start, settings.blockBytes(), true);
+      openRun = run;
+      openPartition = partition;
+    }
+    if (runPosition + run.runBytes() - syncedPosition >= SYNC_BYTES) {
+      file.sync();
+      syncedPosition = runPosition + run.runBytes();
+    }
+    return run;
+  }
+
+  private void closeRun() throws IOException {
+    if (openRun != null) {
+      long indexPosition = openRun.finishBlocks();
+      openRun.writeIndex(file, indexPosition);
+      runs.add(openRun.run(indexPosition));
+      runPosition = runs.getLast().indexEndPosition();
+      openRun = null;
+    }
+  }
+
+  private String draftName() {
+    return pack.name() + DRAFT_SUFFIX;
+  }
+}

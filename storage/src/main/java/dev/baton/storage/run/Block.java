@@ -1,0 +1,121 @@
+package dev.baton.storage.run;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.storage.disk.Checksums;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive batches of one partition under one checksum: the unit of reading and of damage.
+ *
+ * <pre>
+ * block: firstOffset:8 endOffset:8 maxTimestamp:8 plainBytes:4 bodyBytes:4 bodyCrc:4 crc:4 body
+ * body:  (count:4 leaderEpoch:4 maxTimestamp:8 payloadBytes:4 payload)*
+ * </pre>
+ *
+ * The body is compressed with zstd if it is shorter than {@code plainBytes}.
+ */
+public record Block(Header header, ByteBuffer body) {
+  static final int HEADER_BYTES = 40;
+  private static final int BATCH_HEADER_BYTES = 20;
+  private static final int ZSTD_LEVEL = 1;
+
+  public record Header(
+      long firstOffset,
+      long endOffset,
+      long maxTimestamp,
+      int plainBytes,
+      int bodyBytes,
+      int bodyChecksum) {
+    static @Nullable Header decode(ByteBuffer in, PartitionId partition) {
+      if (!Checksums.isSealed(in, HEADER_BYTES, partition.packed())) {
+        return null;
+      }
+      return new Header(
+          in.getLong(), in.getLong(), in.getLong(), in.getInt(), in.getInt(), in.getInt());
+    }
+
+    int blockBytes() {
+      return HEADER_BYTES + bodyBytes;
+    }
+  }
+
+  static int bytesOf(Batch batch) {
+    return BATCH_HEADER_BYTES + batch.getPayload().size();
+  }
+
+  static Block of(List<Batch> batches, int plainBytes, boolean compress) {
+    var body = ByteBuffer.allocate(plainBytes);
+    long maxTimestamp = Long.MIN_VALUE;
+    for (Batch batch : batches) {
+      body.putInt(batch.getCount()).putInt(batch.getLeaderEpoch());
+      body.putLong(batch.getMaxTimestamp()).putInt(batch.getPayload().size());
+      batch.getPayload().copyTo(body);
+      maxTimestamp = Math.max(maxTimestamp, batch.getMaxTimestamp());
+    }
+    body.flip();
+    if (compress) {
+      byte[] compressed = Zstd.compress(body.array(), ZSTD_LEVEL);
+      if (compressed.length < plainBytes) {
+        body = ByteBuffer.wrap(compressed);
+      }
+    }
+    long first = batches.getFirst().getBaseOffset();
+    long end = Batches.endOffset(batches.getLast());
+    return new Block(
+        new Header(first, end, maxTimestamp, plainBytes, body.limit(), Checksums.of(body)), body);
+  }
+
+  ByteBuffer encode(PartitionId partition) {
+    var out = ByteBuffer.allocate(header.blockBytes());
+    ByteBuffer fields = out.slice(0, HEADER_BYTES);
+    fields.putLong(header.firstOffset).putLong(header.endOffset).putLong(header.maxTimestamp);
+    fields.putInt(header.plainBytes).putInt(header.bodyBytes).putInt(header.bodyChecksum);
+    Checksums.seal(fields, partition.packed());
+    return out.put(HEADER_BYTES, body, 0, header.bodyBytes);
+  }
+
+  boolean isIntact() {
+    return body.limit() == header.bodyBytes && Checksums.of(body) == header.bodyChecksum;
+  }
+
+  /** The batches that hold any of the offsets in a range. They share the block's memory. */
+  public List<Batch> batches(long from, long to) {
+    ByteBuffer in = plainBody();
+    var batches = new ArrayList<Batch>();
+    for (long offset = header.firstOffset; in.hasRemaining() && offset < to; ) {
+      int count = in.getInt();
+      int leaderEpoch = in.getInt();
+      long maxTimestamp = in.getLong();
+      int length = in.getInt();
+      if (offset + count > from) {
+        int start = in.arrayOffset() + in.position();
+        batches.add(
+            Batch.newBuilder()
+                .setBaseOffset(offset)
+                .setCount(count)
+                .setLeaderEpoch(leaderEpoch)
+                .setMaxTimestamp(maxTimestamp)
+                .setPayload(UnsafeByteOperations.unsafeWrap(in.array(), start, length))
+                .build());
+      }
+      in.position(in.position() + length);
+      offset += count;
+    }
+    return batches;
+  }
+
+  private ByteBuffer plainBody() {
+    if (header.bodyBytes == header.plainBytes) {
+      return body.duplicate();
+    }
+    var compressed = new byte[header.bodyBytes];
+    body.get(0, compressed);
+    return ByteBuffer.wrap(Zstd.decompress(compressed, header.plainBytes));
+  }
+}

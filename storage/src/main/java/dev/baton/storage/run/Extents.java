@@ -1,0 +1,87 @@
+package dev.baton.storage.run;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.storage.run.RangeMap.Range;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which run holds each offset, and how much of each file is still used. It is shared by the writer,
+ * the merger and the readers. The protocol loop never takes its lock once the node is running.
+ */
+public final class Extents {
+  private final SortedMap<PartitionId, RangeMap<Run>> partitions = new TreeMap<>();
+  private final SortedMap<RunFile, Long> liveBytes =
+      new TreeMap<>(Comparator.comparingLong(RunFile::number));
+
+  /** Uses the whole of a run, in place of whatever held its offsets. */
+  public synchronized void put(Run run) {
+    put(run.firstOffset(), run.endOffset(), run);
+  }
+
+  /** Uses a run in place of the given files, for those of its offsets that they still hold. */
+  public synchronized void replace(Predicate<RunFile> old, Run run) {
+    for (Range<Run> extent : within(run.partition(), run.firstOffset(), run.endOffset())) {
+      if (old.test(extent.value().file())) {
+        put(extent.from(), extent.to(), run);
+      }
+    }
+  }
+
+  public synchronized void remove(PartitionId partition, long from, long to) {
+    RangeMap<Run> extents = partitions.get(partition);
+    if (extents != null) {
+      extents.remove(from, to).forEach(this::release);
+      if (extents.isEmpty()) {
+        partitions.remove(partition);
+      }
+    }
+  }
+
+  public synchronized @Nullable Range<Run> at(PartitionId partition, long offset) {
+    RangeMap<Run> extents = partitions.get(partition);
+    return extents == null ? null : extents.at(offset);
+  }
+
+  /** Whether a run is still the one that holds an offset. */
+  public synchronized boolean uses(Run run, long offset) {
+    Range<Run> extent = at(run.partition(), offset);
+    return extent != null && extent.value().file().equals(run.file());
+  }
+
+  /** The extents in the given files, by partition and offset. */
+  public synchronized List<Range<Run>> in(Predicate<RunFile> files) {
+    return partitions.values().stream()
+        .flatMap(extents -> extents.all().stream())
+        .filter(extent -> files.test(extent.value().file()))
+        .toList();
+  }
+
+  /** An estimate, which is zero exactly when the file is unused. */
+  public synchronized long liveBytes(RunFile file) {
+    return liveBytes.getOrDefault(file, 0L);
+  }
+
+  private List<Range<Run>> within(PartitionId partition, long from, long to) {
+    RangeMap<Run> extents = partitions.get(partition);
+    return extents == null ? List.of() : extents.within(from, to);
+  }
+
+  private void put(long from, long to, Run run) {
+    liveBytes.merge(run.file(), run.bytesBetween(from, to), Long::sum);
+    within(run.partition(), from, to).forEach(this::release);
+    partitions.computeIfAbsent(run.partition(), _ -> new RangeMap<>()).put(from, to, run);
+  }
+
+  private void release(Range<Run> extent) {
+    RunFile file = extent.value().file();
+    long bytes = extent.value().bytesBetween(extent.from(), extent.to());
+    if (liveBytes.merge(file, -bytes, Long::sum) == 0) {
+      liveBytes.remove(file);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.baton.storage.run;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.run.RangeMap.Range;
+import java.io.IOException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * A store format: how runs are laid out in files. Reading is the same for all.
+ *
+ * <p>One thread at a time writes, removes and syncs. One more may tidy, and any number may read.
+ */
+public abstract class RecordFiles {
+  protected final Disk folder;
+  protected final Extents extents = new Extents();
+
+  protected RecordFiles(Disk folder) {
+    this.folder = folder;
+  }
+
+  /** Stores batches that are not held. Each list ascends, and may have gaps. */
+  public abstract void write(SortedMap<PartitionId, List<Batch>> batches) throws IOException;
+
+  /** Makes all that is held durable. */
+  public abstract void sync() throws IOException;
+
+  /** Frees some space or merges some files, and returns whether there may be more to do. */
+  public abstract boolean tidy(BooleanSupplier stopped) throws IOException;
+
+  /** Lasts until the next start, or for good once {@link #tidy} has freed the space. */
+  public final void remove(PartitionId partition, long from, long to) {
+    extents.remove(partition, from, to);
+  }
+
+  public final List<Range<Run>> held() {
+    return extents.in(_ -> true);
+  }
+
+  /**
+   * Visits the batches that hold a range of offsets, until one is not held or the visitor returns
+   * false.
+   *
+   * @throws DamagedRecordsException on reaching records that cannot be read
+   */
+  public final void read(PartitionId partition, long from, long to, Predicate<Batch> visitor)
+      throws IOException {
+    var scan = new Scan(from, to, visitor);
+    while (scan.wantsMore()) {
+      Range<Run> extent = extents.at(partition, scan.offset);
+      if (extent == null) {
+        return;
+      }
+      try {
+        new RunReader(folder, extent).scan(scan.offset, block -> scan.visit(block, extent.to()));
+      } catch (DamagedRecordsException damage) {
+        // Otherwise a merge or a removal took the file away meanwhile, and we look again.
+        if (extents.uses(extent.value(), scan.offset)) {
+          throw damage;
+        }
+      }
+    }
+  }
+
+  /** Skips over older records by the indexes alone, so it may stop about a block early. */
+  public final long skipOlder(PartitionId partition, long from, long to, long timestamp)
+      throws IOException {
+    long offset = from;
+    while (offset < to) {
+      Range<Run> extent = extents.at(partition, offset);
+      if (extent == null) {
+        break;
+      }
+      offset = Math.max(offset, new RunReader(folder, extent).skipOlder(timestamp));
+      if (offset < extent.to()) {
+        break;
+      }
+    }
+    return Math.min(offset, to);
+  }
+
+  private static final class Scan {
+    private final long to;
+    private final Predicate<Batch> visitor;
+    private long offset;
+    private boolean declined;
+
+    Scan(long from, long to, Predicate<Batch> visitor) {
+      this.offset = from;
+      this.to = to;
+      this.visitor = visitor;
+    }
+
+    boolean wantsMore() {
+      return !declined && offset < to;
+    }
+
+    boolean visit(Block block, long extentEnd) {
+      for (Batch batch : block.batches(offset, Math.min(to, extentEnd))) {
+        offset = Batches.endOffset(batch);
+        if (!visitor.test(batch)) {
+          declined = true;
+          break;
+        }
+      }
+      return wantsMore();
+    }
+  }
+}

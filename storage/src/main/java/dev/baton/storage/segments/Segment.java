@@ -1,0 +1,162 @@
+package dev.baton.storage.segments;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.FileKind;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.Mark;
+import dev.baton.storage.run.Run;
+import dev.baton.storage.run.RunFile;
+import dev.baton.storage.run.RunWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * A file that holds one run, with its index in a file beside it.
+ *
+ * <p>The index is never synced in normal work, and a short segment has none. Its header names a
+ * mark up to which the segment is durable, and is written only after that sync. So a start checks
+ * just the blocks after that mark, or all of them if the header is lost.
+ */
+final class Segment {
+  private static final Pattern NAME =
+      Pattern.compile("(\\d{1,10})-(\\d{1,10})-(\\d{1,19})-(\\d{1,18})\\.(?:segment|index)");
+  private static final int HEADER_BYTES = FileKind.headerBytes(0);
+  private static final int INDEX_HEADER_BYTES = FileKind.headerBytes(5);
+
+  private final Disk folder;
+  private final StorageSettings settings;
+  private Run run;
+  private Run recordedAsDurable;
+
+  /** An empty segment, with no file yet. */
+  Segment(Disk folder, StorageSettings settings, PartitionId partition, long offset, long number) {
+    this.folder = folder;
+    this.settings = settings;
+    String stem = partition.topic() + "-" + partition.index() + "-" + offset + "-" + number;
+    var file = new RunFile(number, stem + ".segment", stem + ".index");
+    run = Run.empty(file, partition, offset, HEADER_BYTES);
+    recordedAsDurable = run;
+  }
+
+  /** The segment that a file belongs to, if any. It is empty until it is recovered. */
+  static Optional<Segment> named(Disk folder, StorageSettings settings, String name) {
+    var parts = NAME.matcher(name);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    var partition =
+        new PartitionId(Integer.parseInt(parts.group(1)), Integer.parseInt(parts.group(2)));
+    long offset = Long.parseLong(parts.group(3));
+    return Optional.of(
+        new Segment(folder, settings, partition, offset, Long.parseLong(parts.group(4))));
+  }
+
+  Run run() {
+    return run;
+  }
+
+  boolean isFull() {
+    return run.bytes() >= settings.runBytes();
+  }
+
+  boolean mayBeUnsynced() {
+    return !run.equals(recordedAsDurable);
+  }
+
+  /** Finds the run's end, and cuts off a torn tail. */
+  void recover(boolean hasIndex) throws IOException {
+    try (DiskFile file = folder.open(run.file().name())) {
+      // A bad header loses nothing, since the name and the blocks say all. This refuses a newer
+      // one.
+      FileKind.SEGMENT.readHeader(file, run.file().name());
+      if (hasIndex) {
+        recoverIndex(file.size());
+      }
+      var writer = new RunWriter(file, run, settings.blockBytes(), false);
+      writer.adoptWrittenBlocks();
+      finish(writer);
+      file.truncate(run.end().position());
+    }
+  }
+
+  /** Appends batches for as long as they are consecutive and there is room, and says how many. */
+  int append(List<Batch> batches) throws IOException {
+    try (DiskFile file = folder.openOrCreate(run.file().name())) {
+      if (run.bytes() == 0) {
+        file.write(0, FileKind.SEGMENT.header());
+      }
+      var writer = new RunWriter(file, run, settings.blockBytes(), false);
+      int count = 0;
+      while (count < batches.size()
+          && batches.get(count).getBaseOffset() == writer.endOffset()
+          && writer.runBytes() < settings.runBytes()) {
+        writer.add(batches.get(count++));
+      }
+      finish(writer);
+      return count;
+    }
+  }
+
+  void sync() throws IOException {
+    try (DiskFile file = folder.open(run.file().name())) {
+      file.sync();
+    }
+    if (run.indexEntries() > recordedAsDurable.indexEntries() || isFull()) {
+      try (DiskFile index = folder.openOrCreate(run.file().indexName())) {
+        Mark end = run.end();
+        index.write(
+            0,
+            FileKind.SEGMENT_INDEX.header(
+                run.file().number(),
+                end.offset(),
+                end.position(),
+                end.maxTimestampBefore(),
+                run.indexEntries()));
+      }
+      recordedAsDurable = run;
+    }
+  }
+
+  void delete() throws IOException {
+    folder.delete(run.file().name());
+    folder.delete(run.file().indexName());
+  }
+
+  private void finish(RunWriter writer) throws IOException {
+    writer.finishBlocks();
+    if (writer.hasNewIndexEntries()) {
+      try (DiskFile index = folder.openOrCreate(run.file().indexName())) {
+        writer.writeIndex(index, INDEX_HEADER_BYTES);
+      }
+    }
+    run = writer.run(INDEX_HEADER_BYTES);
+  }
+
+  private void recoverIndex(long segmentBytes) throws IOException {
+    try (DiskFile index = folder.open(run.file().indexName())) {
+      ByteBuffer fields =
+          FileKind.SEGMENT_INDEX.readHeader(index, run.file().indexName()).orElse(null);
+      long trustedBytes = 0;
+      if (fields != null && fields.getLong() == run.file().number()) {
+        var end = new Mark(fields.getLong(), fields.getLong(), fields.getLong());
+        if (end.position() <= segmentBytes) {
+          run = run.with(end, INDEX_HEADER_BYTES, (int) fields.getLong());
+          recordedAsDurable = run;
+          trustedBytes = run.indexEndPosition();
+        }
+      }
+      if (index.size() > trustedBytes) {
+        // Later entries may point at blocks that were lost. They must not come back after another
+        // crash, when other blocks have been written there.
+        index.truncate(trustedBytes);
+        index.sync();
+      }
+    }
+  }
+}

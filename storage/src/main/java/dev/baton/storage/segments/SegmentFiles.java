@@ -1,0 +1,167 @@
+package dev.baton.storage.segments;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.RangeMap.Range;
+import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.run.Run;
+import dev.baton.storage.run.RunFile;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code segments} format. A batch goes to the segment that ends at its offset, so the live end
+ * and each hole being filled have a segment of their own. No file stays open between calls.
+ */
+public final class SegmentFiles extends RecordFiles {
+  private final StorageSettings settings;
+  private final Map<PartitionId, SortedMap<Long, Segment>> byPartitionAndNumber = new HashMap<>();
+  private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
+  private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
+  private boolean namesUnsynced;
+  private long nextNumber;
+
+  private SegmentFiles(Disk folder, StorageSettings settings) {
+    super(folder);
+    this.settings = settings;
+  }
+
+  public static SegmentFiles open(Disk folder, StorageSettings settings) throws IOException {
+    var files = new SegmentFiles(folder, settings);
+    files.recover();
+    return files;
+  }
+
+  @Override
+  public synchronized void write(SortedMap<PartitionId, List<Batch>> batches) throws IOException {
+    for (var entry : batches.entrySet()) {
+      List<Batch> left = entry.getValue();
+      while (!left.isEmpty()) {
+        Segment segment = extensible(entry.getKey(), left);
+        if (segment == null) {
+          long offset = left.getFirst().getBaseOffset();
+          segment = new Segment(folder, settings, entry.getKey(), offset, nextNumber++);
+          namesUnsynced = true;
+        }
+        left = left.subList(segment.append(left), left.size());
+        use(segment);
+      }
+    }
+  }
+
+  @Override
+  public synchronized void sync() throws IOException {
+    for (Segment segment : unsynced.values()) {
+      segment.sync();
+    }
+    unsynced.clear();
+    if (namesUnsynced) {
+      folder.syncNames();
+      namesUnsynced = false;
+    }
+  }
+
+  @Override
+  public boolean tidy(BooleanSupplier stopped) throws IOException {
+    for (Segment segment : unused()) {
+      if (stopped.getAsBoolean()) {
+        break;
+      }
+      delete(segment);
+    }
+    return false;
+  }
+
+  private synchronized void recover() throws IOException {
+    List<String> names = folder.list();
+    var found = new TreeMap<Long, Segment>();
+    for (String name : names) {
+      Segment.named(folder, settings, name).ifPresent(it -> found.put(numberOf(it), it));
+    }
+    Set<String> present = Set.copyOf(names);
+    for (Segment segment : found.values()) {
+      nextNumber = numberOf(segment) + 1;
+      RunFile file = segment.run().file();
+      if (present.contains(file.name())) {
+        segment.recover(present.contains(file.indexName()));
+      }
+      if (segment.run().bytes() == 0) {
+        segment.delete();
+      } else {
+        use(segment);
+      }
+    }
+    folder.syncNames();
+  }
+
+  /**
+   * The segment that can take the first of these batches. One that has lost records to a removal
+   * takes no more, or a slow partition would never free its space. Nor does one whose new records
+   * would, at the next start, be hidden by a later segment's removed copy.
+   */
+  private @Nullable Segment extensible(PartitionId partition, List<Batch> batches) {
+    long from = batches.getFirst().getBaseOffset();
+    long last = batches.getLast().getBaseOffset();
+    Range<Run> before = extents.at(partition, from - 1);
+    if (before == null
+        || before.from() != before.value().firstOffset()
+        || before.value().endOffset() != from) {
+      return null;
+    }
+    long number = before.value().file().number();
+    for (Segment later : segmentsOf(partition).tailMap(number + 1).values()) {
+      if (later.run().firstOffset() <= last && later.run().endOffset() > from) {
+        return null;
+      }
+    }
+    Segment segment = Objects.requireNonNull(byNumber.get(number));
+    return segment.isFull() ? null : segment;
+  }
+
+  private void use(Segment segment) {
+    long number = numberOf(segment);
+    byNumber.put(number, segment);
+    segmentsOf(segment.run().partition()).put(number, segment);
+    if (segment.mayBeUnsynced()) {
+      unsynced.put(number, segment);
+    }
+    extents.put(segment.run());
+  }
+
+  private synchronized List<Segment> unused() {
+    return byNumber.values().stream()
+        .filter(it -> extents.liveBytes(it.run().file()) == 0)
+        .toList();
+  }
+
+  private synchronized void delete(Segment segment) throws IOException {
+    long number = numberOf(segment);
+    byNumber.remove(number);
+    segment.delete();
+    namesUnsynced = true; // An older segment may now grow over these offsets.
+    unsynced.remove(number);
+    SortedMap<Long, Segment> siblings = segmentsOf(segment.run().partition());
+    siblings.remove(number);
+    if (siblings.isEmpty()) {
+      byPartitionAndNumber.remove(segment.run().partition());
+    }
+  }
+
+  private SortedMap<Long, Segment> segmentsOf(PartitionId partition) {
+    return byPartitionAndNumber.computeIfAbsent(partition, _ -> new TreeMap<>());
+  }
+
+  private static long numberOf(Segment segment) {
+    return segment.run().file().number();
+  }
+}

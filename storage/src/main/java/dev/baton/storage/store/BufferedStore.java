@@ -1,0 +1,249 @@
+package dev.baton.storage.store;
+
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.Invariants;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.RecordStore;
+import dev.baton.core.proto.Batch;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.Workers;
+import dev.baton.storage.run.Batches;
+import dev.baton.storage.run.DamagedRecordsException;
+import dev.baton.storage.run.RangeMap;
+import dev.baton.storage.run.RangeMap.Range;
+import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.run.Run;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The record store, over either format. It lives on the protocol loop, and does no I/O there. */
+public final class BufferedStore implements RecordStore {
+  private static final Logger LOG = LoggerFactory.getLogger(BufferedStore.class);
+
+  private interface FileQuery<T> {
+    T run() throws IOException;
+  }
+
+  private final Map<PartitionId, PartitionState> partitions = new HashMap<>();
+  private final RecordFiles files;
+  private final StorageSettings settings;
+  private final Workers workers;
+  private final Buffer buffer;
+  private final WriteBehind writeBehind;
+  private Consumer<PartitionId> damageListener = _ -> {};
+
+  public BufferedStore(RecordFiles files, StorageSettings settings, Workers workers) {
+    this.files = files;
+    this.settings = settings;
+    this.workers = workers;
+    buffer = new Buffer(settings.cacheBytes());
+    writeBehind = new WriteBehind(files, buffer, settings, workers, this::dropDamaged);
+    for (Range<Run> extent : files.held()) {
+      stateOf(extent.value().partition()).held.put(extent.from(), extent.to(), true);
+    }
+  }
+
+  /** Bounds memory before {@link #start}, by writing on the calling thread. */
+  public void spillIfFull() throws IOException {
+    writeBehind.spillIfFull();
+  }
+
+  /**
+   * Starts writing in the background.
+   *
+   * @param onRoom told whenever the store may have come back within its budget
+   */
+  public void start(Runnable onRoom) {
+    writeBehind.start(onRoom);
+  }
+
+  public boolean isOverBudget() {
+    return buffer.unwrittenBytes() > settings.unwrittenBytes();
+  }
+
+  @Override
+  public void add(PartitionId partition, Batch batch) {
+    long from = batch.getBaseOffset();
+    long to = Batches.endOffset(batch);
+    Invariants.check(from >= 0 && to > from, "a batch has offsets", partition);
+    PartitionState state = stateOf(partition);
+    Range<Boolean> next = state.held.atOrAfter(from);
+    if (next != null && next.from() < to) {
+      Invariants.check(
+          next.from() <= from && to <= next.to(), "a batch is held whole or not at all", partition);
+      return;
+    }
+    state.held.put(from, to, true);
+    buffer.add(state, batch);
+    writeBehind.added();
+  }
+
+  @Override
+  public long firstMissing(PartitionId partition, long offset) {
+    PartitionState state = partitions.get(partition);
+    return state == null ? offset : state.firstMissing(offset);
+  }
+
+  @Override
+  public void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
+    PartitionState state = partitions.get(partition);
+    if (state == null || state.held.at(offset) == null) {
+      done.accept(List.of());
+      return;
+    }
+    var answer = new BatchLimit(maxBytes);
+    visitMemory(state, offset, answer::offer);
+    if (!answer.batches.isEmpty()) {
+      done.accept(answer.batches);
+      return;
+    }
+    long end = state.endInFiles(offset);
+    query(
+        state,
+        () -> {
+          files.read(partition, offset, end, answer::offer);
+          return answer.batches;
+        },
+        done,
+        () -> read(partition, offset, maxBytes, done));
+  }
+
+  @Override
+  public void skipOlder(PartitionId partition, long offset, long timestamp, LongConsumer done) {
+    PartitionState state = partitions.get(partition);
+    if (state == null) {
+      done.accept(offset);
+      return;
+    }
+    long from = visitMemory(state, offset, batch -> batch.getMaxTimestamp() < timestamp);
+    long end = state.endInFiles(from);
+    if (end <= from) {
+      done.accept(from);
+      return;
+    }
+    query(
+        state,
+        () -> files.skipOlder(partition, from, end, timestamp),
+        reached -> {
+          if (reached < end) {
+            done.accept(reached);
+          } else {
+            skipOlder(partition, end, timestamp, done);
+          }
+        },
+        () -> skipOlder(partition, from, timestamp, done));
+  }
+
+  @Override
+  public void digest(PartitionId partition, long fromOffset, long toOffset, LongConsumer done) {
+    PartitionState state = partitions.getOrDefault(partition, new PartitionState(partition));
+    var written = new RangeMap<Boolean>();
+    state.held.within(fromOffset, toOffset).forEach(it -> written.put(it.from(), it.to(), true));
+    var unwritten = new ArrayList<Batch>();
+    for (Range<Stretch> part : state.inMemory.within(fromOffset, toOffset)) {
+      if (part.value().state != Stretch.State.WRITTEN) {
+        written.remove(part.from(), part.to());
+        unwritten.addAll(part.value().batches(part.from(), part.to()));
+      }
+    }
+    query(
+        state,
+        () -> {
+          var digest = new DigestSum();
+          unwritten.forEach(digest::add);
+          for (Range<Boolean> range : written.all()) {
+            files.read(partition, range.from(), range.to(), digest::add);
+          }
+          return digest.sum;
+        },
+        done::accept,
+        () -> digest(partition, fromOffset, toOffset, done));
+  }
+
+  @Override
+  public void remove(PartitionId partition, long fromOffset, long toOffset) {
+    PartitionState state = partitions.get(partition);
+    if (state == null || state.held.remove(fromOffset, toOffset).isEmpty()) {
+      return;
+    }
+    state.inMemory.remove(fromOffset, toOffset);
+    state.removals++;
+    if (state.held.isEmpty()) {
+      partitions.remove(partition);
+    }
+    writeBehind.removed(partition, fromOffset, toOffset);
+  }
+
+  @Override
+  public void flush(Runnable done) {
+    writeBehind.flush(done);
+  }
+
+  @Override
+  public void onDamage(Consumer<PartitionId> listener) {
+    damageListener = listener;
+  }
+
+  private PartitionState stateOf(PartitionId partition) {
+    return partitions.computeIfAbsent(partition, PartitionState::new);
+  }
+
+  /** Visits consecutive batches in memory, and gives the offset at which it stopped. */
+  private static long visitMemory(PartitionState state, long from, Predicate<Batch> visitor) {
+    long offset = from;
+    for (var part = state.inMemory.at(offset); part != null; part = state.inMemory.at(offset)) {
+      for (Batch batch : part.value().batches(offset, part.to())) {
+        if (!visitor.test(batch)) {
+          return offset;
+        }
+        offset = Batches.endOffset(batch);
+      }
+    }
+    return offset;
+  }
+
+  /** Asks the files on a reader's thread, and starts again after a removal or damage. */
+  private <T> void query(
+      PartitionState state, FileQuery<T> query, Consumer<T> done, Runnable startAgain) {
+    long removals = state.removals;
+    workers.onReader(
+        () -> {
+          Runnable outcome;
+          try {
+            T result = query.run();
+            outcome = () -> done.accept(result);
+          } catch (DamagedRecordsException damage) {
+            outcome =
+                () -> {
+                  dropDamaged(damage);
+                  startAgain.run();
+                };
+          }
+          Runnable ifCurrent = outcome;
+          workers.onLoop(() -> (state.removals == removals ? ifCurrent : startAgain).run());
+        });
+  }
+
+  private void dropDamaged(DamagedRecordsException damage) {
+    LOG.warn("Dropping records, to be copied again from a peer: {}", damage.getMessage());
+    remove(damage.partition(), damage.from(), damage.to());
+    damageListener.accept(damage.partition());
+  }
+
+  private static final class DigestSum {
+    long sum;
+
+    boolean add(Batch batch) {
+      sum += Digests.of(batch, Digests.checksum(batch.getPayload()));
+      return true;
+    }
+  }
+}
