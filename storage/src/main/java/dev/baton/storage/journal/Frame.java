@@ -33,7 +33,8 @@ record Frame(long position, int bodyBytes, int bodyChecksum) {
     for (JournalRecord record : records) {
       int length = record.getSerializedSize();
       out.putInt(length);
-      record.writeTo(CodedOutputStream.newInstance(out.array(), out.position(), length));
+      int start = out.arrayOffset() + out.position();
+      record.writeTo(CodedOutputStream.newInstance(out.array(), start, length));
       out.position(out.position() + length);
     }
     ByteBuffer body = out.slice(HEADER_BYTES, out.position() - HEADER_BYTES);

@@ -1,0 +1,208 @@
+package dev.baton.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+class JournalTest {
+  private final List<JournalRecord> appended = new ArrayList<>();
+  private final List<Long> positions = new ArrayList<>();
+  private int acknowledged;
+
+  @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+  void replaysAPrefixThatHoldsAllDurableRecords(@ForAll long seed) throws IOException {
+    var node = started(seed);
+    long discardLimit = 0;
+    for (int step = 0; step < 600; step++) {
+      int choice = node.random.nextInt(100);
+      if (choice < 45) {
+        append(node, node.random.nextInt(choice == 0 ? 40_000 : 600));
+      } else if (choice < 65) {
+        int count = appended.size();
+        node.journal()
+            .whenDurable(
+                () -> {
+                  assertThat(count).as("actions run in order").isGreaterThanOrEqualTo(acknowledged);
+                  acknowledged = count;
+                });
+      } else if (choice < 68 && !positions.isEmpty()) {
+        long position = positions.get(Math.max(0, positions.size() - 1 - node.random.nextInt(30)));
+        discardLimit = Math.max(discardLimit, position);
+        node.journal().discardBefore(position);
+      } else if (choice < 98) {
+        node.run(node.random.nextInt(8));
+        assertThat(node.failures).isEmpty();
+      } else {
+        long startBefore = node.journal().startPosition();
+        checkReplay(node, node.crashAndStart());
+        assertThat(node.journal().startPosition()).isBetween(startBefore, discardLimit);
+        discardLimit = Math.min(discardLimit, node.journal().position());
+      }
+    }
+  }
+
+  @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+  void aFlippedBitNeverLosesRecordsSilently(@ForAll long seed) throws IOException {
+    var node = started(seed);
+    appendDurably(node, 1 + node.random.nextInt(40));
+    node.disk.flipBit(path -> path.startsWith("journal")).orElseThrow();
+    List<JournalRecord> replayed;
+    try {
+      replayed = node.start();
+    } catch (DamagedJournalException noticed) {
+      return;
+    }
+    assertThat(replayed).isEqualTo(appended);
+  }
+
+  @Example
+  void anyMissingFileIsNoticed() throws IOException {
+    var first = started(1);
+    appendDurably(first, 40);
+    List<String> names = journalFolder(first).list();
+    assertThat(names).hasSizeGreaterThan(4);
+    for (String name : names) {
+      var node = started(1);
+      appendDurably(node, 40);
+      journalFolder(node).delete(name);
+      assertThatThrownBy(node::start)
+          .isInstanceOf(DamagedJournalException.class)
+          .hasMessageContaining(name + " is missing");
+    }
+  }
+
+  @Example
+  void aResetGivesANewIdAndAnEmptyJournalAndKeepsTheRecords() throws IOException {
+    var node = started(1);
+    appendDurably(node, 10);
+    node.store().add(StoreTest.PARTITION, Samples.batch(0, 100));
+    node.store().flush(() -> {});
+    node.settle();
+    long oldId = node.storage.diskId();
+    MemoryDisk damaged = journalFolder(node);
+    damaged.delete("0.log");
+    assertThatThrownBy(node::start).isInstanceOf(DamagedJournalException.class);
+
+    node.storage.resetJournal();
+    node.storage.replay(record -> fail("a reset journal gave " + record));
+    long newId = node.storage.diskId();
+    appended.clear();
+    appendDurably(node, 3);
+    node.disk.crash();
+
+    assertThat(node.start()).isEqualTo(appended);
+    assertThat(node.storage.diskId()).isEqualTo(newId).isNotIn(oldId, 0L);
+    assertThat(node.store().firstMissing(StoreTest.PARTITION, 0)).isEqualTo(1);
+    assertThat(damaged.list()).contains("1.log");
+  }
+
+  @Example
+  void aFailedSyncIsFatalAndNothingIsAcknowledgedAfterIt() throws IOException {
+    var node = started(1);
+    node.disk.failNextSync();
+    appendDurably(node, 3);
+    assertThat(acknowledged).isZero();
+    assertThat(node.failures).singleElement().isInstanceOf(IOException.class);
+  }
+
+  @Example
+  void aFullDiskIsFatalAndLosesNothingAcknowledged() throws IOException {
+    var node = started(1);
+    node.disk.limitTo(8_000);
+    appendDurably(node, 100);
+    assertThat(acknowledged).isBetween(1, 99);
+    assertThat(node.failures).singleElement().asString().contains("No space left");
+    node.disk.crash();
+    checkReplay(node, node.start());
+  }
+
+  @Example
+  void aRecordThatNobodyWaitsForIsStillWritten() throws IOException {
+    var node = started(1);
+    append(node, 10);
+    node.settle();
+    node.disk.crash();
+    assertThat(node.start()).isEqualTo(appended);
+  }
+
+  @Example
+  void discardedSpaceIsUsedAgain() throws IOException {
+    var node = started(1);
+    for (int round = 0; round < 100; round++) {
+      long checkpoint = node.journal().position();
+      appendDurably(node, 50);
+      node.journal().discardBefore(checkpoint);
+      node.settle();
+      assertThat(node.journal().startPosition()).isEqualTo(checkpoint);
+    }
+    assertThat(node.disk.usedBytes()).isLessThan(node.journal().position() / 10);
+    node.disk.crash();
+    assertThat(node.start()).isEqualTo(appended.subList(appended.size() - 50, appended.size()));
+  }
+
+  @Example
+  void answersAreHeldBackWhileTheStoreIsOverItsBudget() throws IOException {
+    var node = started(1);
+    node.backgroundStalled = true;
+    IntStream.range(0, 20)
+        .forEach(i -> node.store().add(StoreTest.PARTITION, Samples.batch(i, 999)));
+    appendDurably(node, 1);
+    assertThat(acknowledged).isZero();
+    node.backgroundStalled = false;
+    node.settle();
+    assertThat(acknowledged).isEqualTo(1);
+  }
+
+  /** What a replay gave counts as acknowledged from then on. */
+  private void checkReplay(SimulatedNode node, List<JournalRecord> replayed) {
+    long start = node.journal().startPosition();
+    int first = (int) positions.stream().filter(position -> position < start).count();
+    int end = first + replayed.size();
+    assertThat(end).isBetween(acknowledged, appended.size());
+    assertThat(replayed).isEqualTo(appended.subList(first, end));
+    if (end < positions.size()) {
+      assertThat(node.journal().position()).isEqualTo(positions.get(end));
+    }
+    appended.subList(end, appended.size()).clear();
+    positions.subList(end, positions.size()).clear();
+    acknowledged = end;
+  }
+
+  private SimulatedNode started(long seed) throws IOException {
+    appended.clear();
+    positions.clear();
+    acknowledged = 0;
+    var node = new SimulatedNode(seed, StoreFormat.PACKS);
+    assertThat(node.start()).isEmpty();
+    return node;
+  }
+
+  private void append(SimulatedNode node, int payloadBytes) {
+    positions.add(node.journal().position());
+    appended.add(Samples.record(node.random.nextLong(), payloadBytes));
+    node.journal().append(appended.getLast());
+  }
+
+  private void appendDurably(SimulatedNode node, int count) {
+    for (int i = 0; i < count; i++) {
+      append(node, 300);
+      node.journal().whenDurable(() -> acknowledged++);
+      node.settle();
+    }
+  }
+
+  private static MemoryDisk journalFolder(SimulatedNode node) {
+    return node.disk.folder("journal-" + Long.toHexString(node.storage.diskId()));
+  }
+}

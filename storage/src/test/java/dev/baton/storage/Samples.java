@@ -1,0 +1,53 @@
+package dev.baton.storage;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.model.Digests;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.proto.Records;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.SplittableRandom;
+
+/** Records and batches for tests. */
+final class Samples {
+  private Samples() {}
+
+  static JournalRecord record(long id, int payloadBytes) {
+    var records = Records.newBuilder().setPayload(payload(id, payloadBytes));
+    return JournalRecord.newBuilder()
+        .setPartition(id)
+        .setEntries(
+            JournalRecord.Entries.newBuilder().addEntries(Entry.newBuilder().setRecords(records)))
+        .build();
+  }
+
+  static Batch batch(long offset, int count, long timestamp, ByteString payload) {
+    return Batch.newBuilder()
+        .setBaseOffset(offset)
+        .setCount(count)
+        .setLeaderEpoch((int) offset / 50)
+        .setMaxTimestamp(timestamp)
+        .setPayload(payload)
+        .build();
+  }
+
+  /** One record, whose timestamp is its offset. */
+  static Batch batch(long offset, int payloadBytes) {
+    return batch(offset, 1, offset, payload(offset, payloadBytes));
+  }
+
+  /** Half of it is random, and half compresses away. */
+  static ByteString payload(long seed, int bytes) {
+    var noise = new byte[bytes / 2];
+    new SplittableRandom(seed).nextBytes(noise);
+    return ByteString.copyFrom(Arrays.copyOf(noise, bytes));
+  }
+
+  static long digest(Collection<Batch> batches) {
+    return batches.stream()
+        .mapToLong(it -> Digests.of(it, Digests.checksum(it.getPayload())))
+        .sum();
+  }
+}

@@ -1,0 +1,159 @@
+package dev.baton.storage;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.model.Invariants;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Journal;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.JournalRecord;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rough speeds on real files. It runs only when asked for by name, as docs/storage.md shows. */
+class StorageBenchmark {
+  private static final int DISTINCT_PAYLOADS = 4093;
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @CsvSource({"1, 20000", "64, 500000", "1024, 2000000"})
+  void journal(int inFlight, int count) throws Exception {
+    var latenciesNs = new long[count];
+    try (var node = new LocalNode(dir, StoreFormat.PACKS, _ -> {})) {
+      long start = System.nanoTime();
+      node.await(
+          node.<Boolean>ask(
+              done -> {
+                var appender = new Appender(node.storage.journal(), latenciesNs, done);
+                IntStream.range(0, inFlight).forEach(_ -> appender.appendNext());
+              }));
+      double seconds = secondsSince(start);
+      Arrays.sort(latenciesNs);
+      System.out.printf(
+          "journal, %d in flight: %.0f appends/s, p50 %.2f ms, p99 %.2f ms%n",
+          inFlight,
+          count / seconds,
+          latenciesNs[count / 2] / 1e6,
+          latenciesNs[count / 100 * 99] / 1e6);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SEGMENTS, 1200, 600", "PACKS, 1200, 600", "SEGMENTS, 16, 16000", "PACKS, 16, 16000"})
+  void store(StoreFormat format, int partitions, int payloadBytes) throws Exception {
+    List<ByteString> payloads =
+        IntStream.range(0, DISTINCT_PAYLOADS)
+            .mapToObj(i -> Samples.payload(i, payloadBytes))
+            .toList();
+    int rounds = 250;
+    int batchesARound = 4_000_000 / payloadBytes;
+    double megabytes = (double) rounds * batchesARound * payloadBytes / 1e6;
+    var ends = new long[partitions];
+    var random = new SplittableRandom(1);
+    Consumer<LocalNode> addOne =
+        node -> {
+          // Log-uniform, so that a few partitions are far busier than the rest.
+          int index = (int) Math.pow(partitions + 1, random.nextDouble()) - 1;
+          long offset = ends[index]++;
+          Batch batch = Samples.batch(offset, 1, offset, expected(payloads, index, offset));
+          node.storage.store().add(new PartitionId(16, index), batch);
+        };
+    double writeSeconds;
+    double flushSeconds;
+    try (var node = new LocalNode(dir, format, _ -> {})) {
+      long start = System.nanoTime();
+      for (int round = 0; round < rounds; round++) {
+        addWhenThereIsRoom(node, batchesARound, addOne);
+      }
+      node.flush();
+      writeSeconds = secondsSince(start);
+      Thread.sleep(1000);
+      addWhenThereIsRoom(node, batchesARound, addOne);
+      start = System.nanoTime();
+      node.flush();
+      flushSeconds = secondsSince(start);
+    }
+    long start = System.nanoTime();
+    try (var node = new LocalNode(dir, format, _ -> {})) {
+      double openSeconds = secondsSince(start);
+      start = System.nanoTime();
+      for (int index = 0; index < partitions; index++) {
+        for (long offset = 0; offset < ends[index]; ) {
+          List<Batch> batches = node.read(new PartitionId(16, index), offset, 1 << 20);
+          Invariants.check(!batches.isEmpty(), "all is held");
+          for (Batch batch : batches) {
+            Invariants.check(
+                batch.getPayload().equals(expected(payloads, index, offset++)), "all is right");
+          }
+        }
+      }
+      System.out.printf(
+          "%s, %d partitions, %d B: write %.0f MB/s, flush of 4 MB %.0f ms, open %.0f ms, read %.0f MB/s%n",
+          format,
+          partitions,
+          payloadBytes,
+          megabytes / writeSeconds,
+          flushSeconds * 1e3,
+          openSeconds * 1e3,
+          megabytes / secondsSince(start));
+    }
+  }
+
+  private static void addWhenThereIsRoom(LocalNode node, int count, Consumer<LocalNode> addOne) {
+    node.await(
+        node.<Boolean>ask(
+            done -> {
+              IntStream.range(0, count).forEach(_ -> addOne.accept(node));
+              node.storage.journal().whenDurable(() -> done.accept(true));
+            }));
+  }
+
+  private static ByteString expected(List<ByteString> payloads, int index, long offset) {
+    return payloads.get((int) ((index * 31L + offset) % DISTINCT_PAYLOADS));
+  }
+
+  private static double secondsSince(long startNs) {
+    return (System.nanoTime() - startNs) / 1e9;
+  }
+
+  /** Appends again as each record becomes durable, and discards as checkpoints would. */
+  private static final class Appender {
+    private static final JournalRecord RECORD = Samples.record(1, 600);
+
+    private final Journal journal;
+    private final long[] latenciesNs;
+    private final Consumer<Boolean> done;
+    private int sent;
+
+    Appender(Journal journal, long[] latenciesNs, Consumer<Boolean> done) {
+      this.journal = journal;
+      this.latenciesNs = latenciesNs;
+      this.done = done;
+    }
+
+    void appendNext() {
+      int index = sent++;
+      long start = System.nanoTime();
+      if (index % 200_000 == 0) {
+        journal.discardBefore(journal.position());
+      }
+      journal.append(RECORD);
+      journal.whenDurable(
+          () -> {
+            latenciesNs[index] = System.nanoTime() - start;
+            if (sent < latenciesNs.length) {
+              appendNext();
+            } else if (index == latenciesNs.length - 1) {
+              done.accept(true);
+            }
+          });
+    }
+  }
+}

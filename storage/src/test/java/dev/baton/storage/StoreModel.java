@@ -1,0 +1,230 @@
+package dev.baton.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * Drives one partition of a store at random, and checks each answer against a map.
+ *
+ * <p>Batches have fixed boundaries, but each one added has a fresh payload. So an old copy that
+ * hides a newer one is caught.
+ */
+final class StoreModel {
+  private static final int BATCHES = 250;
+
+  private record OpenDigest(long from, long to, List<Long> rightAnswers) {}
+
+  private final SimulatedNode node;
+  private final SplittableRandom random;
+  private final PartitionId partition;
+  private final long[] boundaries = new long[BATCHES + 1];
+  private final NavigableMap<Long, Batch> held = new TreeMap<>();
+  private final Map<Long, Batch> flushed = new HashMap<>();
+  private final Map<Long, List<Batch>> everAdded = new HashMap<>();
+  private final List<OpenDigest> openDigests = new ArrayList<>();
+  private int liveEnd;
+  private int removals;
+  int unanswered;
+
+  StoreModel(SimulatedNode node, PartitionId partition) {
+    this.node = node;
+    this.partition = partition;
+    random = node.random;
+    for (int i = 1; i <= BATCHES; i++) {
+      boundaries[i] = boundaries[i - 1] + 1 + random.nextInt(4);
+    }
+    liveEnd = random.nextInt(BATCHES / 2);
+  }
+
+  void step() {
+    int choice = random.nextInt(100);
+    if (choice < 30) {
+      add(liveEnd++ % BATCHES, 1);
+    } else if (choice < 42) {
+      add(random.nextInt(BATCHES), random.nextInt(30));
+    } else if (choice < 48) {
+      int from = random.nextInt(BATCHES);
+      remove(boundaries[from], boundaries[Math.min(BATCHES, from + random.nextInt(20))]);
+    } else if (choice < 50) {
+      remove(0, random.nextInt(4) == 0 ? Long.MAX_VALUE : boundaries[random.nextInt(BATCHES)]);
+    } else if (choice < 62) {
+      flush();
+    } else if (choice < 85) {
+      read(anyOffset(), random.nextInt(3000));
+    } else if (choice < 92) {
+      skipOlder(anyOffset(), anyOffset());
+    } else {
+      digest(boundaries[random.nextInt(BATCHES)], boundaries[random.nextInt(BATCHES + 1)]);
+    }
+    noteDigests();
+    long offset = anyOffset();
+    assertThat(node.store().firstMissing(partition, offset)).isEqualTo(firstMissing(offset));
+  }
+
+  /** Forgets what the store has dropped, which it may do only when it says so. */
+  void damaged() {
+    removals++;
+    held.keySet().removeIf(offset -> node.store().firstMissing(partition, offset) == offset);
+    flushed.keySet().retainAll(held.keySet());
+    noteDigests();
+  }
+
+  /** Learns what a restarted store holds. All of it was once added, and nothing flushed is lost. */
+  void restarted(boolean diskIsIntact) {
+    unanswered = 0;
+    openDigests.clear();
+    held.clear();
+    for (int i = 0; i < BATCHES; i++) {
+      long offset = boundaries[i];
+      if (!held.containsKey(offset)) {
+        node.store().read(partition, offset, 2000, this::found);
+        node.settle();
+      }
+    }
+    if (diskIsIntact) {
+      flushed.forEach((offset, batch) -> assertThat(held.get(offset)).isEqualTo(batch));
+    }
+  }
+
+  private void found(List<Batch> batches) {
+    for (Batch batch : batches) {
+      assertThat(everAdded.get(batch.getBaseOffset())).contains(batch);
+      held.put(batch.getBaseOffset(), batch);
+    }
+  }
+
+  private void add(int first, int count) {
+    for (int i = first; i < Math.min(BATCHES, first + count); i++) {
+      long offset = boundaries[i];
+      var payload = Samples.payload(random.nextLong(), random.nextInt(i % 25 == 0 ? 3000 : 150));
+      Batch batch =
+          Samples.batch(
+              offset,
+              (int) (boundaries[i + 1] - offset),
+              offset + random.nextInt(-20, 20),
+              payload);
+      node.store().add(partition, batch);
+      if (held.putIfAbsent(offset, batch) == null) {
+        everAdded.computeIfAbsent(offset, _ -> new ArrayList<>()).add(batch);
+      }
+    }
+  }
+
+  private void remove(long from, long to) {
+    node.store().remove(partition, from, to);
+    removals++;
+    held.subMap(from, to).clear();
+    flushed.keySet().retainAll(held.keySet());
+  }
+
+  private void flush() {
+    List<Batch> covered = List.copyOf(held.values());
+    unanswered++;
+    node.store()
+        .flush(
+            () -> {
+              unanswered--;
+              covered.stream()
+                  .filter(this::isLatest)
+                  .forEach(batch -> flushed.put(batch.getBaseOffset(), batch));
+            });
+  }
+
+  /** Tells a batch from an equal one that was added again after the flush was asked for. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isLatest(Batch batch) {
+    return held.get(batch.getBaseOffset()) == batch;
+  }
+
+  private void read(long offset, int maxBytes) {
+    unanswered++;
+    node.store()
+        .read(
+            partition,
+            offset,
+            maxBytes,
+            batches -> {
+              unanswered--;
+              assertThat(batches.isEmpty()).isEqualTo(firstMissing(offset) == offset);
+              long next = offset;
+              for (Batch batch : batches) {
+                assertThat(firstMissing(next)).isGreaterThan(next);
+                assertThat(batch).isEqualTo(held.floorEntry(next).getValue());
+                next = batch.getBaseOffset() + batch.getCount();
+              }
+              if (batches.size() > 1) {
+                assertThat(batches.stream().mapToInt(it -> it.getPayload().size()).sum())
+                    .isLessThanOrEqualTo(maxBytes);
+              }
+            });
+  }
+
+  private void skipOlder(long offset, long timestamp) {
+    int removalsBefore = removals;
+    unanswered++;
+    node.store()
+        .skipOlder(
+            partition,
+            offset,
+            timestamp,
+            reached -> {
+              unanswered--;
+              if (removals == removalsBefore) {
+                assertThat(reached).isBetween(offset, firstMissing(offset));
+                if (reached > offset) {
+                  assertThat(held.subMap(held.floorKey(offset), reached).values())
+                      .allMatch(batch -> batch.getMaxTimestamp() < timestamp);
+                }
+              }
+            });
+  }
+
+  /** The answer must be right for some moment between the question and the answer. */
+  private void digest(long from, long to) {
+    var question = new OpenDigest(from, Math.max(from, to), new ArrayList<>());
+    openDigests.add(question);
+    noteDigests();
+    unanswered++;
+    node.store()
+        .digest(
+            partition,
+            from,
+            to,
+            digest -> {
+              unanswered--;
+              openDigests.remove(question);
+              assertThat(digest).isIn(question.rightAnswers());
+            });
+  }
+
+  private void noteDigests() {
+    for (OpenDigest open : openDigests) {
+      open.rightAnswers().add(Samples.digest(held.subMap(open.from(), open.to()).values()));
+    }
+  }
+
+  private long firstMissing(long from) {
+    long offset = from;
+    for (var at = held.floorEntry(offset); at != null; at = held.floorEntry(offset)) {
+      long end = at.getKey() + at.getValue().getCount();
+      if (end <= offset) {
+        break;
+      }
+      offset = end;
+    }
+    return offset;
+  }
+
+  private long anyOffset() {
+    return random.nextLong(boundaries[BATCHES] + 5);
+  }
+}

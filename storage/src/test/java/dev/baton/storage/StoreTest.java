@@ -1,0 +1,220 @@
+package dev.baton.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.host.StorageSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class StoreTest {
+  static final PartitionId PARTITION = new PartitionId(16, 0);
+  private static final int PAYLOAD_BYTES = 100;
+
+  private final List<PartitionId> damaged = new ArrayList<>();
+  private SimulatedNode node;
+  private MemoryDisk folder;
+
+  @ParameterizedTest
+  @EnumSource
+  void tailReadsAreAnsweredInsideTheCall(StoreFormat format) throws IOException {
+    start(format);
+    addAndFlush(0, 5);
+    node.store().add(PARTITION, Samples.batch(5, PAYLOAD_BYTES));
+    var answer = new ArrayList<Batch>();
+    node.store().read(PARTITION, 3, 1000, answer::addAll);
+    assertThat(answer).isEqualTo(batches(3, 6));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageIsDroppedReportedAndRepairedForGood(StoreFormat format) throws IOException {
+    start(format);
+    addAndFlush(0, 12);
+    try (DiskFile file = folder.open(recordFiles().getFirst())) {
+      file.write(file.size() / 2, ByteBuffer.allocate(8).putLong(0, -1));
+      file.sync();
+    }
+    assertThat(digest(0, 12)).isNotEqualTo(Samples.digest(batches(0, 12)));
+    assertThat(damaged).containsExactly(PARTITION);
+    assertThat(node.store().firstMissing(PARTITION, 0)).isBetween(1L, 11L);
+    assertThat(node.store().firstMissing(PARTITION, 11)).isEqualTo(12);
+
+    addAndFlush(0, 12);
+    node.disk.crash();
+    restart();
+    assertThat(digest(0, 12)).isEqualTo(Samples.digest(batches(0, 12)));
+    assertThat(damaged).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFileDeletedFromOutsideIsDamage(StoreFormat format) throws IOException {
+    start(format);
+    addAndFlush(0, 10);
+    restart();
+    folder.delete(recordFiles().getFirst());
+    assertThat(digest(0, 10)).isZero();
+    assertThat(damaged).containsExactly(PARTITION);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void removalFreesSpace(StoreFormat format) throws IOException {
+    start(format);
+    addAndFlush(0, 2000);
+    long full = folder.usedBytes();
+    node.store().remove(PARTITION, 0, 1800);
+    node.settle();
+    assertThat(folder.usedBytes()).isLessThan(full / 4);
+    assertThat(digest(0, 2000)).isEqualTo(Samples.digest(batches(1800, 2000)));
+    node.store().remove(PARTITION, 0, Long.MAX_VALUE);
+    node.settle();
+    assertThat(folder.list()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theTimeIndexGetsWithinABlockOrTwo(StoreFormat format) throws IOException {
+    start(format);
+    addAndFlush(0, 1000);
+    restart();
+    var reached = new ArrayList<Long>();
+    node.store().skipOlder(PARTITION, 0, 777, reached::add);
+    node.settle();
+    assertThat(reached).hasSize(1);
+    assertThat(reached.getFirst()).isBetween(770L, 777L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void manyFlushesLeaveFewFiles(StoreFormat format) throws IOException {
+    start(format);
+    for (int offset = 0; offset < 400; offset++) {
+      addAndFlush(offset, offset + 1);
+    }
+    assertThat(recordFiles()).hasSizeLessThan(60);
+    assertThat(digest(0, 400)).isEqualTo(Samples.digest(batches(0, 400)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEmptyFlushAndARepeatedRemovalTouchNoFile(StoreFormat format) throws IOException {
+    start(format);
+    addAndFlush(10, 20);
+    node.disk.failAfter(0);
+    node.store().remove(PARTITION, 0, 10);
+    assertThat(flush()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFailedSyncIsFatalAndTheFlushNeverEnds(StoreFormat format) throws IOException {
+    start(format);
+    node.store().add(PARTITION, Samples.batch(0, PAYLOAD_BYTES));
+    node.disk.failNextSync();
+    assertThat(flush()).isFalse();
+    assertThat(node.failures).singleElement().isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReplayWritesAsItGoes(StoreFormat format) throws IOException {
+    start(format);
+    LongStream.range(0, 1000).forEach(i -> node.journal().append(Samples.record(i, 0)));
+    node.settle();
+    node.open();
+    node.storage.replay(
+        record -> node.store().add(PARTITION, Samples.batch(record.getPartition(), PAYLOAD_BYTES)));
+    restart();
+    long unwritten = 1000 - node.store().firstMissing(PARTITION, 0);
+    assertThat(unwritten * PAYLOAD_BYTES).isLessThan(StorageSettings.TINY.unwrittenBytes());
+  }
+
+  @Test
+  void closeFlushesShareAPack() throws IOException {
+    start(StoreFormat.PACKS);
+    var done = new ArrayList<Batch>();
+    for (Batch batch : batches(0, 7)) {
+      node.store().add(PARTITION, batch);
+      node.store().flush(() -> done.add(batch));
+    }
+    node.settle();
+    assertThat(done).isEqualTo(batches(0, 7));
+    assertThat(recordFiles()).hasSize(2);
+  }
+
+  @Test
+  void packsAreCompressed() throws IOException {
+    start(StoreFormat.PACKS);
+    LongStream.range(0, 10).forEach(i -> node.store().add(PARTITION, Samples.batch(i, 10_000)));
+    assertThat(flush()).isTrue();
+    assertThat(folder.usedBytes()).isLessThan(60_000);
+  }
+
+  @Test
+  void lostSegmentIndexesAreRebuilt() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    addAndFlush(0, 100);
+    List<String> names = folder.list();
+    for (String name : names) {
+      if (name.endsWith(".index")) {
+        folder.delete(name);
+      }
+    }
+    assertThat(folder.list()).hasSizeLessThan(names.size());
+    assertThat(digest(50, 100)).isEqualTo(Samples.digest(batches(50, 100)));
+    restart();
+    assertThat(flush()).isTrue();
+    assertThat(folder.list()).isEqualTo(names);
+    assertThat(damaged).isEmpty();
+  }
+
+  private void start(StoreFormat format) throws IOException {
+    node = new SimulatedNode(1, format);
+    restart();
+    folder = node.disk.folder(format.label());
+  }
+
+  private void restart() throws IOException {
+    node.start();
+    node.store().onDamage(damaged::add);
+  }
+
+  private List<String> recordFiles() {
+    return folder.list().stream().filter(name -> !name.endsWith(".index")).toList();
+  }
+
+  private void addAndFlush(long from, long to) {
+    batches(from, to).forEach(batch -> node.store().add(PARTITION, batch));
+    assertThat(flush()).isTrue();
+  }
+
+  private boolean flush() {
+    var done = new ArrayList<Boolean>();
+    node.store().flush(() -> done.add(true));
+    node.settle();
+    return done.size() == 1;
+  }
+
+  private long digest(long from, long to) {
+    var answers = new ArrayList<Long>();
+    node.store().digest(PARTITION, from, to, answers::add);
+    node.settle();
+    assertThat(answers).hasSize(1);
+    return answers.getFirst();
+  }
+
+  private static List<Batch> batches(long from, long to) {
+    return LongStream.range(from, to).mapToObj(i -> Samples.batch(i, PAYLOAD_BYTES)).toList();
+  }
+}
