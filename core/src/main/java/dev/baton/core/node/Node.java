@@ -3,6 +3,30 @@ package dev.baton.core.node;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.Operator;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.call.SharedState;
+import dev.baton.core.control.Controller;
+import dev.baton.core.control.FirstLegs;
+import dev.baton.core.control.Founding;
+import dev.baton.core.control.Lifecycle;
+import dev.baton.core.control.TopicAdmin;
+import dev.baton.core.history.HistoryPeers;
+import dev.baton.core.history.Keeper;
+import dev.baton.core.history.Reader;
+import dev.baton.core.history.Releases;
+import dev.baton.core.leg.Checkpointer;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.ReplicaListener;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.operator.NodeOperator;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.Peers;
+import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
@@ -12,14 +36,16 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.service.Services;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * One node's protocol core. The host replays the journal into it, starts it, and then passes it
  * what arrives, all on the protocol loop.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Node {
   /**
    * What a node is told at its start.
@@ -41,24 +67,183 @@ public final class Node {
       GroupShard.CoordinatorFactory coordinators,
       Observer observer) {}
 
-  public Node(Config config, Ports ports) {}
+  private final Host host;
+  private final Replicas replicas;
+  private final Checkpointer checkpointer;
+  private final Calls calls;
+  private final SharedState shared;
+  private final CatalogCopy catalog;
+  private final HistoryPeers historyPeers;
+  private final Releases releases;
+  private final Keeper keeper;
+  private final Watches watches;
+  private final FirstLegs firstLegs;
+  private final Controller controller;
+  private final Lifecycle lifecycle;
+  private final Services services;
+  private final Broker broker;
+  private final Operator operator;
+  private long catalogVersion = -1;
+  private boolean running;
+
+  public Node(Config config, Ports ports) {
+    Scheduler scheduler = ports.scheduler();
+    var directory = new Directory(config.self(), config.info(), scheduler, ports.observer());
+    List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
+    var peers = new Peers(directory, greet, ports.network(), scheduler, new FromPeers());
+    var routes = new RouteTable(directory, peers, scheduler);
+    host =
+        new Host(
+            scheduler,
+            ports.random(),
+            ports.journal(),
+            ports.store(),
+            ports.observer(),
+            directory,
+            peers,
+            routes);
+    replicas = new Replicas(host, new FromReplicas());
+    checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
+    calls = new Calls(host);
+    shared = new SharedState(host, replicas, calls);
+    catalog = new CatalogCopy(replicas, shared);
+    historyPeers = new HistoryPeers(host);
+    releases = new Releases(host, calls);
+    keeper =
+        new Keeper(
+            host,
+            replicas,
+            historyPeers,
+            releases,
+            () -> catalog.content().move().getCopyBytesPerSecond());
+    watches = new Watches(scheduler);
+    routes.onChange(route -> watches.onChanged(Routes.partition(route)));
+    firstLegs = new FirstLegs(host, replicas);
+    controller = new Controller(host, replicas, catalog, calls);
+    lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);
+    var reader = new Reader(host, replicas, calls, historyPeers);
+    broker =
+        new NodeBroker(
+            host,
+            replicas,
+            calls,
+            catalog,
+            new TopicAdmin(host, catalog),
+            reader,
+            watches,
+            lifecycle);
+    services = new Services(host, calls, catalog, broker, ports.coordinators());
+    var founding = new Founding(host, replicas, calls, config.seeds(), !config.link().isEmpty());
+    operator = new NodeOperator(host, catalog, founding);
+  }
 
   /** Takes the journal's next record. All come before {@link #start}. */
-  public void recover(JournalRecord record) {}
+  public void recover(JournalRecord record) {
+    replicas.replay(record);
+  }
 
-  public void start() {}
+  public void start() {
+    running = lifecycle.mayStart();
+    if (running) {
+      replicas.start();
+      replicas.all().forEach(this::onAdvanced);
+      checkpointer.start();
+      host.peers().start();
+    }
+  }
 
-  public void receive(Envelope envelope) {}
+  public void receive(Envelope envelope) {
+    if (running) {
+      host.peers().receive(envelope);
+    }
+  }
 
   /** The connection that carried this incarnation's envelopes has closed. */
-  public void connectionLost(Member peer) {}
+  public void connectionLost(Member peer) {
+    host.peers().connectionLost(peer);
+  }
 
   /** For use once {@link Observer#stageChanged} has said {@code SERVING}. */
   public Broker broker() {
-    throw new UnsupportedOperationException();
+    return broker;
   }
 
   public Operator operator() {
-    throw new UnsupportedOperationException();
+    return operator;
+  }
+
+  private void onServing() {
+    services.onCatalogCurrent();
+  }
+
+  private void onAdvanced(Replica replica) {
+    if (replica.id().isData()) {
+      watches.onChanged(replica.id());
+    } else if (replica.id().isControl()) {
+      lifecycle.onControlChanged();
+      shared.onAdvanced();
+    } else if (replica.id().equals(PartitionId.CATALOG)) {
+      if (catalogVersion != catalog.version()) {
+        catalogVersion = catalog.version();
+        firstLegs.onCatalogChanged(catalog.content());
+        services.onCatalogChanged();
+        lifecycle.onCatalogChanged();
+        controller.wake();
+      }
+      shared.onAdvanced();
+    }
+  }
+
+  private final class FromReplicas implements ReplicaListener {
+    @Override
+    public void onAdvanced(Replica replica) {
+      Node.this.onAdvanced(replica);
+    }
+
+    @Override
+    public void onChanged(Replica replica) {
+      keeper.reconsider(replica);
+    }
+
+    @Override
+    public void onLeading(Replica replica, Leadership leadership) {
+      releases.onLeading(replica, leadership);
+      services.onLeading(replica, leadership);
+    }
+
+    @Override
+    public void onDropped(PartitionId partition) {
+      keeper.onDropped(partition);
+      watches.onChanged(partition);
+    }
+  }
+
+  private final class FromPeers implements Peers.Listener {
+    @Override
+    public void onMessage(Member from, PeerMessage message) {
+      var partition = PartitionId.unpack(message.getPartition());
+      switch (message.getKindCase()) {
+        case APPEND, ACK, VOTE_REQUEST, VOTE_REPLY, RESIGN, LEG_NOTICE, FACTS_REQUEST ->
+            replicas.receive(from, message);
+        case CALL -> calls.onCall(from, partition, message.getCall());
+        case ANSWER -> calls.onAnswer(from, message.getAnswer());
+        case ROUTE -> host.routes().offer(message.getRoute());
+        case HISTORY_REQUEST ->
+            historyPeers.onRequest(from, partition, message.getHistoryRequest());
+        case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());
+        case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
+        // Introductions end at the link, and a later version's news can be done without.
+        case INTRODUCTION, KIND_NOT_SET -> {}
+      }
+    }
+
+    @Override
+    public void onReset(int node) {
+      replicas.onReset(node);
+      calls.onReset(node);
+      historyPeers.onReset(node);
+      host.routes().onReset(node);
+      controller.wake();
+    }
   }
 }

@@ -1,0 +1,240 @@
+package dev.baton.core.call;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Answer;
+import dev.baton.core.proto.Call;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Serves a request here, forwards it to the leader, or holds it until there is one.
+ *
+ * <p>This is why a handoff gives clients no error. From the seal on, the old leader holds requests
+ * and then forwards them in order, and the new leader holds those that come early.
+ */
+public final class Calls {
+  public static final int MAX_HOLD_MS = 2_000;
+
+  private static final int MAX_HELD_CALLS = 200_000;
+  private static final long EXPIRY_INTERVAL_MS = 50;
+  private static final long RETRY_DELAY_MS = 2;
+
+  private static final class Pending {
+    final long id;
+    final PartitionId partition;
+    final Request request;
+    final Consumer<Reply> done;
+    long minRouteVersion;
+    long holdLeftMs = MAX_HOLD_MS;
+    long heldSinceMs;
+    boolean mayHaveRun;
+
+    Pending(long id, PartitionId partition, Request request, Consumer<Reply> done) {
+      this.id = id;
+      this.partition = partition;
+      this.request = request;
+      this.done = done;
+    }
+  }
+
+  private record Served(Leadership term, Service service) {}
+
+  private final Host host;
+  private final Map<PartitionId, Served> served = new HashMap<>();
+
+  /** In order of arrival, so that a call that comes back keeps its place. */
+  private final Map<PartitionId, Queue<Pending>> held = new LinkedHashMap<>();
+
+  private final Map<Integer, Map<Long, Pending>> forwarded = new HashMap<>();
+  private long lastId;
+  private int heldCalls;
+  private boolean expiryDue;
+
+  public Calls(Host host) {
+    this.host = host;
+    host.routes().onChange(route -> releaseSoon(Routes.partition(route)));
+  }
+
+  public void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    admit(new Pending(++lastId, partition, request, done));
+  }
+
+  /** Sends the partition's requests to the service for as long as the term takes writes. */
+  public void serve(PartitionId partition, Leadership term, Service service) {
+    served.put(partition, new Served(term, service));
+    term.whenEnded(() -> served.remove(partition));
+    releaseSoon(partition);
+  }
+
+  public void onCall(Member from, PartitionId partition, Call call) {
+    Consumer<Reply> answer =
+        reply -> {
+          var message = Answer.newBuilder().setId(call.getId()).setReply(reply);
+          host.peers().send(from, PeerMessage.newBuilder().setAnswer(message).build());
+        };
+    var pending = new Pending(++lastId, partition, call.getRequest(), answer);
+    pending.minRouteVersion = call.getRouteVersion();
+    pending.holdLeftMs = call.getHoldMs();
+    admit(pending);
+  }
+
+  public void onAnswer(Member from, Answer answer) {
+    Map<Long, Pending> calls = forwarded.get(from.getNode());
+    Pending pending = calls == null ? null : calls.remove(answer.getId());
+    if (pending != null) {
+      finish(pending, answer.getReply());
+    }
+  }
+
+  public void onReset(int node) {
+    Map<Long, Pending> lost = forwarded.remove(node);
+    if (lost != null) {
+      lost.values().forEach(pending -> retry(pending, Replies.of(Status.OUTCOME_UNKNOWN)));
+    }
+    List.copyOf(held.keySet()).forEach(this::releaseSoon);
+  }
+
+  private void admit(Pending pending) {
+    if (held.containsKey(pending.partition) || !dispatch(pending)) {
+      if (heldCalls >= MAX_HELD_CALLS) {
+        pending.done.accept(Replies.of(Status.OVERLOADED, "too many requests await a leader"));
+      } else {
+        hold(pending);
+      }
+    }
+  }
+
+  /** Returns false if the call must wait. */
+  private boolean dispatch(Pending pending) {
+    Served local = served.get(pending.partition);
+    if (local != null) {
+      if (!local.term().takesWrites()) {
+        return false;
+      }
+      local.service().handle(pending.request, reply -> retry(pending, reply));
+      return true;
+    }
+    Route route = host.routes().get(pending.partition);
+    if (route == null || route.getVersion() < pending.minRouteVersion) {
+      return false;
+    }
+    if (route.getDeleted()) {
+      pending.done.accept(Replies.of(Status.NOT_FOUND, "the partition has been deleted"));
+      return true;
+    }
+    if (route.getLeader() == host.node() || !host.directory().isUp(route.getLeader())) {
+      return false;
+    }
+    forward(pending, route);
+    return true;
+  }
+
+  private void forward(Pending pending, Route route) {
+    host.observer().on(Observer.Event.CALL_FORWARDED, pending.partition);
+    forwarded
+        .computeIfAbsent(route.getLeader(), _ -> new LinkedHashMap<>())
+        .put(pending.id, pending);
+    Call.Builder call =
+        Call.newBuilder()
+            .setId(pending.id)
+            .setRouteVersion(route.getVersion())
+            .setHoldMs((int) pending.holdLeftMs)
+            .setRequest(pending.request);
+    host.peers()
+        .send(
+            route.getLeader(),
+            PeerMessage.newBuilder().setPartition(route.getPartition()).setCall(call).build());
+  }
+
+  /** Tries the next leader if this one has gone, and if a second try can do no harm. */
+  private void retry(Pending pending, Reply reply) {
+    boolean unknown = reply.getStatus() == Status.OUTCOME_UNKNOWN;
+    pending.mayHaveRun |= unknown;
+    if (pending.holdLeftMs > 0
+        && (reply.getStatus() == Status.NO_LEADER || (unknown && isRepeatable(pending.request)))) {
+      if (!held.containsKey(pending.partition)) {
+        host.scheduler().after(RETRY_DELAY_MS, () -> release(pending.partition));
+      }
+      hold(pending);
+    } else {
+      finish(pending, reply);
+    }
+  }
+
+  private static void finish(Pending pending, Reply reply) {
+    boolean untouched =
+        reply.getStatus() == Status.NO_LEADER || reply.getStatus() == Status.OVERLOADED;
+    pending.done.accept(
+        untouched && pending.mayHaveRun ? Replies.of(Status.OUTCOME_UNKNOWN) : reply);
+  }
+
+  private static boolean isRepeatable(Request request) {
+    Entry write = request.getWrite();
+    return !request.hasGroup() && (!write.hasRecords() || write.getRecords().hasProducerId());
+  }
+
+  private void hold(Pending pending) {
+    pending.heldSinceMs = host.scheduler().nowMs();
+    heldCalls++;
+    held.computeIfAbsent(
+            pending.partition, _ -> new PriorityQueue<>(Comparator.comparingLong(call -> call.id)))
+        .add(pending);
+    if (!expiryDue) {
+      expiryDue = true;
+      host.scheduler().after(EXPIRY_INTERVAL_MS, this::expire);
+    }
+  }
+
+  private void releaseSoon(PartitionId partition) {
+    if (held.containsKey(partition)) {
+      host.scheduler().soon(() -> release(partition));
+    }
+  }
+
+  /** Gives each held call another try, in order, and gives up on those held too long. */
+  private void release(PartitionId partition) {
+    Queue<Pending> calls = held.remove(partition);
+    if (calls == null) {
+      return;
+    }
+    heldCalls -= calls.size();
+    long nowMs = host.scheduler().nowMs();
+    var expired = new ArrayList<Pending>();
+    for (Pending pending = calls.poll(); pending != null; pending = calls.poll()) {
+      pending.holdLeftMs -= nowMs - pending.heldSinceMs;
+      if (pending.holdLeftMs <= 0) {
+        expired.add(pending);
+      } else if (held.containsKey(partition) || !dispatch(pending)) {
+        hold(pending);
+      }
+    }
+    for (Pending pending : expired) {
+      host.observer().on(Observer.Event.CALL_TIMED_OUT, partition);
+      finish(pending, Replies.of(Status.NO_LEADER, "partition " + partition + " has no leader"));
+    }
+  }
+
+  private void expire() {
+    expiryDue = false;
+    List.copyOf(held.keySet()).forEach(this::release);
+  }
+}

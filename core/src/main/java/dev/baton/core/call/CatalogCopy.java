@@ -1,0 +1,75 @@
+package dev.baton.core.call;
+
+import dev.baton.core.api.Catalog;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.state.CatalogContent;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of the catalog, and the way to change the original. */
+public final class CatalogCopy implements Catalog {
+  private static final CatalogContent NONE = CatalogContent.empty();
+
+  private final Replicas replicas;
+  private final SharedState shared;
+
+  public CatalogCopy(Replicas replicas, SharedState shared) {
+    this.replicas = replicas;
+    this.shared = shared;
+  }
+
+  public CatalogContent content() {
+    Replica replica = replicas.get(PartitionId.CATALOG);
+    return replica == null ? NONE : (CatalogContent) replica.state().content();
+  }
+
+  /** Answered once this copy shows the change. */
+  public void change(CatalogChange.Builder change, Consumer<Reply> done) {
+    shared.call(
+        PartitionId.CATALOG, Requests.write(Entry.newBuilder().setCatalogChange(change)), done);
+  }
+
+  /** Answered once this copy shows all that had committed at the time of the call. */
+  public void confirm(Consumer<Reply> done) {
+    shared.call(PartitionId.CATALOG, Requests.BARRIER, done);
+  }
+
+  @Override
+  public long realmId() {
+    return content().realmId();
+  }
+
+  @Override
+  public long version() {
+    return content().version();
+  }
+
+  @Override
+  public Collection<Topic> topics() {
+    return content().topics().all().stream().filter(topic -> visible(topic) != null).toList();
+  }
+
+  @Override
+  public @Nullable Topic topic(String name) {
+    return visible(content().topics().get(name));
+  }
+
+  @Override
+  public @Nullable Topic topic(int number) {
+    return visible(content().topics().get(number));
+  }
+
+  private static @Nullable Topic visible(@Nullable Topic topic) {
+    return topic == null || topic.getDeleting() || topic.getNumber() < PartitionId.FIRST_USER_TOPIC
+        ? null
+        : topic;
+  }
+}

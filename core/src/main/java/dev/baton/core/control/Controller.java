@@ -1,0 +1,146 @@
+package dev.baton.core.control;
+
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of a cluster's control leader: repair, deletion, and moves towards this cluster. It
+ * looks at the routes only after something has changed, and is never asked during a seal or a
+ * failover.
+ */
+public final class Controller {
+  static final long INTERVAL_MS = 50;
+
+  private static final long NODE_DOWN_INTERVAL_MS = 500;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final CatalogCopy catalog;
+  private final Steering steering;
+  private final Mover mover;
+  private final Repairer repairer;
+  private final Set<Integer> purging = new HashSet<>();
+  private boolean due;
+  private Scheduler.@Nullable Timer nodeDownCheck;
+
+  public Controller(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
+    this.host = host;
+    this.replicas = replicas;
+    this.catalog = catalog;
+    this.steering = new Steering(calls, this::wake);
+    this.mover = new Mover(host, steering);
+    this.repairer = new Repairer(host, steering);
+    host.routes().onChange(_ -> wake());
+  }
+
+  /** Call this when the catalog, a link or the control leader has changed. */
+  public void wake() {
+    if (!due && isInCharge()) {
+      due = true;
+      host.scheduler().after(INTERVAL_MS, this::reconcile);
+    }
+  }
+
+  private boolean isInCharge() {
+    Replica control = replicas.get(PartitionId.control(host.cluster()));
+    return control != null
+        && control.leadership() != null
+        && host.directory().standing().getStage() != Standing.Stage.RETIRED;
+  }
+
+  private void reconcile() {
+    due = false;
+    if (!isInCharge()) {
+      return;
+    }
+    var scope = new MoveScope(catalog.content().move());
+    var items = new ArrayList<>(Survey.control(host.cluster(), host.routes()));
+    items.addAll(Survey.of(catalog.content(), host.routes()));
+    var placer = new Placer(host.cluster(), host.directory());
+    items.forEach(item -> placer.count(steering.expected(item)));
+    for (Survey.Item item : items) {
+      if (isOursToSteer(item) && !steering.isFull()) {
+        tend(item, scope, placer);
+      }
+    }
+    purgeDeletedTopics();
+    if (mover.advance(scope, items, placer) || steering.isFull()) {
+      wake();
+    }
+    watchNodesThatAreDown();
+  }
+
+  private boolean isOursToSteer(Survey.Item item) {
+    Route route = item.route();
+    return route.getLeg().getCluster().equals(host.cluster())
+        && !route.getDeleted()
+        && !steering.awaits(item)
+        && host.directory().isUp(route.getLeader());
+  }
+
+  private void tend(Survey.Item item, MoveScope scope, Placer placer) {
+    Route route = item.route();
+    Move move = scope.move();
+    boolean plannedHere = Routes.isPlannedOn(route, host.cluster());
+    boolean outdatedPlan = route.hasPlanned() && !plannedHere && route.getMoveId() < move.getId();
+    boolean willHearFromMover = move.getFrom().equals(host.cluster());
+    if (item.topic().getDeleting()) {
+      steering.delete(item);
+    } else if (outdatedPlan
+        || (scope.selects(item) && !scope.isKnownTo(route) && !willHearFromMover)) {
+      // Once a partition has this entry, no earlier move can take it away.
+      steering.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
+    } else {
+      repairer.repair(item, placer);
+    }
+  }
+
+  private void purgeDeletedTopics() {
+    for (Topic topic : catalog.content().topics().all()) {
+      int number = topic.getNumber();
+      if (topic.getDeleting() && isAllSealed(topic) && purging.add(number)) {
+        catalog.change(
+            CatalogChange.newBuilder().setPurgeTopic(number),
+            _ -> {
+              purging.remove(number);
+              wake();
+            });
+      }
+    }
+  }
+
+  private boolean isAllSealed(Topic topic) {
+    return IntStream.range(0, topic.getFirstLegsCount())
+        .mapToObj(index -> host.routes().get(new PartitionId(topic.getNumber(), index)))
+        .allMatch(route -> route != null && route.getDeleted());
+  }
+
+  /** No event marks the moment when a node has been down long enough to count as dead. */
+  private void watchNodesThatAreDown() {
+    if (nodeDownCheck != null) {
+      nodeDownCheck.cancel();
+    }
+    boolean soonDead =
+        host.directory().nodes().stream()
+            .anyMatch(
+                node ->
+                    !host.directory().isUp(node.getId()) && !Repairer.isDead(host, node.getId()));
+    nodeDownCheck = soonDead ? host.scheduler().after(NODE_DOWN_INTERVAL_MS, this::wake) : null;
+  }
+}

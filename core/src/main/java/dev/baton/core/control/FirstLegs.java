@@ -1,0 +1,64 @@
+package dev.baton.core.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.state.CatalogContent;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Acts on this node's copy of the catalog. A first leg is committed there, once, so the empty state
+ * that it implies is a fact like any other, and each member starts from it unasked.
+ */
+public final class FirstLegs {
+  private final Host host;
+  private final Replicas replicas;
+  private final Map<Integer, Integer> partitionsSeen = new HashMap<>();
+
+  public FirstLegs(Host host, Replicas replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  public void onCatalogChanged(CatalogContent catalog) {
+    for (Topic topic : catalog.topics().all()) {
+      int seen = partitionsSeen.getOrDefault(topic.getNumber(), 0);
+      partitionsSeen.put(topic.getNumber(), topic.getFirstLegsCount());
+      for (int index = seen; index < topic.getFirstLegsCount(); index++) {
+        start(new PartitionId(topic.getNumber(), index), topic.getFirstLegs(index));
+      }
+    }
+    partitionsSeen.keySet().removeIf(catalog.topics()::isPurged);
+    for (Route route : List.copyOf(host.routes().all())) {
+      // This node was away when the final seal was announced.
+      if (!route.getDeleted() && catalog.topics().isPurged(Routes.partition(route).topic())) {
+        host.routes().offer(route.toBuilder().setDeleted(true).setVersion(Long.MAX_VALUE).build());
+      }
+    }
+  }
+
+  private void start(PartitionId partition, Leg leg) {
+    Route first = Routes.first(partition, leg);
+    host.routes().offer(first);
+    if (Routes.names(first, host.node())
+        && requireNonNull(host.routes().get(partition)).getVersion() == 0) {
+      Snapshot.Builder empty = Snapshot.newBuilder().setRoute(first);
+      replicas.create(
+          (partition.isData()
+                  ? empty.setData(DataState.getDefaultInstance())
+                  : empty.setKeyed(KeyedWrite.getDefaultInstance()))
+              .build());
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.baton.core.control;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Brings partitions to this cluster, at the pace that the move allows. */
+final class Mover {
+  /** Bounds the partitions that shadow at once, and so those that a cut can catch at their seal. */
+  private static final int MAX_SHADOWING = 128;
+
+  private final Host host;
+  private final Steering steering;
+  private double allowance;
+  private long allowanceAtMs;
+
+  Mover(Host host, Steering steering) {
+    this.host = host;
+    this.steering = steering;
+  }
+
+  /** Returns whether partitions are left that could not be planned yet. */
+  boolean advance(MoveScope scope, List<Survey.Item> items, Placer placer) {
+    Move move = scope.move();
+    if (move.getState() != Move.State.RUNNING || !move.getTo().equals(host.cluster())) {
+      return false;
+    }
+    var waiting = new ArrayList<Survey.Item>();
+    int shadowing = 0;
+    for (Survey.Item item : items) {
+      if (item.route().getLeg().getCluster().equals(move.getFrom()) && scope.selects(item)) {
+        if (!steering.awaits(item) && !isUnderWay(item, move)) {
+          waiting.add(item);
+        } else if (isLed(item)) {
+          shadowing++;
+        }
+      }
+    }
+    refillAllowance(move);
+    for (Survey.Item item : waiting) {
+      if (allowance < 1 || shadowing >= MAX_SHADOWING) {
+        break;
+      }
+      if (isLed(item) && plan(item, move, placer)) {
+        allowance--;
+        shadowing++;
+      }
+    }
+    return !waiting.isEmpty() || shadowing > 0;
+  }
+
+  private boolean isUnderWay(Survey.Item item, Move move) {
+    Route route = item.route();
+    return route.getMoveId() >= move.getId()
+        && Routes.isPlannedOn(route, host.cluster())
+        && route.getPlanned().getNodesList().stream()
+            .noneMatch(node -> Repairer.isDead(host, node));
+  }
+
+  private boolean isLed(Survey.Item item) {
+    return host.directory().isUp(item.route().getLeader());
+  }
+
+  private boolean plan(Survey.Item item, Move move, Placer placer) {
+    int count = placer.replicas(item.id(), item.topic().getReplicas());
+    List<Integer> nodes =
+        placer.choose(
+            count,
+            List.of(),
+            Routes.formerNodes(item.route()),
+            node -> host.directory().participant(node, item.id()) != null);
+    if (nodes.size() < count) {
+      return false;
+    }
+    steering.plan(item, move.getId(), placer.seat(nodes));
+    return true;
+  }
+
+  private void refillAllowance(Move move) {
+    long nowMs = host.scheduler().nowMs();
+    double perMs = move.getHandoffsPerSecond() / 1000.0;
+    double burst = Math.max(1, perMs * 2 * Controller.INTERVAL_MS);
+    allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
+    allowanceAtMs = nowMs;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.baton.core.control;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses nodes of one cluster for partitions: spread over zones and hosts, then by load. */
+public final class Placer {
+  static final int DEFAULT_REPLICAS = 3;
+  private static final int CONTROL_REPLICAS = 5;
+
+  private final String cluster;
+  private final Directory directory;
+  private final List<NodeInfo> nodes;
+  private final Map<String, Integer> zoneSizes = new HashMap<>();
+  private final Map<Integer, Integer> seats = new HashMap<>();
+  private final Map<Integer, Integer> leads = new HashMap<>();
+
+  public Placer(String cluster, Directory directory) {
+    this.cluster = cluster;
+    this.directory = directory;
+    this.nodes = directory.nodesOf(cluster);
+    nodes.forEach(node -> zoneSizes.merge(node.getZone(), 1, Integer::sum));
+  }
+
+  /** Counts a partition where it is, or where it is planned to be. */
+  public void count(Route route) {
+    if (Routes.isPlannedOn(route, cluster)) {
+      count(route.getPlanned().getNodesList(), route.getPlanned().getNodes(0));
+    } else if (!route.getDeleted() && route.getLeg().getCluster().equals(cluster)) {
+      count(Routes.nodes(route.getLeg()), route.getLeader());
+    }
+  }
+
+  /** How many members a partition gets here, given the replication factor that was asked for. */
+  public int replicas(PartitionId partition, int asked) {
+    boolean shared = partition.isControl() || partition.equals(PartitionId.CATALOG);
+    return shared && nodes.size() >= CONTROL_REPLICAS
+        ? CONTROL_REPLICAS
+        : Math.min(Math.max(asked, DEFAULT_REPLICAS), nodes.size());
+  }
+
+  /**
+   * Adds nodes to those kept, up to a count, or fewer if too few are fit.
+   *
+   * @param preferred nodes that already hold the partition's history
+   */
+  public List<Integer> choose(
+      int count, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
+    var chosen =
+        new ArrayList<>(nodes.stream().filter(node -> kept.contains(node.getId())).toList());
+    var ids = new ArrayList<>(kept);
+    int perZone = membersPerZone(count);
+    while (ids.size() < count) {
+      Optional<NodeInfo> best =
+          nodes.stream()
+              .filter(node -> !ids.contains(node.getId()) && fit.test(node.getId()))
+              .filter(node -> sharing(chosen, node, NodeInfo::getZone) < perZone)
+              .min(
+                  Comparator.comparingInt(
+                          (NodeInfo node) -> sharing(chosen, node, NodeInfo::getZone))
+                      .thenComparingInt(node -> sharing(chosen, node, NodeInfo::getHost))
+                      .thenComparing(node -> !directory.isUp(node.getId()))
+                      .thenComparing(node -> !preferred.contains(node.getId()))
+                      .thenComparingInt(node -> seats.getOrDefault(node.getId(), 0)));
+      if (best.isEmpty()) {
+        break;
+      }
+      chosen.add(best.get());
+      ids.add(best.get().getId());
+    }
+    return ids;
+  }
+
+  /** Puts first the node that leads least, and counts the partition on all of them. */
+  public Seats seat(List<Integer> chosen) {
+    return seat(
+        chosen,
+        Collections.min(
+            chosen,
+            Comparator.comparing((Integer node) -> !directory.isUp(node))
+                .thenComparingInt(node -> leads.getOrDefault(node, 0))));
+  }
+
+  public Seats seat(List<Integer> chosen, int leader) {
+    var ordered = new LinkedHashSet<>(chosen);
+    ordered.addFirst(leader);
+    count(ordered, leader);
+    return Seats.newBuilder().setCluster(cluster).addAllNodes(ordered).build();
+  }
+
+  /**
+   * The first leg of a new partition, or null if too few nodes are up to start it. A node that is
+   * down is named with no incarnation, and a renewal names it properly once it is back.
+   */
+  public @Nullable Leg firstLeg(int count, IntFunction<@Nullable Member> incarnation) {
+    List<Integer> chosen = choose(count, List.of(), List.of(), _ -> true);
+    if (chosen.stream().filter(node -> incarnation.apply(node) != null).count() <= count / 2) {
+      return null;
+    }
+    return firstLeg(seat(chosen), incarnation);
+  }
+
+  public static Leg firstLeg(Seats seats, IntFunction<@Nullable Member> incarnation) {
+    Leg.Builder leg = Leg.newBuilder().setNumber(1).setCluster(seats.getCluster());
+    for (int node : seats.getNodesList()) {
+      Member member = incarnation.apply(node);
+      leg.addMembers(member != null ? member : Member.newBuilder().setNode(node).build());
+    }
+    return leg.build();
+  }
+
+  /** The evenest spread that the zones allow. It is kept even while a whole zone is down. */
+  private int membersPerZone(int count) {
+    int perZone = 1;
+    while (perZone < count && capacity(perZone) < count) {
+      perZone++;
+    }
+    return perZone;
+  }
+
+  private int capacity(int perZone) {
+    return zoneSizes.values().stream().mapToInt(size -> Math.min(size, perZone)).sum();
+  }
+
+  private static int sharing(
+      List<NodeInfo> chosen, NodeInfo node, Function<NodeInfo, String> place) {
+    int sharing = 0;
+    for (NodeInfo other : chosen) {
+      sharing += place.apply(other).equals(place.apply(node)) ? 1 : 0;
+    }
+    return sharing;
+  }
+
+  private void count(Collection<Integer> members, int leader) {
+    members.forEach(node -> seats.merge(node, 1, Integer::sum));
+    leads.merge(leader, 1, Integer::sum);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.baton.core.control;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Route;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * Keeps this cluster's partitions at full strength. A new leg needs only the state and the tail, so
+ * a dead member is replaced at once, and the history follows.
+ */
+final class Repairer {
+  /** Long enough for most restarts, which need only a renewal. */
+  private static final long DEAD_AFTER_MS = 3_000;
+
+  private final Host host;
+  private final Steering steering;
+
+  Repairer(Host host, Steering steering) {
+    this.host = host;
+    this.steering = steering;
+  }
+
+  static boolean isDead(Host host, int node) {
+    return host.directory().downForMs(node) >= DEAD_AFTER_MS;
+  }
+
+  void repair(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    if (route.hasPlanned() && isViable(route)) {
+      return;
+    }
+    List<Integer> members = Routes.nodes(route.getLeg());
+    int count = Math.max(placer.replicas(item.id(), item.topic().getReplicas()), members.size());
+    List<Integer> kept = members.stream().filter(node -> !isDead(host, node)).toList();
+    if (kept.size() == count && !route.hasPlanned()) {
+      return;
+    }
+    List<Integer> chosen =
+        placer.choose(count, kept, Routes.formerNodes(route), node -> isFit(item, node));
+    if (!members.containsAll(chosen)) {
+      // Dead members that nobody can replace keep their seats, for they may come back.
+      var nodes = new LinkedHashSet<>(chosen);
+      members.stream().takeWhile(_ -> nodes.size() < count).forEach(nodes::add);
+      host.observer().on(Observer.Event.MEMBER_REPLACED, item.id());
+      int leader = nodes.contains(route.getLeader()) ? route.getLeader() : nodes.getFirst();
+      steering.plan(item, route.getMoveId(), placer.seat(List.copyOf(nodes), leader));
+    } else if (Routes.isPlannedOn(route, host.cluster())) {
+      steering.plan(item, route.getMoveId(), null);
+    }
+  }
+
+  /** Whether the plan can still be sealed. A dead node may stay a member, but not become one. */
+  private boolean isViable(Route route) {
+    List<Integer> planned = route.getPlanned().getNodesList();
+    return !isDead(host, planned.getFirst())
+        && planned.stream()
+            .noneMatch(node -> isDead(host, node) && Routes.member(route.getLeg(), node) == null);
+  }
+
+  private boolean isFit(Survey.Item item, int node) {
+    return host.directory().participant(node, item.id()) != null;
+  }
+}

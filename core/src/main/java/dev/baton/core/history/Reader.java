@@ -1,0 +1,160 @@
+package dev.baton.core.history;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.call.Calls;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Status;
+import dev.baton.core.state.DataContent;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Reads records for consumers. Committed records are facts, so any replica may serve them, and one
+ * that lacks some gets them from a node that has them. That is how the source is drained.
+ */
+public final class Reader {
+  private static final int SCAN_BYTES = 256 << 10;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final Calls calls;
+  private final HistoryPeers peers;
+
+  public Reader(Host host, Replicas replicas, Calls calls, HistoryPeers peers) {
+    this.host = host;
+    this.replicas = replicas;
+    this.calls = calls;
+    this.peers = peers;
+  }
+
+  public void read(
+      PartitionId partition, long offset, int maxBytes, Consumer<Broker.Reading> done) {
+    Replica replica = replicas.get(partition);
+    if (replica == null) {
+      done.accept(failure(Status.NO_LEADER));
+      return;
+    }
+    DataContent data = replica.state().data();
+    if (offset < data.startOffset()) {
+      done.accept(reading(replica, Status.OFFSET_OUT_OF_RANGE, List.of()));
+    } else if (offset < data.endOffset()) {
+      fetch(
+          replica, offset, maxBytes, batches -> done.accept(reading(replica, Status.OK, batches)));
+    } else if (offset == data.endOffset()) {
+      done.accept(reading(replica, Status.OK, List.of()));
+    } else {
+      // This replica may only be behind, and a false "out of range" makes a consumer skip or
+      // rewind.
+      calls.call(
+          partition,
+          Requests.BARRIER,
+          bounds -> {
+            boolean beyond = Replies.isOk(bounds) && offset > bounds.getOffset();
+            done.accept(
+                reading(replica, beyond ? Status.OFFSET_OUT_OF_RANGE : Status.OK, List.of()));
+          });
+    }
+  }
+
+  public void readByTime(
+      PartitionId partition, long offset, long timestamp, Consumer<Broker.Reading> done) {
+    calls.call(
+        partition,
+        Requests.BARRIER,
+        bounds -> {
+          Replica replica = replicas.get(partition);
+          if (replica == null
+              || !Replies.isOk(bounds)
+              || replica.state().index() < bounds.getIndex()) {
+            done.accept(failure(Status.NO_LEADER));
+            return;
+          }
+          DataContent data = replica.state().data();
+          long wanted =
+              timestamp != Long.MAX_VALUE
+                  ? timestamp
+                  : data.chunks().all().stream().mapToLong(Chunk::getMaxTimestamp).max().orElse(0);
+          search(replica, offset, wanted, done);
+        });
+  }
+
+  /** The chunks narrow the search, then the store's index, and then the batches are scanned. */
+  private void search(Replica replica, long from, long timestamp, Consumer<Broker.Reading> done) {
+    DataContent data = replica.state().data();
+    long offset = Math.max(from, data.startOffset());
+    Optional<Chunk> chunk =
+        data.chunks().all().stream()
+            .filter(c -> c.getEndOffset() > offset && c.getMaxTimestamp() >= timestamp)
+            .findFirst();
+    if (chunk.isEmpty()) {
+      done.accept(reading(replica, Status.OK, List.of()));
+      return;
+    }
+    host.store()
+        .skipOlder(
+            replica.id(),
+            Math.max(offset, chunk.get().getFirstOffset()),
+            timestamp,
+            start -> {
+              if (start >= chunk.get().getEndOffset()) {
+                search(replica, start, timestamp, done);
+              } else {
+                fetch(
+                    replica, start, SCAN_BYTES, batches -> scan(replica, batches, timestamp, done));
+              }
+            });
+  }
+
+  private void scan(
+      Replica replica, List<Batch> batches, long timestamp, Consumer<Broker.Reading> done) {
+    Optional<Batch> found =
+        batches.stream().filter(b -> b.getMaxTimestamp() >= timestamp).findFirst();
+    if (batches.isEmpty()) {
+      done.accept(failure(Status.NO_LEADER));
+    } else if (found.isPresent()) {
+      done.accept(reading(replica, Status.OK, List.of(found.get())));
+    } else {
+      host.scheduler().soon(() -> search(replica, endOf(batches), timestamp, done));
+    }
+  }
+
+  private void fetch(Replica replica, long offset, int maxBytes, Consumer<List<Batch>> done) {
+    host.store()
+        .read(
+            replica.id(),
+            offset,
+            maxBytes,
+            batches -> {
+              if (batches.isEmpty()) {
+                host.observer().on(Observer.Event.HISTORY_PROXIED, replica.id());
+                peers.fetch(replica, offset, maxBytes, 0, done);
+              } else {
+                done.accept(batches);
+              }
+            });
+  }
+
+  /** A store may hold records that its replica's state has yet to reach. */
+  private static Broker.Reading reading(Replica replica, Status status, List<Batch> batches) {
+    DataContent data = replica.state().data();
+    long end = batches.isEmpty() ? data.endOffset() : Math.max(data.endOffset(), endOf(batches));
+    return new Broker.Reading(status, batches, data.startOffset(), end);
+  }
+
+  private static long endOf(List<Batch> batches) {
+    return batches.getLast().getBaseOffset() + batches.getLast().getCount();
+  }
+
+  private static Broker.Reading failure(Status status) {
+    return new Broker.Reading(status, List.of(), -1, -1);
+  }
+}

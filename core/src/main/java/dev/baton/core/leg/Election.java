@@ -1,0 +1,292 @@
+package dev.baton.core.leg;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Resign;
+import dev.baton.core.proto.VoteReply;
+import dev.baton.core.proto.VoteRequest;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a leg's leader. There is no election timeout: a member trusts its leader until their link
+ * goes down or the leader resigns.
+ *
+ * <pre>
+ * following  --leader lost-->           waiting    for a turn, in rank order
+ * waiting    --turn, and a quorum up--> pre-vote   changes nothing, so it cannot disturb a leader
+ * pre-vote   --quorum-->                vote       in the next term
+ * vote       --quorum-->                leading
+ * any        --an Append-->             following
+ * any        --no outcome in time-->    pre-vote
+ * </pre>
+ */
+final class Election {
+  private static final long RANK_DELAY_MS = 40;
+  private static final long FIRST_RETRY_MS = 100;
+  private static final long LAST_RETRY_MS = 1_600;
+
+  private static final class Campaign {
+    final long term;
+    final boolean preVote;
+    final Map<Integer, Member> supporters = new HashMap<>();
+
+    Campaign(long term, boolean preVote) {
+      this.term = term;
+      this.preVote = preVote;
+    }
+  }
+
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Host host;
+  private @Nullable Member leader;
+  private @Nullable Campaign campaign;
+  private Scheduler.@Nullable Timer turn;
+  private long retryMs = FIRST_RETRY_MS;
+
+  Election(Replica replica) {
+    this.replica = replica;
+    this.ledger = replica.ledger();
+    this.host = replica.host();
+  }
+
+  @Nullable Member leader() {
+    return leader;
+  }
+
+  /** The first leader that a seal names needs no election, but only in the named incarnation. */
+  void enterLeg() {
+    settleOn(null);
+    if (!replica.mayTakePart()) {
+      return;
+    }
+    Member first = ledger.leg().getMembers(0);
+    boolean untouched =
+        ledger.term() == Ballot.FIRST_TERM && ledger.lastBallot().leg() < ledger.leg().getNumber();
+    if (!untouched) {
+      // There may well be a leader, which will soon say so.
+      awaitTurn(FIRST_RETRY_MS);
+    } else if (first.equals(host.self())) {
+      lead();
+    } else if (first.equals(replica.participant(first.getNode()))) {
+      settleOn(first);
+    } else {
+      awaitTurn(0);
+    }
+  }
+
+  void stop() {
+    settleOn(null);
+  }
+
+  void follow(Member sender, long term) {
+    if (term > ledger.term()) {
+      ledger.enterTerm(term, null);
+      settleOn(sender);
+    } else if (!sender.equals(leader)) {
+      settleOn(sender);
+    }
+  }
+
+  /** Moves on to a later term whose leader, if it has one, is not known. */
+  void learnTerm(long term) {
+    if (term > ledger.term()) {
+      replica.stepDown();
+      ledger.enterTerm(term, null);
+      loseLeader(retryMs);
+    }
+  }
+
+  void loseLeader(long delayMs) {
+    settleOn(null);
+    awaitTurn(delayMs);
+  }
+
+  void onReset(int node) {
+    if (leader == null) {
+      if (turn == null) {
+        awaitTurn(0);
+      }
+    } else if (leader.getNode() == node) {
+      if (leader.equals(replica.participant(node))) {
+        askLeader();
+      } else {
+        loseLeader(0);
+      }
+    }
+  }
+
+  void onResign(Member from, Resign resign) {
+    if (from.equals(leader) && resign.getTerm() >= ledger.term()) {
+      loseLeader(0);
+    }
+  }
+
+  void onRequest(Member from, VoteRequest request) {
+    int order =
+        new Ballot(request.getLastLeg(), request.getLastTerm()).compareTo(ledger.lastBallot());
+    if (order == 0) {
+      order = Long.compare(request.getLastIndex(), ledger.log().lastIndex());
+    }
+    boolean granted =
+        request.getPreVote() ? preVote(from, request, order) : vote(from, request, order);
+    PeerMessage reply =
+        replica.address(
+            PeerMessage.newBuilder()
+                .setVoteReply(
+                    VoteReply.newBuilder()
+                        .setTerm(granted ? request.getTerm() : ledger.term())
+                        .setPreVote(request.getPreVote())
+                        .setGranted(granted)));
+    host.journal().whenDurable(() -> host.peers().send(from, reply));
+    if (order < 0 && leader == null && campaign == null) {
+      stand();
+    }
+  }
+
+  void onReply(Member from, VoteReply reply) {
+    if (!reply.getGranted()) {
+      learnTerm(reply.getTerm());
+    } else if (campaign != null
+        && campaign.term == reply.getTerm()
+        && campaign.preVote == reply.getPreVote()) {
+      support(campaign, from);
+    }
+  }
+
+  private boolean preVote(Member from, VoteRequest request, int logOrder) {
+    if (leader != null && leader.getNode() == from.getNode()) {
+      loseLeader(0);
+    }
+    if (leader != null) {
+      if (leader.equals(host.self())) {
+        replica.prompt(from.getNode());
+      } else {
+        askLeader();
+      }
+      return false;
+    }
+    if (logOrder < 0 || request.getTerm() <= ledger.term()) {
+      return false;
+    }
+    if (logOrder > 0 || rank(from.getNode()) < rank(host.node())) {
+      campaign = null;
+      awaitTurn(retryMs);
+    }
+    return true;
+  }
+
+  private boolean vote(Member from, VoteRequest request, int logOrder) {
+    learnTerm(request.getTerm());
+    if (logOrder < 0 || request.getTerm() < ledger.term() || !ledger.mayVoteFor(from)) {
+      return false;
+    }
+    ledger.enterTerm(request.getTerm(), from);
+    return true;
+  }
+
+  /** A node that does not lead answers any Ack with a Resign, in case an earlier one was lost. */
+  private void askLeader() {
+    Ack.Builder question = Ack.newBuilder().setTerm(ledger.term()).setRefused(true);
+    replica.send(requireNonNull(leader), PeerMessage.newBuilder().setAck(question));
+  }
+
+  private void awaitTurn(long delayMs) {
+    cancelTurn();
+    if (replica.mayTakePart()) {
+      long jitterMs = host.random().nextLong(delayMs / 2 + 1);
+      turn =
+          host.scheduler()
+              .after(delayMs + jitterMs + rank(host.node()) * RANK_DELAY_MS, this::stand);
+    }
+  }
+
+  /** A node's place among the members that are up. */
+  private int rank(int node) {
+    return (int)
+        Routes.nodes(ledger.leg()).stream()
+            .takeWhile(member -> member != node)
+            .filter(member -> replica.participant(member) != null)
+            .count();
+  }
+
+  /** With too few members up it waits, at no cost, for a link to be reset. */
+  private void stand() {
+    cancelTurn();
+    campaign = null;
+    if (replica.mayTakePart() && replica.isQuorumUp()) {
+      canvass(new Campaign(ledger.term() + 1, true));
+    }
+  }
+
+  private void canvass(Campaign next) {
+    campaign = next;
+    awaitTurn(retryMs);
+    retryMs = Math.min(retryMs * 2, LAST_RETRY_MS);
+    Ballot last = ledger.lastBallot();
+    VoteRequest.Builder request =
+        VoteRequest.newBuilder()
+            .setTerm(next.term)
+            .setPreVote(next.preVote)
+            .setLastIndex(ledger.log().lastIndex())
+            .setLastLeg(last.leg())
+            .setLastTerm(last.term());
+    replica.sendToMembers(PeerMessage.newBuilder().setVoteRequest(request));
+    host.journal().whenDurable(() -> support(next, host.self()));
+  }
+
+  private void support(Campaign supported, Member voter) {
+    supported.supporters.put(voter.getNode(), voter);
+    // The candidate's own vote must be on disk, or after a restart it could vote again.
+    if (supported != campaign
+        || !supported.supporters.containsKey(host.node())
+        || !Quorum.isReached(ledger.leg(), supported.supporters::get)) {
+      return;
+    }
+    if (supported.preVote && supported.term > ledger.term()) {
+      ledger.enterTerm(supported.term, host.self());
+      canvass(new Campaign(supported.term, false));
+    } else if (!supported.preVote && supported.term == ledger.term()) {
+      long named =
+          ledger.leg().getMembersList().stream()
+              .filter(supported.supporters::containsValue)
+              .count();
+      replica.report(
+          named > ledger.leg().getMembersCount() / 2
+              ? Observer.Event.ELECTED
+              : Observer.Event.ELECTED_BY_ALL_MEMBERS);
+      lead();
+    }
+  }
+
+  private void lead() {
+    settleOn(host.self());
+    replica.lead();
+  }
+
+  private void settleOn(@Nullable Member newLeader) {
+    cancelTurn();
+    campaign = null;
+    leader = newLeader;
+    if (newLeader != null) {
+      retryMs = FIRST_RETRY_MS;
+      replica.noteChange();
+    }
+  }
+
+  private void cancelTurn() {
+    if (turn != null) {
+      turn.cancel();
+      turn = null;
+    }
+  }
+}

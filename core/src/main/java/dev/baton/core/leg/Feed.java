@@ -1,0 +1,54 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.Member;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica knows of one other that it sends its log to. */
+final class Feed {
+  final int node;
+
+  /** A member gets a leader's whole log. A shadow gets only what has committed. */
+  boolean toMember;
+
+  /** The shadows that the receiver feeds in turn. */
+  List<Integer> relayTo = List.of();
+
+  long sentIndex;
+
+  /** The entries after this index may be in flight, or needed again. */
+  long windowStart;
+
+  /** The receiver should be asked for an Ack even if there is nothing new. */
+  boolean prompted = true;
+
+  boolean needsSnapshot;
+
+  /** Refusals of earlier rounds are echoes of the one that made this feed rewind. */
+  long rewoundInRound;
+
+  long toldCommit;
+  long toldSettled;
+  boolean toldHistoryWhole;
+
+  /** The incarnation that the progress below belongs to. */
+  @Nullable Member receiver;
+
+  /** How far the receiver's disk has the log, in any role. */
+  long storedIndex = -1;
+
+  /** How far it has confirmed the log, and which round, as a member in the leader's term. */
+  long matchIndex;
+
+  long confirmedRound;
+
+  List<Ack.Relayed> relayed = List.of();
+
+  Feed(int node, long sentIndex, long windowStart, long round) {
+    this.node = node;
+    this.sentIndex = sentIndex;
+    this.windowStart = windowStart;
+    this.rewoundInRound = round;
+  }
+}

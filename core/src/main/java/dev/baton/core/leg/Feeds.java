@@ -1,0 +1,246 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.Append;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.FactsRequest;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one replica's log to others: a leader's to members and shadows, a relay's to shadows. */
+final class Feeds {
+  private static final int MAX_APPEND_BYTES = 1 << 20;
+  private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
+
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Log log;
+  private final List<Feed> feeds = new ArrayList<>(0);
+  private long round = 1;
+
+  /** The term that this replica leads, or zero. */
+  private long term;
+
+  Feeds(Replica replica) {
+    this.replica = replica;
+    this.ledger = replica.ledger();
+    this.log = ledger.log();
+  }
+
+  @Nullable Feed to(int node) {
+    for (int i = 0; i < feeds.size(); i++) {
+      if (feeds.get(i).node == node) {
+        return feeds.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Starts or ends a term. Feeds keep their places, which saves a round trip in a handoff. */
+  void setTerm(long term) {
+    this.term = term;
+    round++;
+    for (Feed feed : feeds) {
+      feed.toMember = false;
+      feed.sentIndex = Math.min(feed.sentIndex, ledger.commitIndex());
+      feed.windowStart = Math.min(feed.windowStart, feed.sentIndex);
+      feed.storedIndex = Math.min(feed.storedIndex, feed.sentIndex);
+      feed.matchIndex = 0;
+      feed.confirmedRound = 0;
+      feed.prompted = term != 0;
+    }
+  }
+
+  /** Feeds exactly these nodes, each with the shadows that it relays to. */
+  void retarget(Map<Integer, List<Integer>> audience) {
+    for (Feed feed : feeds) {
+      if (!audience.containsKey(feed.node) && !feed.relayTo.isEmpty()) {
+        feed.relayTo = List.of();
+        send(feed, append(feed, ledger.commitIndex()).setQuiet(true));
+      }
+    }
+    feeds.removeIf(feed -> !audience.containsKey(feed.node));
+    audience.forEach(
+        (node, relayTo) -> {
+          boolean toMember = term != 0 && Routes.member(ledger.leg(), node) != null;
+          Feed feed = to(node);
+          if (feed == null) {
+            long sentIndex = toMember ? log.lastIndex() : ledger.commitIndex();
+            feed = new Feed(node, sentIndex, log.baseIndex(), ++round);
+            feeds.add(feed);
+          }
+          feed.prompted |= !feed.relayTo.equals(relayTo);
+          feed.toMember = toMember;
+          feed.relayTo = relayTo;
+        });
+  }
+
+  /** Forgets a node's progress, which may be that of an earlier incarnation. */
+  void forget(int node) {
+    feeds.removeIf(feed -> feed.node == node);
+  }
+
+  /** Asks all members to confirm the term, and returns the round that their Acks must reach. */
+  long startRound() {
+    feeds.forEach(feed -> feed.prompted |= feed.toMember);
+    return ++round;
+  }
+
+  /** How far an incarnation has the log on disk, as it or its relay has reported. */
+  long storedIndex(Member member) {
+    for (Feed feed : feeds) {
+      if (member.equals(feed.receiver)) {
+        return feed.storedIndex;
+      }
+      for (Ack.Relayed relayed : feed.relayed) {
+        if (relayed.getMember().equals(member)) {
+          return relayed.getIndex();
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** The index through which no replica, here or upstream, should need entries again. */
+  long settledIndex() {
+    long settled = term != 0 ? ledger.commitIndex() : replica.follower().settledIndex();
+    for (int i = 0; i < feeds.size(); i++) {
+      settled = Math.min(settled, feeds.get(i).windowStart);
+    }
+    return Math.min(settled, ledger.commitIndex());
+  }
+
+  void onAck(Member from, long leg, Ack ack) {
+    Feed feed = to(from.getNode());
+    if (feed == null) {
+      return;
+    }
+    if (ack.getRefused()) {
+      if (ack.getRound() >= feed.rewoundInRound) {
+        feed.rewoundInRound = ++round;
+        feed.needsSnapshot = ack.getBlank();
+        feed.sentIndex = Math.min(ack.getIndex(), sendableIndex(feed));
+        feed.windowStart = feed.sentIndex;
+        feed.prompted = true;
+      }
+      return;
+    }
+    boolean asMember = feed.toMember && ack.getTerm() == term && leg == ledger.leg().getNumber();
+    long index = asMember ? ack.getIndex() : Math.min(ack.getIndex(), ledger.commitIndex());
+    if (asMember) {
+      feed.matchIndex = Math.max(feed.matchIndex, index);
+      feed.confirmedRound = Math.max(feed.confirmedRound, ack.getRound());
+    } else if (ack.getTerm() != 0) {
+      return;
+    }
+    feed.receiver = from;
+    feed.storedIndex = Math.max(feed.storedIndex, index);
+    feed.sentIndex = Math.max(feed.sentIndex, index);
+    feed.windowStart = Math.max(feed.windowStart, index);
+    feed.relayed = ack.getRelayedList();
+  }
+
+  /**
+   * Sends the entries that there is room for.
+   *
+   * @param withNews also send a new commit point where no entry carries it
+   * @return whether some news is left for later
+   */
+  boolean pump(boolean withNews) {
+    boolean newsLeft = false;
+    for (int i = 0; i < feeds.size(); i++) {
+      Feed feed = feeds.get(i);
+      sendEntries(feed);
+      if (feed.prompted || (withNews && hasNews(feed))) {
+        send(feed, append(feed, feed.sentIndex).setQuiet(!feed.prompted));
+      }
+      newsLeft |= hasNews(feed);
+    }
+    return newsLeft;
+  }
+
+  /** Answers a replica that is in an earlier leg with all the facts that it lacks. */
+  void teach(Member pupil, FactsRequest request) {
+    long after = request.hasAfterIndex() ? request.getAfterIndex() : -1;
+    long commit = ledger.commitIndex();
+    if (after < commit) {
+      Append.Builder facts =
+          after >= log.baseIndex() && log.bytes(after, commit) <= MAX_BYTES_IN_FLIGHT
+              ? after(after).addAllEntries(log.slice(after, commit, Long.MAX_VALUE))
+              : after(commit).setSnapshot(ledger.state().snapshot());
+      replica.report(Observer.Event.TAUGHT_LEG);
+      replica.send(pupil, PeerMessage.newBuilder().setAppend(facts.setQuiet(true)));
+    }
+  }
+
+  private void sendEntries(Feed feed) {
+    if (feed.needsSnapshot || feed.sentIndex < log.baseIndex()) {
+      // One snapshot at a time, or a receiver that is slow would be sent ever more of them.
+      if (!feed.needsSnapshot && !feed.prompted && feed.windowStart < feed.sentIndex) {
+        return;
+      }
+      feed.needsSnapshot = false;
+      feed.sentIndex = ledger.commitIndex();
+      feed.windowStart = Math.max(feed.sentIndex - 1, 0);
+      send(feed, append(feed, feed.sentIndex).setSnapshot(ledger.state().snapshot()));
+    }
+    long through = sendableIndex(feed);
+    while (feed.sentIndex < through
+        && (feed.prompted || bytesInFlight(feed) < MAX_BYTES_IN_FLIGHT)) {
+      List<Entry> entries = log.slice(feed.sentIndex, through, MAX_APPEND_BYTES);
+      Append.Builder append = append(feed, feed.sentIndex).addAllEntries(entries);
+      feed.sentIndex += entries.size();
+      send(feed, append);
+    }
+  }
+
+  private long sendableIndex(Feed feed) {
+    return feed.toMember ? log.lastIndex() : ledger.commitIndex();
+  }
+
+  private long bytesInFlight(Feed feed) {
+    return feed.windowStart < log.baseIndex() && feed.receiver != null
+        ? MAX_BYTES_IN_FLIGHT
+        : log.bytes(Math.max(feed.windowStart, log.baseIndex()), feed.sentIndex);
+  }
+
+  private boolean hasNews(Feed feed) {
+    return feed.sentIndex >= log.baseIndex()
+        && (feed.toldCommit < Math.min(ledger.commitIndex(), feed.sentIndex)
+            || feed.toldSettled < settledIndex()
+            || feed.toldHistoryWhole != replica.isHistoryWhole());
+  }
+
+  private Append.Builder after(long index) {
+    Ballot previous = log.ballot(index);
+    return Append.newBuilder()
+        .setPreviousIndex(index)
+        .setPreviousLeg(previous.leg())
+        .setPreviousTerm(previous.term())
+        .setCommitIndex(ledger.commitIndex());
+  }
+
+  private Append.Builder append(Feed feed, long previousIndex) {
+    return after(previousIndex)
+        .setTerm(term)
+        .setRound(round)
+        .setSettledIndex(settledIndex())
+        .setHistoryWhole(replica.isHistoryWhole())
+        .addAllRelayTo(feed.relayTo);
+  }
+
+  private void send(Feed feed, Append.Builder append) {
+    feed.prompted = false;
+    feed.toldCommit = Math.min(append.getCommitIndex(), feed.sentIndex);
+    feed.toldSettled = append.getSettledIndex();
+    feed.toldHistoryWhole = append.getHistoryWhole();
+    replica.send(feed.node, PeerMessage.newBuilder().setAppend(append));
+  }
+}

@@ -1,0 +1,182 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.Append;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes what others append: facts from anyone, and uncommitted entries from the leg's leader.
+ *
+ * <p>The facts go first. They may include the seal that makes this replica a member, and as the
+ * journal keeps its order, no entry of a leg reaches the disk before the state that it starts from.
+ */
+final class Follower {
+  private final Replica replica;
+  private final Ledger ledger;
+  private long settledIndex;
+  private boolean leaderHasHistory;
+
+  /** The leader for which this shadow feeds others. */
+  private @Nullable Member upstream;
+
+  private Ballot upstreamBallot = Ballot.NONE;
+  private List<Integer> relayTo = List.of();
+
+  Follower(Replica replica) {
+    this.replica = replica;
+    this.ledger = replica.ledger();
+  }
+
+  long settledIndex() {
+    return settledIndex;
+  }
+
+  boolean leaderHasHistory() {
+    return leaderHasHistory;
+  }
+
+  /** The shadows to relay to, none of which relays further. */
+  Map<Integer, List<Integer>> audience() {
+    var audience = new LinkedHashMap<Integer, List<Integer>>();
+    if (upstreamBallot.leg() >= ledger.leg().getNumber()) {
+      for (int node : relayTo) {
+        if (replica.participant(node) != null) {
+          audience.put(node, List.of());
+        }
+      }
+    }
+    return audience;
+  }
+
+  /** A shadow may relay for a leader, and to nodes, that its own state does not name yet. */
+  boolean concerns(int node) {
+    return relayTo.contains(node) || (upstream != null && upstream.getNode() == node);
+  }
+
+  void onReset(int node) {
+    if (upstream != null && upstream.getNode() == node) {
+      upstream = null;
+      upstreamBallot = Ballot.NONE;
+      relayTo = List.of();
+    }
+  }
+
+  void onAppend(Member from, long leg, Append append) {
+    var sender = new Ballot(leg, append.getTerm());
+    if (replica.leadership() != null) {
+      if (sender.compareTo(new Ballot(ledger.leg().getNumber(), ledger.term())) <= 0) {
+        acknowledge(
+            from, append, outdated(sender) ? refusal(append).setTerm(ledger.term()) : asShadow());
+        return;
+      }
+      replica.stepDown();
+    }
+    boolean continues = takeFacts(append);
+    settledIndex = Math.max(settledIndex, append.getSettledIndex());
+    if (sender.term() != 0 && leg == ledger.leg().getNumber() && replica.mayTakePart()) {
+      acknowledge(from, append, asMember(from, append, continues));
+      return;
+    }
+    if (sender.term() != 0 && sender.compareTo(upstreamBallot) >= 0) {
+      relayFor(from, sender, append.getRelayToList());
+    }
+    acknowledge(from, append, continues ? asShadow() : refusal(append));
+  }
+
+  /** The leader seals only when the shadows behind a relay have caught up, so it must hear. */
+  void onRelayedAck() {
+    if (upstream != null && replica.route().hasPlanned()) {
+      sendWhenDurable(upstream, asShadow());
+    }
+  }
+
+  private boolean takeFacts(Append append) {
+    if (append.hasSnapshot() && append.getSnapshot().getIndex() > ledger.commitIndex()) {
+      replica.install(append.getSnapshot());
+    }
+    long previous = append.getPreviousIndex();
+    List<Entry> entries = append.getEntriesList();
+    var previousBallot = new Ballot(append.getPreviousLeg(), append.getPreviousTerm());
+    if (!ledger.continuesWith(previous, previousBallot, entries)) {
+      return false;
+    }
+    long factsEnd = Math.min(append.getCommitIndex(), previous + entries.size());
+    if (factsEnd > ledger.commitIndex()) {
+      ledger.add(previous, entries.subList(0, (int) Math.max(factsEnd - previous, 0)), factsEnd);
+      replica.commit(factsEnd);
+    }
+    return true;
+  }
+
+  private Ack.Builder asMember(Member from, Append append, boolean continues) {
+    if (append.getTerm() < ledger.term()) {
+      return refusal(append).setTerm(ledger.term());
+    }
+    replica.election().follow(from, append.getTerm());
+    if (leaderHasHistory != append.getHistoryWhole()) {
+      leaderHasHistory = append.getHistoryWhole();
+      replica.noteChange();
+    }
+    if (!continues) {
+      return refusal(append).setTerm(append.getTerm());
+    }
+    ledger.add(append.getPreviousIndex(), append.getEntriesList(), ledger.commitIndex());
+    return Ack.newBuilder()
+        .setTerm(append.getTerm())
+        .setIndex(append.getPreviousIndex() + append.getEntriesCount());
+  }
+
+  private Ack.Builder asShadow() {
+    Ack.Builder ack = Ack.newBuilder().setIndex(ledger.commitIndex());
+    for (int node : replica.route().getPlanned().getNodesList()) {
+      Feed feed = replica.feeds().to(node);
+      if (feed != null && feed.receiver != null) {
+        ack.addRelayed(
+            Ack.Relayed.newBuilder().setMember(feed.receiver).setIndex(feed.storedIndex));
+      }
+    }
+    return ack;
+  }
+
+  /** The log is too short, or else its uncommitted tail differs. */
+  private Ack.Builder refusal(Append append) {
+    long last = ledger.log().lastIndex();
+    return Ack.newBuilder()
+        .setRefused(true)
+        .setIndex(append.getPreviousIndex() > last ? last : ledger.commitIndex());
+  }
+
+  private boolean outdated(Ballot sender) {
+    return sender.term() != 0 && sender.leg() == ledger.leg().getNumber();
+  }
+
+  private void relayFor(Member leader, Ballot ballot, List<Integer> shadows) {
+    boolean changed = !shadows.equals(relayTo) || !ballot.equals(upstreamBallot);
+    upstream = leader;
+    upstreamBallot = ballot;
+    relayTo = shadows;
+    if (changed) {
+      replica.retarget();
+    }
+  }
+
+  private void acknowledge(Member to, Append append, Ack.Builder ack) {
+    if (!append.getQuiet()) {
+      sendWhenDurable(to, ack.setRound(append.getRound()));
+    }
+  }
+
+  /** The message is made now, so that it speaks of this leg even if a seal commits meanwhile. */
+  private void sendWhenDurable(Member to, Ack.Builder ack) {
+    PeerMessage message = replica.address(PeerMessage.newBuilder().setAck(ack));
+    Host host = replica.host();
+    host.journal().whenDurable(() -> host.peers().send(to, message));
+  }
+}

@@ -1,0 +1,114 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a leader seals its leg, and for whom: the planned nodes, or else the same nodes if
+ * one has restarted and must be named anew.
+ *
+ * <p>The next members run laps. Each lap ends when all of them have stored what had committed at
+ * its start. A short lap shows that little is left to travel with the seal.
+ */
+final class Handoff {
+  private static final long SHORT_LAP_MS = 100;
+
+  private final Replica replica;
+  private final Host host;
+  private @Nullable Leg next;
+  private long firstLapStartMs;
+  private long lapStartMs;
+  private long lapIndex;
+
+  Handoff(Replica replica) {
+    this.replica = replica;
+    this.host = replica.host();
+  }
+
+  /** To be called whenever the route or a link has changed. */
+  void reconsider() {
+    Route route = replica.route();
+    Leg wanted = route.hasPlanned() ? legOn(route.getPlanned()) : null;
+    if (wanted == null && hasRestartedMember(route.getLeg())) {
+      var nodes = new LinkedHashSet<>(Routes.nodes(route.getLeg()));
+      nodes.addFirst(host.node());
+      wanted = legOn(Seats.newBuilder().setCluster(host.cluster()).addAllNodes(nodes).build());
+    }
+    if (!Objects.equals(wanted, next)) {
+      next = wanted;
+      firstLapStartMs = host.scheduler().nowMs();
+      startLap();
+    }
+  }
+
+  Optional<Leg> nextLegIfReady() {
+    if (next == null || !isLapOver(next)) {
+      return Optional.empty();
+    }
+    // The bar drops with time, so that a slow link or disk delays a handoff but cannot prevent it.
+    long nowMs = host.scheduler().nowMs();
+    if (nowMs - lapStartMs > SHORT_LAP_MS + (lapStartMs - firstLapStartMs) / 10) {
+      startLap();
+      if (!isLapOver(next)) {
+        return Optional.empty();
+      }
+    }
+    boolean planned = Routes.seats(next).equals(replica.route().getPlanned());
+    replica.report(planned ? Observer.Event.SEALED : Observer.Event.RENEWED);
+    return Optional.of(next);
+  }
+
+  private void startLap() {
+    lapStartMs = host.scheduler().nowMs();
+    lapIndex = replica.state().index();
+  }
+
+  private boolean isLapOver(Leg leg) {
+    for (Member member : leg.getMembersList()) {
+      if (member.getNode() != host.node()
+          && replica.participant(member.getNode()) != null
+          && replica.feeds().storedIndex(member) < lapIndex) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasRestartedMember(Leg leg) {
+    return leg.getMembersList().stream()
+        .anyMatch(
+            named -> {
+              Member present = replica.participant(named.getNode());
+              return present != null && !present.equals(named);
+            });
+  }
+
+  /**
+   * The leg that these nodes would keep, or null if they could not start it now. A present member
+   * may be absent, and then keeps its old incarnation.
+   */
+  private @Nullable Leg legOn(Seats seats) {
+    Leg current = replica.route().getLeg();
+    var leg = Leg.newBuilder().setNumber(current.getNumber() + 1).setCluster(seats.getCluster());
+    for (int node : seats.getNodesList()) {
+      Member member = replica.participant(node);
+      if (member == null && leg.getMembersCount() > 0) {
+        member = Routes.member(current, node);
+      }
+      if (member == null) {
+        return null;
+      }
+      leg.addMembers(member);
+    }
+    Leg built = leg.build();
+    return Quorum.isReached(built, replica::participant) ? built : null;
+  }
+}

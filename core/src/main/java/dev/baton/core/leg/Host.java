@@ -1,0 +1,35 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.Peers;
+import dev.baton.core.peer.RouteTable;
+import dev.baton.core.port.Journal;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.RecordStore;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Member;
+import java.util.random.RandomGenerator;
+
+/** What the parts of a node share. */
+public record Host(
+    Scheduler scheduler,
+    RandomGenerator random,
+    Journal journal,
+    RecordStore store,
+    Observer observer,
+    Directory directory,
+    Peers peers,
+    RouteTable routes) {
+
+  public Member self() {
+    return directory.self();
+  }
+
+  public int node() {
+    return directory.self().getNode();
+  }
+
+  public String cluster() {
+    return directory.selfInfo().getCluster();
+  }
+}

@@ -1,0 +1,225 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NoOp;
+import dev.baton.core.proto.Open;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Seal;
+import dev.baton.core.proto.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One term at the head of a leg: it appends entries, commits them, and confirms reads. */
+public final class Leadership {
+  private record Waiter(long position, Consumer<Reply> done) {}
+
+  private final Replica replica;
+  private final Ledger ledger;
+  private final Host host;
+  private final long leg;
+  private final long term;
+  private final Handoff handoff;
+
+  /** By entry index, and by round. */
+  private final Deque<Waiter> proposals = new ArrayDeque<>(2);
+
+  private final Deque<Waiter> barriers = new ArrayDeque<>(0);
+  private final List<Consumer<Reply>> tooLate = new ArrayList<>();
+  private final List<Runnable> atEnd = new ArrayList<>();
+
+  /** Only entries from here on may be committed by counting replicas. */
+  private final long firstIndex;
+
+  private long syncingIndex;
+  private long syncedIndex;
+  private long lastPlanIndex;
+  private boolean sealing;
+  private boolean ended;
+
+  Leadership(Replica replica) {
+    this.replica = replica;
+    this.ledger = replica.ledger();
+    this.host = replica.host();
+    this.leg = ledger.leg().getNumber();
+    this.term = ledger.term();
+    this.handoff = new Handoff(replica);
+    this.firstIndex = ledger.log().lastIndex() + 1;
+  }
+
+  /** Whether a proposal made now would be appended. */
+  public boolean takesWrites() {
+    return !sealing && !ended;
+  }
+
+  public long uncommittedBytes() {
+    return ledger.log().bytes(ledger.commitIndex(), ledger.log().lastIndex());
+  }
+
+  /**
+   * Appends an entry, and answers with the outcome of folding it in. Answers keep their order. One
+   * that comes too late for this leg is {@code NO_LEADER}, when the term ends.
+   */
+  public void propose(Entry.Builder entry, Consumer<Reply> done) {
+    if (ended) {
+      done.accept(Replies.of(Status.NO_LEADER));
+      return;
+    }
+    if (sealing) {
+      tooLate.add(done);
+      return;
+    }
+    long index = append(entry);
+    proposals.add(new Waiter(index, done));
+    sealing = entry.hasSeal();
+    if (entry.hasPlan()) {
+      lastPlanIndex = index;
+    }
+  }
+
+  /**
+   * Answers once a quorum has confirmed that the state here holds all that committed before now.
+   */
+  public void barrier(Consumer<Reply> done) {
+    if (ended) {
+      done.accept(Replies.of(Status.NO_LEADER));
+      return;
+    }
+    barriers.add(new Waiter(replica.feeds().startRound(), done));
+    replica.flushSoon();
+  }
+
+  /** Runs the action when the term ends, after every proposal and barrier has been answered. */
+  public void whenEnded(Runnable action) {
+    atEnd.add(action);
+  }
+
+  long term() {
+    return term;
+  }
+
+  /**
+   * An inherited seal may have committed and started the next leg, so it must be carried through.
+   */
+  void start() {
+    Log log = ledger.log();
+    sealing =
+        log.slice(ledger.commitIndex(), log.lastIndex(), Long.MAX_VALUE).stream()
+            .anyMatch(Entry::hasSeal);
+    if (sealing) {
+      replica.report(Observer.Event.INHERITED_SEAL);
+      append(Entry.newBuilder().setNoOp(NoOp.getDefaultInstance()));
+    } else {
+      append(Entry.newBuilder().setOpen(Open.newBuilder().setLeader(host.node())));
+    }
+  }
+
+  void reconsiderHandoff() {
+    handoff.reconsider();
+  }
+
+  /** Takes every step that the members' progress allows. */
+  void advance() {
+    long commitIndex = quorumIndex();
+    if (commitIndex >= firstIndex && commitIndex > ledger.commitIndex()) {
+      replica.commit(commitIndex);
+    }
+    if (ledger.commitIndex() < firstIndex) {
+      return;
+    }
+    while (!barriers.isEmpty() && isConfirmed(barriers.getFirst().position())) {
+      barriers
+          .removeFirst()
+          .done()
+          .accept(Reply.newBuilder().setIndex(ledger.commitIndex()).build());
+    }
+    // A plan that is still on its way may cancel the one that the state shows.
+    if (takesWrites() && lastPlanIndex <= ledger.commitIndex()) {
+      handoff
+          .nextLegIfReady()
+          .ifPresent(
+              next ->
+                  propose(Entry.newBuilder().setSeal(Seal.newBuilder().setNext(next)), _ -> {}));
+    }
+  }
+
+  /** The leader's own copy counts like any other: once it is on disk. */
+  void sync() {
+    long index = ledger.log().lastIndex();
+    if (index > syncingIndex) {
+      syncingIndex = index;
+      host.journal()
+          .whenDurable(
+              () -> {
+                syncedIndex = index;
+                replica.flushSoon();
+              });
+    }
+  }
+
+  void onOutcome(long index, Reply reply) {
+    if (!proposals.isEmpty() && proposals.getFirst().position() == index) {
+      // Only callers that wait for their own copy of the state need the index.
+      Reply answer = replica.id().isData() ? reply : reply.toBuilder().setIndex(index).build();
+      proposals.removeFirst().done().accept(answer);
+    }
+  }
+
+  void end() {
+    ended = true;
+    while (!proposals.isEmpty()) {
+      proposals.removeFirst().done().accept(Replies.of(Status.OUTCOME_UNKNOWN));
+    }
+    while (!barriers.isEmpty()) {
+      barriers.removeFirst().done().accept(Replies.of(Status.NO_LEADER));
+    }
+    tooLate.forEach(done -> done.accept(Replies.of(Status.NO_LEADER)));
+    atEnd.forEach(Runnable::run);
+  }
+
+  private long append(Entry.Builder entry) {
+    long last = ledger.log().lastIndex();
+    ledger.add(last, List.of(entry.setLeg(leg).setTerm(term).build()), ledger.commitIndex());
+    replica.flushSoon();
+    return last + 1;
+  }
+
+  private long quorumIndex() {
+    long highest = 0;
+    for (Member member : ledger.leg().getMembersList()) {
+      long index = matchIndex(member.getNode());
+      if (index > highest
+          && index > ledger.commitIndex()
+          && Quorum.isReached(
+              ledger.leg(), node -> matchIndex(node) >= index ? receiver(node) : null)) {
+        highest = index;
+      }
+    }
+    return highest;
+  }
+
+  private boolean isConfirmed(long round) {
+    return Quorum.isReached(
+        ledger.leg(),
+        node -> {
+          Feed feed = replica.feeds().to(node);
+          return feed == null || feed.confirmedRound >= round ? receiver(node) : null;
+        });
+  }
+
+  private long matchIndex(int node) {
+    Feed feed = replica.feeds().to(node);
+    return node == host.node() ? syncedIndex : feed == null ? 0 : feed.matchIndex;
+  }
+
+  private @Nullable Member receiver(int node) {
+    Feed feed = replica.feeds().to(node);
+    return node == host.node() ? host.self() : feed == null ? null : feed.receiver;
+  }
+}

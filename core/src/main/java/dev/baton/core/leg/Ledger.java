@@ -1,0 +1,237 @@
+package dev.baton.core.leg;
+
+import static dev.baton.core.model.Invariants.check;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.PartitionState;
+import dev.baton.core.state.TermHistory;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica must remember: its state, the log beyond it, and its vote. Every change is written
+ * to the journal, and replay takes the same steps as the live change did.
+ */
+final class Ledger {
+  /** Hears the outcome of each entry as it is folded in. */
+  interface Outcomes {
+    Outcomes IGNORE = (_, _) -> {};
+
+    void accept(long index, Reply reply);
+  }
+
+  private final PartitionId id;
+  private final Host host;
+  private final Log log;
+  private final Consumer<Batch> toStore;
+  private PartitionState state;
+  private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
+
+  Ledger(Host host, Log.Usage usage, Snapshot snapshot) {
+    this.host = host;
+    this.id = Routes.partition(snapshot.getRoute());
+    this.state = new PartitionState(snapshot);
+    this.log = new Log(usage, state.index(), state.ballot());
+    this.toStore = batch -> host.store().add(id, batch);
+  }
+
+  PartitionState state() {
+    return state;
+  }
+
+  Log log() {
+    return log;
+  }
+
+  /** Committed entries are folded in at once, so this is also the state's index. */
+  long commitIndex() {
+    return state.index();
+  }
+
+  Leg leg() {
+    return state.route().getLeg();
+  }
+
+  Ballot lastBallot() {
+    return log.ballot(log.lastIndex());
+  }
+
+  /** The latest term of this leg that the replica knows of. */
+  long term() {
+    long leg = leg().getNumber();
+    long voted = vote.getLeg() == leg ? vote.getTerm() : Ballot.FIRST_TERM;
+    return state.ballot().leg() == leg ? Math.max(voted, state.ballot().term()) : voted;
+  }
+
+  /** Votes are cast for an incarnation, since a restarted candidate may forget what it wrote. */
+  boolean mayVoteFor(Member candidate) {
+    boolean voted = vote.getLeg() == leg().getNumber() && vote.getTerm() == term();
+    return !voted || !vote.hasCandidate() || vote.getCandidate().equals(candidate);
+  }
+
+  void enterTerm(long term, @Nullable Member candidate) {
+    check(term >= term(), "terms only rise", id);
+    var next = JournalRecord.Vote.newBuilder().setLeg(leg().getNumber()).setTerm(term);
+    vote = (candidate == null ? next : next.setCandidate(candidate)).build();
+    write(JournalRecord.newBuilder().setVote(vote));
+  }
+
+  /** Whether the entries continue this log, and contradict nothing that has committed. */
+  boolean continuesWith(long previousIndex, Ballot previous, List<Entry> entries) {
+    if (previousIndex > log.lastIndex()
+        || (previousIndex >= log.baseIndex() && !log.ballot(previousIndex).equals(previous))) {
+      return false;
+    }
+    // Two logs that agree at one index agree at all before it.
+    long overlap = Math.min(previousIndex + entries.size(), commitIndex());
+    return overlap <= previousIndex
+        || overlap < log.baseIndex()
+        || log.ballot(overlap).equals(Ballot.of(entries.get((int) (overlap - previousIndex - 1))));
+  }
+
+  /**
+   * Adds entries that continue this log, replacing a tail that differs.
+   *
+   * @param committedThrough how far a replay may commit once it has these entries
+   */
+  void add(long previousIndex, List<Entry> entries, long committedThrough) {
+    int known = 0;
+    while (known < entries.size() && holds(previousIndex + known + 1, entries.get(known))) {
+      known++;
+    }
+    if (known < entries.size()) {
+      List<Entry> fresh = entries.subList(known, entries.size());
+      if (previousIndex + known < log.lastIndex()) {
+        host.observer().on(Observer.Event.TAIL_REPLACED, id);
+      }
+      replaceAfter(previousIndex + known, fresh);
+      write(
+          JournalRecord.newBuilder()
+              .setEntries(
+                  JournalRecord.Entries.newBuilder()
+                      .setFirstIndex(previousIndex + known + 1)
+                      .addAllEntries(fresh)
+                      .setCommitIndex(committedThrough)));
+    }
+  }
+
+  /** Folds in the entries up to an index. */
+  void commit(long index, Outcomes outcomes) {
+    Route before = state.route();
+    fold(index, outcomes);
+    // Other commit points can wait for the next entry. A vote in a new leg must not outlive its
+    // seal.
+    if (state.route().getVersion() != before.getVersion()) {
+      write(
+          JournalRecord.newBuilder()
+              .setEntries(JournalRecord.Entries.newBuilder().setCommitIndex(commitIndex())));
+    }
+  }
+
+  /** Skips ahead to a later state. The records in between become a hole in the store. */
+  void install(Snapshot snapshot) {
+    skipTo(snapshot);
+    checkpoint();
+  }
+
+  void checkpoint() {
+    write(
+        JournalRecord.newBuilder()
+            .setCheckpoint(
+                JournalRecord.Checkpoint.newBuilder()
+                    .setSnapshot(state.snapshot())
+                    .addAllTail(log.slice(commitIndex(), log.lastIndex(), Long.MAX_VALUE))
+                    .setVote(vote)));
+  }
+
+  void replay(JournalRecord record) {
+    switch (record.getKindCase()) {
+      case VOTE -> vote = record.getVote();
+      case ENTRIES -> {
+        JournalRecord.Entries entries = record.getEntries();
+        if (entries.getEntriesCount() > 0) {
+          replaceAfter(entries.getFirstIndex() - 1, entries.getEntriesList());
+        }
+        fold(entries.getCommitIndex(), Outcomes.IGNORE);
+      }
+      case CHECKPOINT -> {
+        JournalRecord.Checkpoint checkpoint = record.getCheckpoint();
+        skipTo(checkpoint.getSnapshot());
+        replaceAfter(commitIndex(), checkpoint.getTailList());
+        vote = checkpoint.getVote();
+      }
+      case TOMBSTONE, KIND_NOT_SET -> throw new IllegalStateException("cannot replay " + record);
+    }
+    log.forgetThrough(commitIndex());
+  }
+
+  /** Frees the space of records that have expired. */
+  void removeExpired() {
+    if (id.isData() && state.data().retainedFrom() > 0) {
+      host.store().remove(id, 0, state.data().retainedFrom());
+    }
+  }
+
+  /**
+   * This node may be one of only two that hold an acknowledged entry, without knowing that it
+   * committed. So whatever of the tail the snapshot vouches for goes to the store first.
+   */
+  private void skipTo(Snapshot snapshot) {
+    var committed = new TermHistory(snapshot);
+    long vouched = Math.min(log.lastIndex(), snapshot.getIndex());
+    while (vouched > commitIndex() && !log.ballot(vouched).equals(committed.at(vouched))) {
+      vouched--;
+    }
+    fold(vouched, Outcomes.IGNORE);
+    if (snapshot.getIndex() > commitIndex()) {
+      state = new PartitionState(snapshot);
+      log.restartAfter(state.index(), state.ballot());
+      removeExpired();
+    }
+  }
+
+  private void fold(long through, Outcomes outcomes) {
+    while (commitIndex() < Math.min(through, log.lastIndex())) {
+      long index = commitIndex() + 1;
+      Entry entry = log.entry(index);
+      Reply reply = state.apply(entry, toStore);
+      host.observer().applied(id, index, entry);
+      if (entry.hasTrim()) {
+        removeExpired();
+      }
+      // No-ops that helped to commit a seal give up their places to the next leg.
+      if (entry.hasSeal() && index < log.lastIndex() && log.entry(index + 1).hasNoOp()) {
+        log.truncateAfter(index);
+      }
+      outcomes.accept(index, reply);
+    }
+  }
+
+  private boolean holds(long index, Entry entry) {
+    return index <= commitIndex()
+        || (index <= log.lastIndex() && log.ballot(index).equals(Ballot.of(entry)));
+  }
+
+  private void replaceAfter(long index, List<Entry> entries) {
+    check(index >= commitIndex(), "a committed entry is never replaced", id);
+    check(index <= log.lastIndex(), "a log has no gaps", id);
+    log.truncateAfter(index);
+    entries.forEach(log::append);
+  }
+
+  private void write(JournalRecord.Builder record) {
+    host.journal().append(record.setPartition(id.packed()).build());
+  }
+}

@@ -1,0 +1,352 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Peers;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.FactsRequest;
+import dev.baton.core.proto.LegNotice;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Resign;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.PartitionState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition on one node. It passes each message to the role that deals with it, and changes
+ * roles as its state changes.
+ *
+ * <p>Every message names its sender's leg. Where the legs differ, the replica that is behind asks
+ * for the facts and the other supplies them. That one rule spreads a seal, wakes a stale leader and
+ * restores a blank disk.
+ */
+public final class Replica {
+  /** Bounds the committed entries kept for slow receivers, which otherwise get a snapshot. */
+  private static final long MAX_KEPT_BYTES = 32 << 20;
+
+  private static final long MAX_KEPT_BYTES_ON_NODE = 256 << 20;
+
+  private final Replicas replicas;
+  private final Host host;
+  private final PartitionId id;
+  private final Ledger ledger;
+  private final Feeds feeds;
+  private final Follower follower;
+  private final Election election;
+  private final SealNotices sealNotices;
+  private @Nullable Leadership leadership;
+  private boolean historyWhole;
+  private boolean changed;
+  private boolean flushDue;
+  private boolean dropped;
+
+  Replica(Replicas replicas, Snapshot snapshot) {
+    this.replicas = replicas;
+    this.host = replicas.host();
+    this.id = Routes.partition(snapshot.getRoute());
+    this.ledger = new Ledger(host, replicas.logUsage(), snapshot);
+    this.feeds = new Feeds(this);
+    this.follower = new Follower(this);
+    this.election = new Election(this);
+    this.sealNotices = new SealNotices(this);
+  }
+
+  public PartitionId id() {
+    return id;
+  }
+
+  public PartitionState state() {
+    return ledger.state();
+  }
+
+  /** The route as of this replica's state, which may be behind the node's route table. */
+  public Route route() {
+    return ledger.state().route();
+  }
+
+  public @Nullable Leadership leadership() {
+    return leadership;
+  }
+
+  /** The leader that this member follows or is, if it knows of one. */
+  public @Nullable Member leader() {
+    return election.leader();
+  }
+
+  public boolean isDropped() {
+    return dropped;
+  }
+
+  /** Whether this node may vote and acknowledge in the leg that its state shows. */
+  public boolean mayTakePart() {
+    return !dropped
+        && !route().getDeleted()
+        && Routes.member(ledger.leg(), host.node()) != null
+        && replicas.admits(id, ledger.leg().getNumber());
+  }
+
+  public boolean leaderHasHistory() {
+    return follower.leaderHasHistory();
+  }
+
+  public void setHistoryWhole(boolean whole) {
+    if (historyWhole != whole) {
+      historyWhole = whole;
+      flushSoon();
+    }
+  }
+
+  public void send(Member to, PeerMessage.Builder message) {
+    host.peers().send(to, address(message));
+  }
+
+  /** Begins to act, after recovery or creation, or when the node is admitted. */
+  void start() {
+    host.routes().offer(route());
+    sealNotices.restart();
+    election.enterLeg();
+    noteChange();
+  }
+
+  void drop() {
+    dropped = true;
+    endTerm();
+    election.stop();
+    sealNotices.stop();
+    ledger.log().restartAfter(ledger.commitIndex(), state().ballot());
+  }
+
+  void receive(Member from, PeerMessage message) {
+    long leg = message.getLeg();
+    long ownLeg = ledger.leg().getNumber();
+    if (message.hasAppend()) {
+      follower.onAppend(from, leg, message.getAppend());
+      flushSoon();
+    } else if (message.hasFactsRequest()) {
+      feeds.teach(from, message.getFactsRequest());
+    } else if (leg > ownLeg) {
+      var request = FactsRequest.newBuilder().setAfterIndex(ledger.commitIndex());
+      send(from, PeerMessage.newBuilder().setFactsRequest(request));
+    } else if (message.hasAck()) {
+      onAck(from, leg, message.getAck());
+    } else if (leg < ownLeg) {
+      send(from, PeerMessage.newBuilder().setLegNotice(LegNotice.getDefaultInstance()));
+    } else if (mayTakePart()) {
+      switch (message.getKindCase()) {
+        case VOTE_REQUEST -> election.onRequest(from, message.getVoteRequest());
+        case VOTE_REPLY -> election.onReply(from, message.getVoteReply());
+        case RESIGN -> election.onResign(from, message.getResign());
+        default -> {}
+      }
+    } else if (message.hasVoteRequest()) {
+      report(Observer.Event.REFUSED_BELOW_FLOOR);
+    }
+  }
+
+  void onReset(int node) {
+    follower.onReset(node);
+    feeds.forget(node);
+    if (leadership != null && !isQuorumUp()) {
+      stepDown();
+    }
+    if (Routes.member(ledger.leg(), node) != null) {
+      election.onReset(node);
+    }
+    retarget();
+    noteChange();
+  }
+
+  void lead() {
+    var term = new Leadership(this);
+    leadership = term;
+    host.observer().leading(id, ledger.leg().getNumber(), term.term());
+    feeds.setTerm(term.term());
+    retarget();
+    term.start();
+    replicas.listener().onLeading(this, term);
+  }
+
+  void stepDown() {
+    if (leadership != null) {
+      report(Observer.Event.STEPPED_DOWN);
+      sendToMembers(resignation(leadership.term()));
+      election.loseLeader(Peers.HEARTBEAT_MS);
+      endTerm();
+      retarget();
+    }
+  }
+
+  void commit(long index) {
+    Route before = route();
+    ledger.commit(index, leadership == null ? Ledger.Outcomes.IGNORE : leadership::onOutcome);
+    afterAdvancing(before);
+  }
+
+  void install(Snapshot snapshot) {
+    Route before = route();
+    report(Observer.Event.SNAPSHOT_INSTALLED);
+    ledger.install(snapshot);
+    noteChange();
+    afterAdvancing(before);
+  }
+
+  /** Works out anew whom this replica feeds, and whom a leader should hand over to. */
+  void retarget() {
+    feeds.retarget(leadership == null ? follower.audience() : Audience.ofLeader(this));
+    if (leadership != null) {
+      leadership.reconsiderHandoff();
+    }
+    flushSoon();
+  }
+
+  void prompt(int node) {
+    Feed feed = feeds.to(node);
+    if (feed != null) {
+      feed.prompted = true;
+      flushSoon();
+    }
+  }
+
+  void noteChange() {
+    changed = true;
+    flushSoon();
+  }
+
+  void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      replicas.flushSoon(this);
+    }
+  }
+
+  /** Acts once on all that has happened in a turn of the loop. */
+  void flush(boolean withNews) {
+    flushDue = false;
+    if (leadership != null) {
+      leadership.advance();
+    }
+    if (dropped) {
+      return;
+    }
+    if (leadership != null) {
+      leadership.sync();
+    }
+    // Nodes act on their copies of control and the catalog, so those hear of a commit at once.
+    if (feeds.pump(withNews || Audience.isEveryone(id))) {
+      replicas.sendNewsLater(this);
+    }
+    forgetSettledEntries();
+    if (changed) {
+      changed = false;
+      replicas.listener().onChanged(this);
+    }
+  }
+
+  boolean isQuorumUp() {
+    return Quorum.isReached(ledger.leg(), this::participant);
+  }
+
+  @Nullable Member participant(int node) {
+    return host.directory().participant(node, id);
+  }
+
+  PeerMessage address(PeerMessage.Builder message) {
+    return message.setPartition(id.packed()).setLeg(ledger.leg().getNumber()).build();
+  }
+
+  void send(int node, PeerMessage.Builder message) {
+    host.peers().send(node, address(message));
+  }
+
+  void sendToMembers(PeerMessage.Builder message) {
+    for (Member member : ledger.leg().getMembersList()) {
+      if (member.getNode() != host.node() && participant(member.getNode()) != null) {
+        send(member.getNode(), message);
+      }
+    }
+  }
+
+  void report(Observer.Event event) {
+    host.observer().on(event, id);
+  }
+
+  Host host() {
+    return host;
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  Feeds feeds() {
+    return feeds;
+  }
+
+  Follower follower() {
+    return follower;
+  }
+
+  Election election() {
+    return election;
+  }
+
+  boolean isHistoryWhole() {
+    return historyWhole;
+  }
+
+  private void onAck(Member from, long leg, Ack ack) {
+    if (ack.getTerm() != 0 && leg == ledger.leg().getNumber() && mayTakePart()) {
+      election.learnTerm(ack.getTerm());
+      if (leadership == null) {
+        send(from, resignation(ack.getTerm()));
+      }
+    }
+    feeds.onAck(from, leg, ack);
+    if (leadership == null) {
+      follower.onRelayedAck();
+    }
+    flushSoon();
+  }
+
+  private void afterAdvancing(Route before) {
+    Route route = route();
+    if (route.getVersion() != before.getVersion()) {
+      if (leadership != null) {
+        host.routes().announce(route);
+      }
+      if (route.getLeg().getNumber() != before.getLeg().getNumber() || route.getDeleted()) {
+        endTerm();
+        feeds.pump(true);
+        start();
+      }
+      host.routes().offer(route);
+      retarget();
+      noteChange();
+    }
+    replicas.listener().onAdvanced(this);
+  }
+
+  private void endTerm() {
+    Leadership ending = leadership;
+    if (ending != null) {
+      leadership = null;
+      feeds.setTerm(0);
+      ending.end();
+    }
+  }
+
+  private void forgetSettledEntries() {
+    Log log = ledger.log();
+    boolean crowded =
+        replicas.logUsage().bytes > MAX_KEPT_BYTES_ON_NODE
+            || log.bytes(log.baseIndex(), ledger.commitIndex()) > MAX_KEPT_BYTES;
+    log.forgetThrough(crowded ? ledger.commitIndex() : feeds.settledIndex());
+  }
+
+  private static PeerMessage.Builder resignation(long term) {
+    return PeerMessage.newBuilder().setResign(Resign.newBuilder().setTerm(term));
+  }
+}

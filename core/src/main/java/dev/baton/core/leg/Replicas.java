@@ -1,0 +1,279 @@
+package dev.baton.core.leg;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.RouteTable;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.Append;
+import dev.baton.core.proto.FactsRequest;
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.ControlContent;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All replicas on a node, and the tombstones of those that have gone.
+ *
+ * <p>A replica is created only from a snapshot, never because it is missing. It is dropped only
+ * when a committed route, at least as late as its own, no longer names this node.
+ */
+public final class Replicas {
+  /** How long a commit point may wait for an entry to travel with. */
+  private static final long NEWS_DELAY_MS = 100;
+
+  private final Host host;
+  private final PartitionId control;
+  private final ReplicaListener listener;
+  private final Map<PartitionId, Replica> replicas = new HashMap<>();
+  private final Map<PartitionId, Route> tombstones = new HashMap<>();
+  private final Log.Usage logUsage = new Log.Usage();
+  private final Set<Replica> withNews = new LinkedHashSet<>();
+  private final Queue<Replica> unflushed = new ArrayDeque<>();
+  private boolean flushDue;
+
+  public Replicas(Host host, ReplicaListener listener) {
+    this.host = host;
+    this.control = PartitionId.control(host.cluster());
+    this.listener = listener;
+    host.routes().onChange(this::dropSoonIfUnneeded);
+  }
+
+  public @Nullable Replica get(PartitionId partition) {
+    return replicas.get(partition);
+  }
+
+  public List<Replica> all() {
+    return List.copyOf(replicas.values());
+  }
+
+  /** This node's copy of its cluster's control state, once it has one. */
+  public @Nullable ControlContent control() {
+    Replica replica = replicas.get(control);
+    return replica == null ? null : (ControlContent) replica.state().content();
+  }
+
+  public void replay(JournalRecord record) {
+    var partition = PartitionId.unpack(record.getPartition());
+    Replica replica = replicas.get(partition);
+    if (record.hasTombstone()) {
+      replicas.remove(partition);
+      tombstones.put(partition, record.getTombstone());
+      if (replica != null) {
+        replica.drop();
+      }
+      return;
+    }
+    if (replica == null && record.hasCheckpoint()) {
+      replica = add(record.getCheckpoint().getSnapshot());
+    }
+    // Without a replica, the record is older than a checkpoint that is still to come.
+    if (replica != null) {
+      replica.ledger().replay(record);
+    }
+  }
+
+  /** Ends recovery. Only now are records removed, as a partition may have left and come back. */
+  public void start() {
+    tombstones.forEach(
+        (partition, route) -> {
+          host.store().remove(partition, 0, Long.MAX_VALUE);
+          host.routes().offer(route);
+        });
+    for (Replica replica : all()) {
+      replica.ledger().removeExpired();
+      replica.start();
+    }
+  }
+
+  /** Lets all replicas act, now that the node knows its floors. */
+  public void onAdmitted() {
+    all().stream().filter(replica -> !replica.id().isControl()).forEach(Replica::start);
+  }
+
+  /** Creates a replica from a state, if this node has none and the partition needs it. */
+  public @Nullable Replica create(Snapshot snapshot) {
+    Route route = snapshot.getRoute();
+    PartitionId partition = Routes.partition(route);
+    Route tombstone = tombstones.get(partition);
+    host.routes().offer(route);
+    if (replicas.containsKey(partition)
+        || (tombstone != null && route.getVersion() <= tombstone.getVersion())
+        || !isNeeded(partition)) {
+      return null;
+    }
+    Replica replica = add(snapshot);
+    replica.ledger().checkpoint();
+    replica.start();
+    listener.onAdvanced(replica);
+    return replica;
+  }
+
+  public void receive(Member from, PeerMessage message) {
+    var partition = PartitionId.unpack(message.getPartition());
+    if (host.directory().participant(host.node(), partition) == null) {
+      return;
+    }
+    Replica replica = replicas.get(partition);
+    if (replica == null && message.getAppend().hasSnapshot()) {
+      replica = create(message.getAppend().getSnapshot());
+    }
+    if (replica != null) {
+      replica.receive(from, message);
+    } else {
+      answerWithoutReplica(from, partition, message);
+    }
+  }
+
+  public void onReset(int node) {
+    for (Replica replica : all()) {
+      if (Audience.isEveryone(replica.id())
+          || Routes.names(replica.route(), node)
+          || replica.follower().concerns(node)) {
+        replica.onReset(node);
+      }
+    }
+  }
+
+  /** The partitions that a checkpoint must cover. */
+  List<PartitionId> partitions() {
+    return Stream.concat(replicas.keySet().stream(), tombstones.keySet().stream()).toList();
+  }
+
+  void checkpoint(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    if (replica != null) {
+      replica.ledger().checkpoint();
+    } else {
+      Route tombstone = requireNonNull(tombstones.get(partition));
+      host.journal()
+          .append(
+              JournalRecord.newBuilder()
+                  .setPartition(partition.packed())
+                  .setTombstone(tombstone)
+                  .build());
+    }
+  }
+
+  /**
+   * Once a leg is released, all its members may come back with old disks. They would form a quorum
+   * and write on past the seal, so a node keeps out of legs below the floor that control has for
+   * it.
+   */
+  boolean admits(PartitionId partition, long leg) {
+    if (partition.isControl()) {
+      return true;
+    }
+    ControlContent state = control();
+    return state != null
+        && host.directory().participant(host.node(), partition) != null
+        && leg >= state.floor(partition);
+  }
+
+  void flushSoon(Replica replica) {
+    unflushed.add(replica);
+    if (!flushDue) {
+      flushDue = true;
+      host.scheduler().soon(this::flush);
+    }
+  }
+
+  void sendNewsLater(Replica replica) {
+    if (withNews.isEmpty()) {
+      host.scheduler().after(NEWS_DELAY_MS, this::sendNews);
+    }
+    withNews.add(replica);
+  }
+
+  Host host() {
+    return host;
+  }
+
+  ReplicaListener listener() {
+    return listener;
+  }
+
+  Log.Usage logUsage() {
+    return logUsage;
+  }
+
+  private void flush() {
+    for (Replica replica = unflushed.poll(); replica != null; replica = unflushed.poll()) {
+      replica.flush(false);
+    }
+    flushDue = false;
+  }
+
+  private void sendNews() {
+    List<Replica> due = List.copyOf(withNews);
+    withNews.clear();
+    due.forEach(replica -> replica.flush(true));
+  }
+
+  private Replica add(Snapshot snapshot) {
+    var replica = new Replica(this, snapshot);
+    replicas.put(replica.id(), replica);
+    tombstones.remove(replica.id());
+    return replica;
+  }
+
+  private void answerWithoutReplica(Member from, PartitionId partition, PeerMessage message) {
+    PeerMessage.Builder answer = PeerMessage.newBuilder().setPartition(partition.packed());
+    Route route = host.routes().get(partition);
+    if (route != null && (route.getDeleted() || route.getLeg().getNumber() > message.getLeg())) {
+      host.peers().send(from, RouteTable.message(route));
+      return;
+    }
+    Append append = message.getAppend();
+    if (message.hasAppend() && !append.hasSnapshot() && !append.getQuiet()) {
+      answer.setAck(Ack.newBuilder().setRefused(true).setBlank(true).setRound(append.getRound()));
+    } else if (message.hasVoteRequest() || message.hasLegNotice()) {
+      answer.setFactsRequest(FactsRequest.getDefaultInstance());
+    } else {
+      return;
+    }
+    host.peers().send(from, answer.build());
+  }
+
+  private boolean isNeeded(PartitionId partition) {
+    if (partition.isControl()) {
+      return partition.equals(control);
+    }
+    return Audience.isEveryone(partition)
+        || Routes.names(requireNonNull(host.routes().get(partition)), host.node());
+  }
+
+  /** A route changes in the middle of other work, and a later one may name this node again. */
+  private void dropSoonIfUnneeded(Route route) {
+    PartitionId partition = Routes.partition(route);
+    if (replicas.containsKey(partition) && !isNeeded(partition)) {
+      host.scheduler().soon(() -> dropIfUnneeded(partition));
+    }
+  }
+
+  private void dropIfUnneeded(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    if (replica != null && !isNeeded(partition)) {
+      replicas.remove(partition);
+      tombstones.put(partition, requireNonNull(host.routes().get(partition)));
+      checkpoint(partition);
+      replica.drop();
+      host.store().remove(partition, 0, Long.MAX_VALUE);
+      replica.report(Observer.Event.REPLICA_DROPPED);
+      listener.onDropped(partition);
+    }
+  }
+}

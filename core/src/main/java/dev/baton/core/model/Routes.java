@@ -1,0 +1,64 @@
+package dev.baton.core.model;
+
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Questions about legs and routes. */
+public final class Routes {
+  private Routes() {}
+
+  /** The route of a partition that has no entry yet. */
+  public static Route first(PartitionId partition, Leg leg) {
+    return Route.newBuilder()
+        .setPartition(partition.packed())
+        .setLeg(leg)
+        .setLeader(leg.getMembers(0).getNode())
+        .build();
+  }
+
+  public static PartitionId partition(Route route) {
+    return PartitionId.unpack(route.getPartition());
+  }
+
+  public static List<Integer> nodes(Leg leg) {
+    return leg.getMembersList().stream().map(Member::getNode).toList();
+  }
+
+  public static Seats seats(Leg leg) {
+    return Seats.newBuilder().setCluster(leg.getCluster()).addAllNodes(nodes(leg)).build();
+  }
+
+  /** The incarnation that a leg names for a node, if the node is a member. */
+  public static @Nullable Member member(Leg leg, int node) {
+    for (int i = 0; i < leg.getMembersCount(); i++) {
+      if (leg.getMembers(i).getNode() == node) {
+        return leg.getMembers(i);
+      }
+    }
+    return null;
+  }
+
+  public static List<Integer> formerNodes(Route route) {
+    return route.getFormerList().stream().flatMap(seats -> seats.getNodesList().stream()).toList();
+  }
+
+  /** Whether the partition needs the node: as a member, for its next leg, or for its history. */
+  public static boolean names(Route route, int node) {
+    return !route.getDeleted()
+        && (member(route.getLeg(), node) != null
+            || route.getPlanned().getNodesList().contains(node)
+            || formerNodes(route).contains(node));
+  }
+
+  public static boolean isPlannedOn(Route route, String cluster) {
+    return route.hasPlanned() && route.getPlanned().getCluster().equals(cluster);
+  }
+
+  public static boolean hasHistoryOn(Route route, String cluster) {
+    return route.getFormerList().stream().anyMatch(seats -> seats.getCluster().equals(cluster));
+  }
+}

@@ -1,0 +1,119 @@
+package dev.baton.core.node;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.control.Lifecycle;
+import dev.baton.core.control.MoveScope;
+import dev.baton.core.history.Reader;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's {@link Broker}. */
+record NodeBroker(
+    Host host,
+    Replicas replicas,
+    Calls calls,
+    CatalogCopy catalog,
+    Broker.Topics topics,
+    Reader reader,
+    Watches watches,
+    Lifecycle lifecycle)
+    implements Broker {
+
+  @Override
+  public NodeInfo self() {
+    return host.directory().selfInfo();
+  }
+
+  @Override
+  public Scheduler scheduler() {
+    return host.scheduler();
+  }
+
+  @Override
+  public List<NodeInfo> brokers() {
+    return host.directory().nodes().stream().filter(this::serves).toList();
+  }
+
+  @Override
+  public @Nullable NodeInfo node(int id) {
+    NodeInfo node = host.directory().info(id);
+    return node == null || catalog.content().isRetired(node.getCluster()) ? null : node;
+  }
+
+  @Override
+  public @Nullable Route route(PartitionId partition) {
+    return host.routes().get(partition);
+  }
+
+  @Override
+  public boolean isVacating() {
+    return MoveScope.takesEverythingFrom(catalog.content().move(), host.cluster());
+  }
+
+  @Override
+  public boolean isCutOff() {
+    List<NodeInfo> cluster = host.directory().nodesOf(host.cluster());
+    return cluster.size() > 1
+        && cluster.stream()
+            .noneMatch(node -> node.getId() != host.node() && host.directory().isUp(node.getId()));
+  }
+
+  @Override
+  public OptionalLong nextProducerId() {
+    return lifecycle.nextProducerId();
+  }
+
+  @Override
+  public void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    calls.call(partition, request, done);
+  }
+
+  @Override
+  public long endOffset(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    return replica == null ? -1 : replica.state().data().endOffset();
+  }
+
+  @Override
+  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+    reader.read(partition, offset, maxBytes, done);
+  }
+
+  @Override
+  public void readByTime(
+      PartitionId partition, long offset, long timestamp, Consumer<Reading> done) {
+    reader.readByTime(partition, offset, timestamp, done);
+  }
+
+  @Override
+  public Watch watch(PartitionId partition, Runnable listener) {
+    return watches.watch(partition, listener);
+  }
+
+  @Override
+  public void setDependentClients(int connections) {
+    host.directory()
+        .setStanding(host.directory().standing().toBuilder().setDependentClients(connections));
+  }
+
+  private boolean serves(NodeInfo node) {
+    Standing standing = host.directory().standing(node.getId());
+    return standing != null
+        && standing.getStage() == Standing.Stage.SERVING
+        && node(node.getId()) != null;
+  }
+}

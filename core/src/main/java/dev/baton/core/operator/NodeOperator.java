@@ -1,0 +1,74 @@
+package dev.baton.core.operator;
+
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.control.Founding;
+import dev.baton.core.leg.Host;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Reply;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One node's {@link Operator}. */
+public final class NodeOperator implements Operator {
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Founding founding;
+  private final Moves moves;
+  private final Retirement retirement;
+
+  public NodeOperator(Host host, CatalogCopy catalog, Founding founding) {
+    this.host = host;
+    this.catalog = catalog;
+    this.founding = founding;
+    this.moves = new Moves(host, catalog);
+    this.retirement = new Retirement(host, catalog);
+  }
+
+  @Override
+  public void init(Consumer<Reply> done) {
+    founding.init(done);
+  }
+
+  @Override
+  public RealmStatus status() {
+    return new StatusReport(host, catalog).build();
+  }
+
+  @Override
+  public void startMove(MoveRequest request, Consumer<Reply> done) {
+    moves.start(request, done);
+  }
+
+  @Override
+  public void pauseMove(Consumer<Reply> done) {
+    moves.setState(Move.State.PAUSED, done);
+  }
+
+  @Override
+  public void resumeMove(Consumer<Reply> done) {
+    moves.setState(Move.State.RUNNING, done);
+  }
+
+  @Override
+  public void cancelMove(Consumer<Reply> done) {
+    moves.setState(Move.State.CANCELLED, done);
+  }
+
+  @Override
+  public void moveBack(Consumer<Reply> done) {
+    moves.back(done);
+  }
+
+  @Override
+  public void moveStatus(Consumer<Optional<MoveStatus>> done) {
+    moves.status(done);
+  }
+
+  @Override
+  public void retire(String cluster, Consumer<Reply> done) {
+    retirement.retire(cluster, done);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.baton.core.operator;
+
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.control.Survey;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Puts together a {@link RealmStatus} from one node's routes and links. */
+final class StatusReport {
+  private static final int MAX_PROBLEMS = 100;
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Map<Integer, Integer> leads = new HashMap<>();
+  private final Map<Integer, Integer> seats = new HashMap<>();
+  private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
+  private final List<RealmStatus.Problem> degraded = new ArrayList<>();
+
+  StatusReport(Host host, CatalogCopy catalog) {
+    this.host = host;
+    this.catalog = catalog;
+  }
+
+  RealmStatus build() {
+    var stores = new LinkedHashMap<String, String>();
+    catalog
+        .content()
+        .clusters()
+        .forEach(cluster -> stores.put(cluster.getName(), cluster.getStore()));
+    host.directory()
+        .nodes()
+        .forEach(node -> stores.putIfAbsent(node.getCluster(), node.getStore()));
+    stores.keySet().stream()
+        .filter(cluster -> !catalog.content().isRetired(cluster))
+        .forEach(cluster -> Survey.control(cluster, host.routes()).forEach(this::examine));
+    Survey.of(catalog.content(), host.routes()).forEach(this::examine);
+    Collection<Topic> topics = catalog.topics();
+    return new RealmStatus(
+        host.node(),
+        stage(host.node()),
+        stores.entrySet().stream().map(entry -> cluster(entry.getKey(), entry.getValue())).toList(),
+        topics.size(),
+        topics.stream().mapToInt(Topic::getFirstLegsCount).sum(),
+        unavailable.size(),
+        degraded.size(),
+        Stream.concat(unavailable.stream(), degraded.stream()).limit(MAX_PROBLEMS).toList());
+  }
+
+  private void examine(Survey.Item item) {
+    Route route = item.route();
+    if (route.getDeleted()) {
+      return;
+    }
+    leads.merge(route.getLeader(), 1, Integer::sum);
+    var down = new ArrayList<Integer>();
+    var restarted = new ArrayList<Integer>();
+    for (Member named : route.getLeg().getMembersList()) {
+      seats.merge(named.getNode(), 1, Integer::sum);
+      Member present = host.directory().participant(named.getNode(), item.id());
+      if (!named.equals(present)) {
+        (present == null ? down : restarted).add(named.getNode());
+      }
+    }
+    String name = item.id().isControl() ? "control of " + route.getLeg().getCluster() : item.name();
+    if (!Quorum.isReached(route.getLeg(), node -> host.directory().participant(node, item.id()))) {
+      unavailable.add(noQuorum(name, down, restarted));
+    } else if (!route.getOpen() || down.contains(route.getLeader())) {
+      unavailable.add(new RealmStatus.Problem(name, "a leader is taking over", ""));
+    } else if (!down.isEmpty()) {
+      degraded.add(
+          new RealmStatus.Problem(
+              name, "nodes " + down + " are down", "start them, or add a node to their zone"));
+    } else if (!restarted.isEmpty()) {
+      degraded.add(
+          new RealmStatus.Problem(
+              name, "nodes " + restarted + " are catching up after a restart", ""));
+    } else if (route.getUnreleased()) {
+      degraded.add(new RealmStatus.Problem(name, "history is being copied or checked", ""));
+    }
+  }
+
+  private static RealmStatus.Problem noQuorum(
+      String name, List<Integer> down, List<Integer> restarted) {
+    if (down.isEmpty()) {
+      return new RealmStatus.Problem(
+          name,
+          "no quorum: most of nodes " + restarted + " have lost their disks",
+          "start them on the disks that they had");
+    }
+    String cause = "no quorum: nodes " + down + " are down";
+    return new RealmStatus.Problem(
+        name,
+        restarted.isEmpty() ? cause : cause + ", and " + restarted + " restarted without them",
+        "start nodes "
+            + down
+            + " (baton node --config FILE); if one is gone for good, start a node with its id and an empty data folder");
+  }
+
+  private RealmStatus.ClusterStatus cluster(String name, String store) {
+    boolean retired = catalog.content().isRetired(name);
+    Route control = host.routes().get(PartitionId.control(name));
+    return new RealmStatus.ClusterStatus(
+        name,
+        store,
+        retired,
+        control != null && host.directory().isUp(control.getLeader()) ? control.getLeader() : 0,
+        host.directory().nodesOf(name).stream()
+            .filter(node -> !retired || host.directory().isUp(node.getId()))
+            .map(this::node)
+            .toList());
+  }
+
+  private RealmStatus.NodeStatus node(NodeInfo node) {
+    int id = node.getId();
+    return new RealmStatus.NodeStatus(
+        id,
+        node.getZone(),
+        node.getKafkaAddress(),
+        node.getAdminAddress(),
+        stage(id),
+        leads.getOrDefault(id, 0),
+        seats.getOrDefault(id, 0));
+  }
+
+  private String stage(int node) {
+    Standing standing = host.directory().standing(node);
+    return standing == null ? "down" : standing.getStage().name().toLowerCase(Locale.ROOT);
+  }
+}

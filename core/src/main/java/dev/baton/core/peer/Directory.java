@@ -1,0 +1,169 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Standing;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that this one knows of, itself included, and how each of them stands. */
+public final class Directory {
+  private final Member self;
+  private final NodeInfo selfInfo;
+  private final Scheduler scheduler;
+  private final Observer observer;
+  private final Map<Integer, Link> links = new LinkedHashMap<>();
+  private final Set<String> retiredClusters = new HashSet<>();
+  private Standing standing = Standing.getDefaultInstance();
+  private long lastStranger;
+
+  public Directory(Member self, NodeInfo selfInfo, Scheduler scheduler, Observer observer) {
+    this.self = self;
+    this.selfInfo = selfInfo;
+    this.scheduler = scheduler;
+    this.observer = observer;
+  }
+
+  public Member self() {
+    return self;
+  }
+
+  public NodeInfo selfInfo() {
+    return selfInfo;
+  }
+
+  /** This node's own standing, which every envelope carries. */
+  public Standing standing() {
+    return standing;
+  }
+
+  public void setStanding(Standing.Builder changed) {
+    standing = changed.build();
+  }
+
+  public void markRetired(String cluster) {
+    retiredClusters.add(cluster);
+  }
+
+  /** All known nodes, alive or not, by rising id. */
+  public List<NodeInfo> nodes() {
+    return Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info))
+        .sorted(Comparator.comparingInt(NodeInfo::getId))
+        .toList();
+  }
+
+  public List<NodeInfo> nodesOf(String cluster) {
+    return nodes().stream().filter(node -> node.getCluster().equals(cluster)).toList();
+  }
+
+  public @Nullable NodeInfo info(int node) {
+    Link link = links.get(node);
+    return node == self.getNode() ? selfInfo : link == null ? null : link.info;
+  }
+
+  /** The standing of a node that is up. */
+  public @Nullable Standing standing(int node) {
+    Link link = links.get(node);
+    return node == self.getNode() ? standing : link != null && link.up ? link.standing : null;
+  }
+
+  /** Whether messages now pass both ways. */
+  public boolean isUp(int node) {
+    return standing(node) != null;
+  }
+
+  /** The node's incarnation, if it is up and may take part in the partition's legs. */
+  public @Nullable Member participant(int node, PartitionId partition) {
+    if (node == self.getNode()) {
+      return partition.isControl() || takesPart(standing) ? self : null;
+    }
+    Link link = links.get(node);
+    return link != null && link.up && (partition.isControl() || takesPart(link.standing))
+        ? link.peer
+        : null;
+  }
+
+  /** Zero for a node that is up, or not known. */
+  public long downForMs(int node) {
+    Link link = links.get(node);
+    return link == null || link.up ? 0 : scheduler.nowMs() - link.downSinceMs;
+  }
+
+  static boolean takesPart(Standing standing) {
+    return standing.getStage() == Standing.Stage.ADMITTED
+        || standing.getStage() == Standing.Stage.SERVING;
+  }
+
+  Collection<Link> links() {
+    return links.values();
+  }
+
+  @Nullable Link link(int node) {
+    return links.get(node);
+  }
+
+  /** The sender's link, or null if the sender is unknown or must not be listened to. */
+  @Nullable Link linkFor(Envelope envelope) {
+    Member from = envelope.getFrom();
+    long realm = envelope.getStanding().getRealmId();
+    if (realm != 0 && standing.getRealmId() != 0 && realm != standing.getRealmId()) {
+      return ignore(from, "it belongs to another realm");
+    }
+    if (from.getNode() == self.getNode()) {
+      return from.equals(self) ? null : ignore(from, "it has this node's id");
+    }
+    if (!envelope.hasHello()) {
+      return links.get(from.getNode());
+    }
+    NodeInfo hello = envelope.getHello();
+    Link link = links.computeIfAbsent(from.getNode(), _ -> new Link(hello, scheduler.nowMs()));
+    if (!link.info.getCluster().equals(hello.getCluster())) {
+      return ignore(from, "its id belongs to cluster " + link.info.getCluster());
+    }
+    link.info = hello;
+    return link;
+  }
+
+  @Nullable Link addIfUnknown(NodeInfo node) {
+    if (info(node.getId()) != null) {
+      return null;
+    }
+    var link = new Link(node, scheduler.nowMs());
+    links.put(node.getId(), link);
+    return link;
+  }
+
+  void setUp(Link link, boolean up) {
+    link.up = up;
+    link.downSinceMs = scheduler.nowMs();
+    observer.log("node " + link.info.getId() + " is " + (up ? "up" : "down"));
+  }
+
+  boolean isGoneForGood(Link link) {
+    return retiredClusters.contains(link.info.getCluster());
+  }
+
+  boolean knowsAddress(String address) {
+    return selfInfo.getPeerAddress().equals(address)
+        || links.values().stream().anyMatch(link -> link.info.getPeerAddress().equals(address));
+  }
+
+  private @Nullable Link ignore(Member stranger, String reason) {
+    if (stranger.getIncarnation() != lastStranger) {
+      lastStranger = stranger.getIncarnation();
+      observer.log("ignoring node " + stranger.getNode() + ": " + reason);
+    }
+    return null;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's conversation with one other node. */
+final class Link {
+  NodeInfo info;
+
+  /** The incarnation last heard from, if any. */
+  @Nullable Member peer;
+
+  /** The one before it, whose late envelopes must not pass for a restart. */
+  long previousIncarnation;
+
+  Standing standing = Standing.getDefaultInstance();
+  boolean up;
+  long downSinceMs;
+
+  /** Counted in this node's own heartbeats, so that a pause here is not taken for silence there. */
+  int silentBeats = Peers.SILENT_BEATS;
+
+  boolean hearsUs;
+  long sentSequence;
+  long receivedSequence;
+  long resets;
+  long peerResets;
+
+  final List<PeerMessage> outbox = new ArrayList<>();
+  boolean flushDue;
+
+  Link(NodeInfo info, long nowMs) {
+    this.info = info;
+    this.downSinceMs = nowMs;
+  }
+
+  boolean isHeard() {
+    return silentBeats < Peers.SILENT_BEATS;
+  }
+
+  void meet(Member incarnation) {
+    previousIncarnation = peer == null ? 0 : peer.getIncarnation();
+    peer = incarnation;
+    hearsUs = false;
+    receivedSequence = 0;
+    peerResets = 0;
+    outbox.clear();
+  }
+}

@@ -1,0 +1,232 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.port.Network;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns a network that loses and reorders into ordered links that say when they have failed.
+ *
+ * <p>Messages on a link arrive in order and at most once, and only at the incarnation that they
+ * were meant for. Whenever one may have been lost, or the peer goes down, comes up or restarts, the
+ * link is <em>reset</em> at both ends, and each part of the node sends again what it still needs.
+ * So nothing above has a retransmission timer, and an idle partition costs no messages.
+ */
+public final class Peers {
+  /** Hears from the links. A reset comes before the messages that follow it. */
+  public interface Listener {
+    void onMessage(Member from, PeerMessage message);
+
+    void onReset(int node);
+  }
+
+  public static final long HEARTBEAT_MS = 120;
+
+  /** A peer is down after this many heartbeats of silence. */
+  static final int SILENT_BEATS = 5;
+
+  private static final int BEATS_BETWEEN_GREETINGS = 3;
+  private static final int MAX_ENVELOPE_BYTES = 4 << 20;
+
+  private final Member self;
+  private final Network network;
+  private final Scheduler scheduler;
+  private final Directory directory;
+  private final List<String> seedAddresses;
+  private final Listener listener;
+  private final List<Link> unflushed = new ArrayList<>();
+  private long beats;
+
+  public Peers(
+      Directory directory,
+      List<String> seedAddresses,
+      Network network,
+      Scheduler scheduler,
+      Listener listener) {
+    this.self = directory.self();
+    this.directory = directory;
+    this.seedAddresses = seedAddresses;
+    this.network = network;
+    this.scheduler = scheduler;
+    this.listener = listener;
+  }
+
+  public void start() {
+    beat();
+  }
+
+  /** Sends to the node's present incarnation. */
+  public void send(int node, PeerMessage message) {
+    Link link = directory.link(node);
+    if (link != null && link.peer != null) {
+      link.outbox.add(message);
+      flushSoon(link);
+    }
+  }
+
+  /** Sends only if the node has not restarted, as every answer must. */
+  public void send(Member to, PeerMessage message) {
+    Link link = directory.link(to.getNode());
+    if (link != null && to.equals(link.peer)) {
+      send(to.getNode(), message);
+    }
+  }
+
+  /** Tells the peers of a change in this node's standing without waiting for a heartbeat. */
+  public void announceStanding() {
+    directory.links().stream().filter(Link::isHeard).forEach(this::flushSoon);
+  }
+
+  public void receive(Envelope envelope) {
+    Member from = envelope.getFrom();
+    Link link = directory.linkFor(envelope);
+    if (link == null || (from.getIncarnation() == link.previousIncarnation && link.isHeard())) {
+      return;
+    }
+    boolean lost = !from.equals(link.peer);
+    if (lost) {
+      link.meet(from);
+    }
+    boolean forUs = envelope.getToIncarnation() == self.getIncarnation();
+    if (forUs && envelope.getSequence() <= link.receivedSequence) {
+      return;
+    }
+    if (!link.isHeard()) {
+      flushSoon(link);
+    }
+    link.silentBeats = 0;
+    if (!forUs) {
+      update(link, lost, false);
+      return;
+    }
+    lost |= envelope.getSequence() != link.receivedSequence + 1;
+    // A node ignores most legs until it is admitted, so that counts as a loss too.
+    lost |= Directory.takesPart(link.standing) != Directory.takesPart(envelope.getStanding());
+    boolean resetByPeer = envelope.getResets() != link.peerResets;
+    link.receivedSequence = envelope.getSequence();
+    link.peerResets = envelope.getResets();
+    link.hearsUs = envelope.getHearsYou();
+    link.standing = envelope.getStanding();
+    update(link, lost, resetByPeer);
+    for (PeerMessage message : envelope.getMessagesList()) {
+      if (message.hasIntroduction()) {
+        introduce(message.getIntroduction());
+      } else {
+        listener.onMessage(from, message);
+      }
+    }
+  }
+
+  public void connectionLost(Member peer) {
+    Link link = directory.link(peer.getNode());
+    if (link != null && peer.equals(link.peer)) {
+      link.silentBeats = SILENT_BEATS;
+      update(link, false, false);
+    }
+  }
+
+  /** Learns of a node by hearsay, and greets it. */
+  public void introduce(NodeInfo node) {
+    Link link = directory.addIfUnknown(node);
+    if (link != null) {
+      flushSoon(link);
+    }
+  }
+
+  private void update(Link link, boolean lost, boolean resetByPeer) {
+    boolean up = link.isHeard() && link.hearsUs;
+    if (up != link.up) {
+      directory.setUp(link, up);
+      lost = true;
+    }
+    if (lost) {
+      link.resets++;
+      flushSoon(link);
+    }
+    if (lost || resetByPeer) {
+      if (up) {
+        introduceOthersTo(link);
+      }
+      listener.onReset(link.info.getId());
+    }
+  }
+
+  private void introduceOthersTo(Link link) {
+    for (Link other : directory.links()) {
+      if (other.isHeard() && other != link) {
+        send(link.info.getId(), PeerMessage.newBuilder().setIntroduction(other.info).build());
+      }
+    }
+  }
+
+  private void beat() {
+    boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
+    for (Link link : List.copyOf(directory.links())) {
+      if (link.isHeard()) {
+        link.silentBeats++;
+        update(link, false, false);
+      }
+      if (link.isHeard() || (greet && !directory.isGoneForGood(link))) {
+        flushSoon(link);
+      }
+    }
+    if (greet) {
+      for (String address : seedAddresses) {
+        if (!directory.knowsAddress(address)) {
+          network.send(address, header().setHello(directory.selfInfo()).build());
+        }
+      }
+    }
+    scheduler.after(HEARTBEAT_MS, this::beat);
+  }
+
+  private void flushSoon(Link link) {
+    if (!link.flushDue) {
+      link.flushDue = true;
+      if (unflushed.isEmpty()) {
+        scheduler.soon(this::flush);
+      }
+      unflushed.add(link);
+    }
+  }
+
+  private void flush() {
+    List<Link> links = List.copyOf(unflushed);
+    unflushed.clear();
+    for (Link link : links) {
+      link.flushDue = false;
+      Envelope.Builder envelope = envelopeFor(link);
+      long bytes = 0;
+      for (PeerMessage message : link.outbox) {
+        if (bytes > MAX_ENVELOPE_BYTES) {
+          network.send(link.info.getPeerAddress(), envelope.build());
+          envelope = envelopeFor(link);
+          bytes = 0;
+        }
+        envelope.addMessages(message);
+        bytes += message.getSerializedSize();
+      }
+      link.outbox.clear();
+      network.send(link.info.getPeerAddress(), envelope.build());
+    }
+  }
+
+  private Envelope.Builder envelopeFor(Link link) {
+    Envelope.Builder envelope =
+        header()
+            .setToIncarnation(link.peer == null ? 0 : link.peer.getIncarnation())
+            .setSequence(++link.sentSequence)
+            .setResets(link.resets)
+            .setHearsYou(link.isHeard());
+    return link.up ? envelope : envelope.setHello(directory.selfInfo());
+  }
+
+  private Envelope.Builder header() {
+    return Envelope.newBuilder().setFrom(self).setStanding(directory.standing());
+  }
+}

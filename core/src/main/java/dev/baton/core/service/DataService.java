@@ -1,0 +1,93 @@
+package dev.baton.core.service;
+
+import dev.baton.core.call.Service;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Fence;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.state.CommitTable;
+import dev.baton.core.state.DataContent;
+import java.util.function.Consumer;
+
+/** Serves a user's partition: records, offsets and groups' commits. */
+public final class DataService implements Service {
+  private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
+
+  private final Replica replica;
+  private final Leadership term;
+  private final LogService log;
+  private final Retention retention;
+  private final Overtakers overtakers;
+
+  public DataService(Host host, Replica replica, Leadership term, Retention retention) {
+    this.replica = replica;
+    this.term = term;
+    this.retention = retention;
+    this.log = new LogService(term);
+    this.overtakers = new Overtakers(host, replica.id(), term, this::append);
+  }
+
+  @Override
+  public void handle(Request request, Consumer<Reply> done) {
+    if (request.getWrite().hasRecords()) {
+      produce(request.getWrite().getRecords(), done);
+    } else if (request.hasBarrier()) {
+      term.barrier(reply -> done.accept(Replies.isOk(reply) ? withBounds(reply) : reply));
+    } else if (request.hasReadCommit()) {
+      readCommit(request.getReadCommit(), done);
+    } else {
+      log.handle(request, done);
+    }
+  }
+
+  private void produce(Records records, Consumer<Reply> done) {
+    if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
+      done.accept(Replies.of(Status.OVERLOADED, "the partition's members cannot keep up"));
+    } else {
+      append(records, done);
+    }
+  }
+
+  private void append(Records records, Consumer<Reply> done) {
+    term.propose(
+        Entry.newBuilder().setRecords(retention.stamp(records)),
+        reply -> {
+          overtakers.answerOrPark(records, reply, done);
+          retention.onAppended();
+        });
+  }
+
+  private Reply withBounds(Reply reply) {
+    DataContent data = replica.state().data();
+    return reply.toBuilder().setStartOffset(data.startOffset()).setOffset(data.endOffset()).build();
+  }
+
+  /** After this read, no earlier coordinator's commit can land and contradict it. */
+  private void readCommit(Request.ReadCommit read, Consumer<Reply> done) {
+    Fence fence = read.getFence();
+    Consumer<Reply> answer =
+        reply -> {
+          CommitTable commits = replica.state().data().commits();
+          Commit commit = commits.of(read.getGroup());
+          if (!Replies.isOk(reply)) {
+            done.accept(reply);
+          } else if (commits.fence(fence.getShard()) > fence.getShardEpoch()) {
+            done.accept(Replies.of(Status.FENCED));
+          } else {
+            done.accept(commit == null ? Replies.OK : Reply.newBuilder().setCommit(commit).build());
+          }
+        };
+    if (replica.state().data().commits().fence(fence.getShard()) < fence.getShardEpoch()) {
+      term.propose(Entry.newBuilder().setFence(fence), answer);
+    } else {
+      term.barrier(answer);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.baton.core.service;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Parks batches that have overtaken their predecessors, and appends them again once those are in.
+ *
+ * <p>This happens whenever a client turns to a new leader while its earlier batches are still being
+ * forwarded. Told "out of sequence", most clients would start a new epoch and store a batch twice.
+ */
+final class Overtakers {
+  private static final long PARK_MS = 500;
+  private static final int MAX_PARKED_PER_PRODUCER = 16;
+
+  /** A gap this old is real. The client has dropped a batch, and needs to hear so to recover. */
+  private static final long REAL_GAP_MS = 10_000;
+
+  private record Parked(Records records, Consumer<Reply> done, Scheduler.Timer timeout) {}
+
+  private record Gap(long sinceMs, Map<Long, Parked> parked) {}
+
+  private final Host host;
+  private final PartitionId partition;
+  private final BiConsumer<Records, Consumer<Reply>> append;
+  private final Map<Long, Gap> gaps = new LinkedHashMap<>();
+  private long lastTicket;
+
+  Overtakers(
+      Host host,
+      PartitionId partition,
+      Leadership term,
+      BiConsumer<Records, Consumer<Reply>> append) {
+    this.host = host;
+    this.partition = partition;
+    this.append = append;
+    // An ended term refuses each of them, which sends it on to the next leader.
+    term.whenEnded(() -> List.copyOf(gaps.keySet()).forEach(this::unpark));
+  }
+
+  void answerOrPark(Records records, Reply reply, Consumer<Reply> done) {
+    if (reply.getStatus() == Status.SEQUENCE_GAP) {
+      park(records, reply, done);
+      return;
+    }
+    done.accept(reply);
+    if (!gaps.isEmpty() && Replies.isOk(reply) && records.hasProducerId()) {
+      unpark(records.getProducerId());
+    }
+  }
+
+  private void park(Records records, Reply gapReply, Consumer<Reply> done) {
+    long nowMs = host.scheduler().nowMs();
+    Gap gap =
+        gaps.computeIfAbsent(records.getProducerId(), _ -> new Gap(nowMs, new LinkedHashMap<>()));
+    if (nowMs - gap.sinceMs() > REAL_GAP_MS) {
+      done.accept(Replies.of(Status.OUT_OF_SEQUENCE, gapReply.getReason()));
+    } else if (gap.parked().size() == MAX_PARKED_PER_PRODUCER) {
+      done.accept(gapReply);
+    } else {
+      host.observer().on(Observer.Event.BATCH_PARKED, partition);
+      long ticket = ++lastTicket;
+      Runnable giveUp =
+          () -> {
+            gap.parked().remove(ticket);
+            done.accept(gapReply);
+          };
+      gap.parked().put(ticket, new Parked(records, done, host.scheduler().after(PARK_MS, giveUp)));
+    }
+  }
+
+  private void unpark(long producer) {
+    Gap gap = gaps.remove(producer);
+    if (gap != null) {
+      gap.parked().values().stream()
+          .sorted(Comparator.comparingInt(parked -> parked.records().getFirstSequence()))
+          .forEach(
+              parked -> {
+                parked.timeout().cancel();
+                append.accept(parked.records(), parked.done());
+              });
+    }
+  }
+}

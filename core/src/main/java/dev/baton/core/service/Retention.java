@@ -1,0 +1,128 @@
+package dev.baton.core.service;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.ChunkOrBuilder;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Trim;
+import dev.baton.core.state.Chunks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's care of its topic's retention. Only a committed Trim expires records, so replicas
+ * never disagree on what is kept, and the only timer is for the moment when the oldest chunk
+ * expires.
+ */
+public final class Retention {
+  private static final long MAX_CHUNK_BYTES = 16 << 20;
+  private static final long MIN_CHUNK_BYTES = 16 << 10;
+
+  /** Whole chunks expire, so a partition keeps up to about this share more than it must. */
+  private static final int CHUNKS_PER_RETENTION = 8;
+
+  /** Long waits are taken in steps, in case the wall clock is set meanwhile. */
+  private static final long MAX_WAIT_MS = 3_600_000;
+
+  private final Host host;
+  private final Replica replica;
+  private final Leadership term;
+  private long keepMs = Long.MAX_VALUE;
+  private long keepBytes = Long.MAX_VALUE;
+  private Scheduler.@Nullable Timer expiry;
+  private boolean trimming;
+
+  public Retention(Host host, Replica replica, Leadership term) {
+    this.host = host;
+    this.replica = replica;
+    this.term = term;
+    term.whenEnded(this::cancelExpiry);
+  }
+
+  /** Until this is called, everything is kept. */
+  public void configure(Topic topic) {
+    long ms = orForEver(TopicSetting.RETENTION_MS.of(topic));
+    long bytes = orForEver(TopicSetting.RETENTION_BYTES.of(topic));
+    if (ms != keepMs || bytes != keepBytes) {
+      keepMs = ms;
+      keepBytes = bytes;
+      enforce();
+    }
+  }
+
+  /** Adds what the leader decides: the time of the append, and whether a new chunk begins. */
+  Records.Builder stamp(Records records) {
+    long nowMs = host.scheduler().wallClockMs();
+    Records.Builder stamped = records.toBuilder().setAppendTimeMs(nowMs);
+    ChunkOrBuilder open = chunks().open();
+    if (open != null
+        && (open.getBytes()
+                >= Math.clamp(keepBytes / CHUNKS_PER_RETENTION, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)
+            || nowMs - open.getFirstAppendMs() > Math.max(keepMs / CHUNKS_PER_RETENTION, 1_000))) {
+      stamped.setClosesChunk(open.getFirstOffset());
+    }
+    return stamped;
+  }
+
+  void onAppended() {
+    ChunkOrBuilder oldest = chunks().first();
+    if (oldest != null
+        && ((expiry == null && keepMs != Long.MAX_VALUE) || isSurplus(oldest, chunks().bytes()))) {
+      enforce();
+    }
+  }
+
+  private void enforce() {
+    cancelExpiry();
+    if (trimming || !term.takesWrites()) {
+      return;
+    }
+    long nowMs = host.scheduler().wallClockMs();
+    long bytes = chunks().bytes();
+    long trimBefore = 0;
+    for (Chunk chunk : chunks().all()) {
+      long ageMs = Math.max(nowMs - chunk.getLastAppendMs(), 0);
+      if (ageMs < keepMs && !isSurplus(chunk, bytes)) {
+        if (trimBefore == 0 && keepMs != Long.MAX_VALUE) {
+          expiry = host.scheduler().after(Math.min(keepMs - ageMs, MAX_WAIT_MS), this::enforce);
+        }
+        break;
+      }
+      bytes -= chunk.getBytes();
+      trimBefore = chunk.getEndOffset();
+    }
+    if (trimBefore > 0) {
+      trimming = true;
+      term.propose(
+          Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(trimBefore)),
+          _ -> {
+            trimming = false;
+            enforce();
+          });
+    }
+  }
+
+  private boolean isSurplus(ChunkOrBuilder oldest, long totalBytes) {
+    return oldest.getClosed() && totalBytes - oldest.getBytes() >= keepBytes;
+  }
+
+  private Chunks chunks() {
+    return replica.state().data().chunks();
+  }
+
+  private void cancelExpiry() {
+    if (expiry != null) {
+      expiry.cancel();
+      expiry = null;
+    }
+  }
+
+  private static long orForEver(long limit) {
+    return limit < 0 ? Long.MAX_VALUE : limit;
+  }
+}

@@ -1,0 +1,91 @@
+package dev.baton.core.service;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Starts the right service whenever this node begins to lead a partition. */
+public final class Services {
+  private final Host host;
+  private final Calls calls;
+  private final CatalogCopy catalog;
+  private final Broker broker;
+  private final GroupShard.CoordinatorFactory coordinators;
+  private final Map<PartitionId, Retention> retentions = new LinkedHashMap<>();
+  private final List<Runnable> awaitingCatalog = new ArrayList<>();
+  private boolean catalogIsCurrent;
+
+  public Services(
+      Host host,
+      Calls calls,
+      CatalogCopy catalog,
+      Broker broker,
+      GroupShard.CoordinatorFactory coordinators) {
+    this.host = host;
+    this.calls = calls;
+    this.catalog = catalog;
+    this.broker = broker;
+    this.coordinators = coordinators;
+  }
+
+  public void onLeading(Replica replica, Leadership term) {
+    PartitionId partition = replica.id();
+    if (partition.isData()) {
+      var retention = new Retention(host, replica, term);
+      retentions.put(partition, retention);
+      term.whenEnded(() -> retentions.remove(partition));
+      configure(partition, retention);
+      calls.serve(partition, term, new DataService(host, replica, term, retention));
+    } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {
+      calls.serve(partition, term, new LogService(term));
+    } else if (catalogIsCurrent) {
+      openShard(replica, term);
+    } else {
+      awaitingCatalog.add(() -> openShard(replica, term));
+    }
+  }
+
+  /**
+   * An old copy of the catalog could expire records by an old config, or hide a topic from its
+   * groups. So retention and coordinators wait until the node has checked its copy.
+   */
+  public void onCatalogCurrent() {
+    catalogIsCurrent = true;
+    awaitingCatalog.forEach(Runnable::run);
+    awaitingCatalog.clear();
+    onCatalogChanged();
+  }
+
+  public void onCatalogChanged() {
+    retentions.forEach(this::configure);
+  }
+
+  private void configure(PartitionId partition, Retention retention) {
+    Topic topic = catalog.topic(partition.topic());
+    if (catalogIsCurrent && topic != null) {
+      retention.configure(topic);
+    }
+  }
+
+  private void openShard(Replica replica, Leadership term) {
+    term.barrier(
+        reply -> {
+          if (Replies.isOk(reply)) {
+            var service = new ShardService(host, replica, term, broker);
+            service.open(coordinators);
+            calls.serve(replica.id(), term, service);
+          }
+        });
+  }
+}

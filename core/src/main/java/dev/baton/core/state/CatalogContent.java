@@ -1,0 +1,185 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.CatalogState;
+import dev.baton.core.proto.Cluster;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.proto.Status;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The state of the realm's catalog: topics, clusters and the latest move. */
+public final class CatalogContent implements Content {
+  /** A cluster's number is the top of its producer ids, which leaves it this many values. */
+  public static final int MAX_CLUSTERS = 1 << 11;
+
+  private final long realmId;
+  private final TopicTable topics;
+  private final Map<String, Cluster> clusters = new LinkedHashMap<>();
+  private final Map<Integer, String> nodeClusters;
+  private long version;
+  private String home;
+  private Move move;
+
+  CatalogContent(CatalogState state) {
+    realmId = state.getRealmId();
+    topics = new TopicTable(state);
+    state.getClustersList().forEach(cluster -> clusters.put(cluster.getName(), cluster));
+    nodeClusters = new TreeMap<>(state.getNodeClustersMap());
+    version = state.getVersion();
+    home = state.getHome();
+    move = state.getMove();
+  }
+
+  /** The catalog of a node that has no copy yet. */
+  public static CatalogContent empty() {
+    return new CatalogContent(CatalogState.getDefaultInstance());
+  }
+
+  public long realmId() {
+    return realmId;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  public TopicTable topics() {
+    return topics;
+  }
+
+  public Collection<Cluster> clusters() {
+    return Collections.unmodifiableCollection(clusters.values());
+  }
+
+  public boolean isRetired(String name) {
+    Cluster cluster = clusters.get(name);
+    return cluster != null && cluster.getRetired();
+  }
+
+  public boolean isEnlisted(NodeInfo node) {
+    return node.getCluster().equals(nodeClusters.get(node.getId()));
+  }
+
+  /** The cluster on which new topics start. */
+  public String home() {
+    return home;
+  }
+
+  /** The latest move. Its id is zero if there has been none. */
+  public Move move() {
+    return move;
+  }
+
+  Reply apply(CatalogChange change) {
+    version++;
+    return switch (change.getChangeCase()) {
+      case CREATE_TOPIC ->
+          unlessRetired(
+              change.getCreateTopic().getFirstLegs(0),
+              () -> topics.create(change.getCreateTopic()));
+      case GROW_TOPIC ->
+          unlessRetired(
+              change.getGrowTopic().getFirstLegs(0), () -> topics.grow(change.getGrowTopic()));
+      case CONFIGURE_TOPIC -> topics.configure(change.getConfigureTopic());
+      case DELETE_TOPIC -> topics.delete(change.getDeleteTopic());
+      case PURGE_TOPIC -> topics.purge(change.getPurgeTopic());
+      case JOIN -> join(change.getJoin());
+      case ENLIST -> enlist(change.getEnlist());
+      case SET_MOVE -> setMove(change.getSetMove());
+      case RETIRE -> retire(change.getRetire());
+      case CHANGE_NOT_SET -> throw new IllegalStateException("a catalog change of an unknown kind");
+    };
+  }
+
+  @Override
+  public void writeTo(Snapshot.Builder snapshot) {
+    var state =
+        CatalogState.newBuilder()
+            .setRealmId(realmId)
+            .setVersion(version)
+            .addAllClusters(clusters.values())
+            .putAllNodeClusters(nodeClusters)
+            .setHome(home)
+            .setMove(move);
+    topics.writeTo(state);
+    snapshot.setCatalog(state);
+  }
+
+  private Reply unlessRetired(Leg leg, Supplier<Reply> change) {
+    return isRetired(leg.getCluster())
+        ? Replies.of(Status.NOT_YET, "cluster " + leg.getCluster() + " has just retired")
+        : change.get();
+  }
+
+  private Reply join(Cluster joining) {
+    PartitionId control = PartitionId.control(joining.getName());
+    for (Cluster cluster : clusters.values()) {
+      if (PartitionId.control(cluster.getName()).equals(control)) {
+        return cluster.getNonce() == joining.getNonce()
+            ? Reply.newBuilder().setAssigned(cluster.getNumber()).build()
+            : Replies.refused(
+                "the realm already has a cluster named "
+                    + cluster.getName()
+                    + "; pick another name");
+      }
+    }
+    int number = clusters.size();
+    if (number == MAX_CLUSTERS) {
+      return Replies.refused("a realm has at most " + MAX_CLUSTERS + " clusters in its life");
+    }
+    clusters.put(joining.getName(), joining.toBuilder().setNumber(number).build());
+    return Reply.newBuilder().setAssigned(number).build();
+  }
+
+  private Reply enlist(CatalogChange.Enlist enlist) {
+    String owner = nodeClusters.computeIfAbsent(enlist.getNode(), _ -> enlist.getCluster());
+    return owner.equals(enlist.getCluster())
+        ? Replies.OK
+        : Replies.refused("node id " + enlist.getNode() + " belongs to cluster " + owner);
+  }
+
+  private Reply setMove(CatalogChange.SetMove change) {
+    Move next = change.getMove();
+    if (next.getNonce() == move.getNonce()) {
+      return Replies.OK;
+    }
+    if (change.getReplacesId() != move.getId()) {
+      return Replies.refused("someone else has just changed the move; look at its status first");
+    }
+    for (String name : List.of(next.getFrom(), next.getTo())) {
+      if (!clusters.containsKey(name)) {
+        return Replies.refused(
+            "no cluster is named " + name + "; the realm has " + clusters.keySet());
+      }
+      if (isRetired(name)) {
+        return Replies.refused("cluster " + name + " is retired");
+      }
+    }
+    move = next;
+    if (move.getTopicsCount() == 0) {
+      home = move.getState() == Move.State.CANCELLED ? move.getFrom() : move.getTo();
+    }
+    return Replies.OK;
+  }
+
+  private Reply retire(CatalogChange.Retire retire) {
+    if (!isRetired(retire.getCluster()) && retire.getCheckedVersion() != version - 1) {
+      return Replies.of(Status.NOT_YET, "the catalog changed during the check");
+    }
+    clusters.computeIfPresent(
+        retire.getCluster(), (_, cluster) -> cluster.toBuilder().setRetired(true).build());
+    return Replies.OK;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.Fence;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Token;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The groups' committed offsets on one partition, and the fences against old coordinators. */
+public final class CommitTable {
+  private static final Comparator<Token> TOKEN_ORDER =
+      Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
+
+  private final Map<String, Commit> byGroup = new LinkedHashMap<>();
+  private final Map<Integer, Integer> fenceByShard = new TreeMap<>();
+
+  CommitTable(List<Commit> commits, List<Fence> fences) {
+    commits.forEach(commit -> byGroup.put(commit.getGroup(), commit));
+    fences.forEach(fence -> fenceByShard.put(fence.getShard(), fence.getShardEpoch()));
+  }
+
+  public @Nullable Commit of(String group) {
+    return byGroup.get(group);
+  }
+
+  /** The lowest epoch of the shard that may still commit. */
+  public int fence(int shard) {
+    return fenceByShard.getOrDefault(shard, 0);
+  }
+
+  Reply commit(Commit commit) {
+    Token token = commit.getToken();
+    Commit stored = byGroup.get(commit.getGroup());
+    int order = stored == null ? 1 : TOKEN_ORDER.compare(token, stored.getToken());
+    if (order <= 0) {
+      return order == 0 ? Replies.OK : Replies.of(Status.SUPERSEDED);
+    }
+    if (token.getShardEpoch() < fence(token.getShard())) {
+      return Replies.of(Status.FENCED);
+    }
+    if (stored != null && commit.getForbidRewind() && rewinds(commit, stored)) {
+      return Replies.of(Status.REWIND);
+    }
+    fenceByShard.put(token.getShard(), token.getShardEpoch());
+    byGroup.put(commit.getGroup(), commit);
+    return Replies.OK;
+  }
+
+  Reply raise(Fence fence) {
+    fenceByShard.merge(fence.getShard(), fence.getShardEpoch(), Math::max);
+    return Replies.OK;
+  }
+
+  void writeTo(DataState.Builder state) {
+    state.addAllCommits(byGroup.values());
+    fenceByShard.forEach(
+        (shard, epoch) -> state.addFences(Fence.newBuilder().setShard(shard).setShardEpoch(epoch)));
+  }
+
+  private static boolean rewinds(Commit commit, Commit stored) {
+    return commit.getCommitter() != 0
+        && commit.getCommitter() == stored.getCommitter()
+        && commit.getGroupCreation() == stored.getGroupCreation()
+        && commit.hasOffset()
+        && commit.getOffset() < stored.getOffset();
+  }
+}

@@ -1,0 +1,18 @@
+package dev.baton.core.state;
+
+import dev.baton.core.proto.Snapshot;
+
+/** The part of a partition's state that depends on its kind. */
+public sealed interface Content permits DataContent, KeyedContent, CatalogContent, ControlContent {
+  void writeTo(Snapshot.Builder snapshot);
+
+  static Content of(Snapshot snapshot) {
+    return switch (snapshot.getContentCase()) {
+      case DATA -> new DataContent(snapshot.getData());
+      case KEYED -> new KeyedContent(snapshot.getKeyed());
+      case CATALOG -> new CatalogContent(snapshot.getCatalog());
+      case CONTROL -> new ControlContent(snapshot.getControl());
+      case CONTENT_NOT_SET -> throw new IllegalStateException("a snapshot of an unknown kind");
+    };
+  }
+}

@@ -1,0 +1,77 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.ControlChange;
+import dev.baton.core.proto.ControlState;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Snapshot;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The state of a cluster's control partition: its nodes, floors and producer id blocks. */
+public final class ControlContent implements Content {
+  private final long realmId;
+  private final int clusterNumber;
+  private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
+  private final Map<PartitionId, Long> floors = new HashMap<>();
+  private long nextProducerBlock;
+
+  ControlContent(ControlState state) {
+    realmId = state.getRealmId();
+    clusterNumber = state.getClusterNumber();
+    state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
+    state
+        .getFloorsMap()
+        .forEach((partition, leg) -> floors.put(PartitionId.unpack(partition), leg));
+    nextProducerBlock = state.getNextProducerBlock();
+  }
+
+  public long realmId() {
+    return realmId;
+  }
+
+  public int clusterNumber() {
+    return clusterNumber;
+  }
+
+  public Collection<NodeInfo> nodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  /** The lowest leg of a partition in which this cluster's nodes may take part. */
+  public long floor(PartitionId partition) {
+    return floors.getOrDefault(partition, 0L);
+  }
+
+  Reply apply(ControlChange change) {
+    return switch (change.getChangeCase()) {
+      case REGISTER -> {
+        nodes.put(change.getRegister().getId(), change.getRegister());
+        yield Reply.newBuilder().setAssigned(nextProducerBlock++).build();
+      }
+      case RAISE_FLOOR -> {
+        ControlChange.Floor floor = change.getRaiseFloor();
+        floors.merge(PartitionId.unpack(floor.getPartition()), floor.getLeg(), Math::max);
+        yield Replies.OK;
+      }
+      case CHANGE_NOT_SET -> throw new IllegalStateException("a control change of an unknown kind");
+    };
+  }
+
+  @Override
+  public void writeTo(Snapshot.Builder snapshot) {
+    var state =
+        ControlState.newBuilder()
+            .setRealmId(realmId)
+            .setClusterNumber(clusterNumber)
+            .addAllNodes(nodes.values())
+            .setNextProducerBlock(nextProducerBlock);
+    floors.forEach((partition, leg) -> state.putFloors(partition.packed(), leg));
+    snapshot.setControl(state);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.baton.core.state;
+
+import static dev.baton.core.model.Invariants.check;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seal;
+import dev.baton.core.proto.Snapshot;
+import java.util.function.Consumer;
+
+/** Everything that moves with a partition, as of one committed entry. */
+public final class PartitionState {
+  private final Content content;
+  private final TermHistory terms;
+  private Route route;
+  private long index;
+
+  public PartitionState(Snapshot snapshot) {
+    content = Content.of(snapshot);
+    terms = new TermHistory(snapshot);
+    route = snapshot.getRoute();
+    index = snapshot.getIndex();
+  }
+
+  public Snapshot snapshot() {
+    var snapshot = Snapshot.newBuilder().setIndex(index).setRoute(route);
+    terms.writeTo(snapshot);
+    content.writeTo(snapshot);
+    return snapshot.build();
+  }
+
+  public long index() {
+    return index;
+  }
+
+  public Ballot ballot() {
+    return terms.last();
+  }
+
+  public Route route() {
+    return route;
+  }
+
+  public Content content() {
+    return content;
+  }
+
+  public DataContent data() {
+    return (DataContent) content;
+  }
+
+  /** Folds in the next entry. Records that get offsets go to {@code appended}. */
+  public Reply apply(Entry entry, Consumer<Batch> appended) {
+    check(entry.getLeg() == route.getLeg().getNumber(), "an entry belongs to the open leg", route);
+    check(!route.getDeleted(), "nothing follows a final seal", route);
+    terms.add(++index, entry);
+    return switch (entry.getBodyCase()) {
+      case RECORDS -> data().append(entry.getRecords(), route.getLeaderEpoch(), appended);
+      case COMMIT -> data().commits().commit(entry.getCommit());
+      case FENCE -> data().commits().raise(entry.getFence());
+      case TRIM -> data().trim(entry.getTrim().getBeforeOffset());
+      case KEYED_WRITE -> ((KeyedContent) content).write(entry.getKeyedWrite());
+      case CATALOG_CHANGE -> ((CatalogContent) content).apply(entry.getCatalogChange());
+      case CONTROL_CHANGE -> ((ControlContent) content).apply(entry.getControlChange());
+      case OPEN -> reroute(RouteFold.open(route, entry.getOpen(), entry.getTerm()));
+      case PLAN -> plan(entry.getPlan());
+      case SEAL -> seal(entry.getSeal());
+      case RELEASE -> release();
+      case NO_OP, BODY_NOT_SET -> throw new IllegalStateException("cannot fold " + entry);
+    };
+  }
+
+  private Reply plan(Plan plan) {
+    return RouteFold.admits(route, plan)
+        ? reroute(RouteFold.plan(route, plan))
+        : Replies.refused("a later plan has overtaken this one");
+  }
+
+  private Reply seal(Seal seal) {
+    Route.Builder next = RouteFold.seal(route, seal);
+    if (content instanceof DataContent data) {
+      next.setSealOffset(data.endOffset());
+      // Only closed chunks are verified, and all that earlier members hold must be.
+      if (next.getFormerCount() > 0) {
+        data.chunks().closeLast();
+      }
+    }
+    return reroute(next);
+  }
+
+  private Reply release() {
+    terms.forgetBefore(route.getLeg().getNumber());
+    return reroute(RouteFold.release(route));
+  }
+
+  private Reply reroute(Route.Builder next) {
+    route = next.setVersion(index).build();
+    return Replies.OK;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.baton.core.state;
+
+import static dev.baton.core.model.Invariants.check;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Open;
+import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seal;
+import dev.baton.core.proto.Seats;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * How entries change who keeps a partition. The handoff's phases are read from the result.
+ *
+ * <pre>
+ * planned    --Plan-->     shadowing   route.planned names the target
+ * shadowing  --Plan-->     planned     a plan with no target cancels
+ * shadowing  --Seal-->     sealed      the target is route.leg, and the source is route.former
+ * sealed     --Open-->     draining    route.open
+ * draining   --Release-->  released    route.former is empty
+ * </pre>
+ */
+final class RouteFold {
+  private RouteFold() {}
+
+  /** The seal has already given the first leader its epoch. Each elected one takes the next. */
+  static Route.Builder open(Route route, Open open, long term) {
+    int epoch = route.getLeaderEpoch() + (term == Ballot.FIRST_TERM ? 0 : 1);
+    return route.toBuilder().setOpen(true).setLeader(open.getLeader()).setLeaderEpoch(epoch);
+  }
+
+  static boolean admits(Route route, Plan plan) {
+    return plan.getMoveId() >= route.getMoveId()
+        && plan.getPlacementVersion() == route.getPlacementVersion();
+  }
+
+  static Route.Builder plan(Route route, Plan plan) {
+    Route.Builder next =
+        route.toBuilder()
+            .setMoveId(plan.getMoveId())
+            .setPlacementVersion(route.getPlacementVersion() + 1);
+    return plan.hasTarget() ? next.setPlanned(plan.getTarget()) : next.clearPlanned();
+  }
+
+  static Route.Builder seal(Route route, Seal seal) {
+    Route.Builder next = route.toBuilder();
+    if (!seal.hasNext()) {
+      return next.setDeleted(true).clearPlanned().clearFormer();
+    }
+    Leg leg = seal.getNext();
+    check(leg.getNumber() == route.getLeg().getNumber() + 1, "legs are numbered in order", leg);
+    // Anything else is a renewal, which leaves a plan waiting.
+    if (Routes.seats(leg).equals(route.getPlanned())) {
+      next.clearPlanned().setPlacementVersion(route.getPlacementVersion() + 1);
+    }
+    return next.setLeg(leg)
+        .setLeader(leg.getMembers(0).getNode())
+        .setLeaderEpoch(route.getLeaderEpoch() + 1)
+        .setOpen(false)
+        .setUnreleased(true)
+        .clearFormer()
+        .addAllFormer(formerAfter(route, leg));
+  }
+
+  static Route.Builder release(Route route) {
+    return route.toBuilder().setUnreleased(false).clearFormer();
+  }
+
+  /** The latest members come first, since they are the likeliest to be alive and whole. */
+  private static List<Seats> formerAfter(Route route, Leg next) {
+    var holders = new ArrayList<>(route.getFormerList());
+    holders.addFirst(Routes.seats(route.getLeg()));
+    var byCluster = new LinkedHashMap<String, Seats.Builder>();
+    for (Seats seats : holders) {
+      for (int node : seats.getNodesList()) {
+        if (Routes.member(next, node) == null) {
+          byCluster
+              .computeIfAbsent(seats.getCluster(), name -> Seats.newBuilder().setCluster(name))
+              .addNodes(node);
+        }
+      }
+    }
+    return byCluster.values().stream().map(Seats.Builder::build).toList();
+  }
+}

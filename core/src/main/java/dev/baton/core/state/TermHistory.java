@@ -1,0 +1,59 @@
+package dev.baton.core.state;
+
+import static dev.baton.core.model.Invariants.check;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Which term wrote each committed index, so that a snapshot shows which of a tail committed. */
+public final class TermHistory {
+  private final List<Snapshot.TermStart> starts;
+  private Ballot last;
+
+  public TermHistory(Snapshot snapshot) {
+    starts = new ArrayList<>(snapshot.getTermsList());
+    last = starts.isEmpty() ? Ballot.NONE : ballot(starts.getLast());
+  }
+
+  /** The ballot of a committed index, or {@link Ballot#NONE} if it is no longer known. */
+  public Ballot at(long index) {
+    for (Snapshot.TermStart start : starts.reversed()) {
+      if (start.getIndex() <= index) {
+        return ballot(start);
+      }
+    }
+    return Ballot.NONE;
+  }
+
+  Ballot last() {
+    return last;
+  }
+
+  void add(long index, Entry entry) {
+    if (entry.getLeg() != last.leg() || entry.getTerm() != last.term()) {
+      check(Ballot.of(entry).compareTo(last) > 0, "ballots rise along a log", entry);
+      last = Ballot.of(entry);
+      starts.add(
+          Snapshot.TermStart.newBuilder()
+              .setLeg(last.leg())
+              .setTerm(last.term())
+              .setIndex(index)
+              .build());
+    }
+  }
+
+  void forgetBefore(long leg) {
+    starts.removeIf(start -> start.getLeg() < leg);
+  }
+
+  void writeTo(Snapshot.Builder snapshot) {
+    snapshot.addAllTerms(starts);
+  }
+
+  private static Ballot ballot(Snapshot.TermStart start) {
+    return new Ballot(start.getLeg(), start.getTerm());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.CatalogState;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog's topics. Each change can be repeated without harm. */
+public final class TopicTable {
+  public static final int MAX_PARTITIONS = 200_000;
+
+  private final Map<Integer, Topic> byNumber = new TreeMap<>();
+  private final Map<String, Topic> byName = new HashMap<>();
+  private int nextNumber;
+  private int partitions;
+
+  TopicTable(CatalogState state) {
+    state.getTopicsList().forEach(this::put);
+    nextNumber = state.getNextTopic();
+  }
+
+  /** In order of creation, with the internal topics and those being deleted. */
+  public Collection<Topic> all() {
+    return Collections.unmodifiableCollection(byNumber.values());
+  }
+
+  public @Nullable Topic get(int number) {
+    return byNumber.get(number);
+  }
+
+  public @Nullable Topic get(String name) {
+    return byName.get(name);
+  }
+
+  /** Whether the topic did exist, and every one of its partitions has had its final seal. */
+  public boolean isPurged(int number) {
+    return number >= PartitionId.FIRST_USER_TOPIC
+        && number < nextNumber
+        && !byNumber.containsKey(number);
+  }
+
+  Reply create(Topic topic) {
+    Topic existing = byName.get(topic.getName());
+    if (existing != null && existing.getNonce() != topic.getNonce()) {
+      String state = existing.getDeleting() ? "is still being deleted" : "already exists";
+      return Replies.of(Status.ALREADY_EXISTS, "topic '" + topic.getName() + "' " + state);
+    }
+    return existing != null
+        ? Replies.OK
+        : add(topic.toBuilder().setNumber(nextNumber++), topic.getFirstLegsCount());
+  }
+
+  Reply grow(CatalogChange.Grow grow) {
+    return change(
+        grow.getTopic(),
+        topic -> {
+          List<Leg> legs = topic.getFirstLegsList();
+          if (legs.size() == grow.getFromPartitions()) {
+            return add(
+                topic.toBuilder().addAllFirstLegs(grow.getFirstLegsList()),
+                grow.getFirstLegsCount());
+          }
+          return legs.subList(grow.getFromPartitions(), legs.size()).equals(grow.getFirstLegsList())
+              ? Replies.OK
+              : Replies.refused("the topic already has " + legs.size() + " partitions");
+        });
+  }
+
+  Reply configure(CatalogChange.Configure configure) {
+    return change(
+        configure.getTopic(),
+        topic -> {
+          Topic.Builder changed = topic.toBuilder().putAllConfigs(configure.getSetMap());
+          configure.getUnsetList().forEach(changed::removeConfigs);
+          return put(changed.build());
+        });
+  }
+
+  Reply delete(int number) {
+    Topic topic = byNumber.get(number);
+    return topic == null ? Replies.OK : put(topic.toBuilder().setDeleting(true).build());
+  }
+
+  Reply purge(int number) {
+    Topic topic = byNumber.remove(number);
+    if (topic != null) {
+      byName.remove(topic.getName());
+      partitions -= topic.getFirstLegsCount();
+    }
+    return Replies.OK;
+  }
+
+  void writeTo(CatalogState.Builder state) {
+    state.addAllTopics(byNumber.values()).setNextTopic(nextNumber);
+  }
+
+  private Reply change(int number, Function<Topic, Reply> change) {
+    Topic topic = byNumber.get(number);
+    return topic == null || topic.getDeleting()
+        ? Replies.of(Status.NOT_FOUND, "the topic has been deleted")
+        : change.apply(topic);
+  }
+
+  private Reply add(Topic.Builder topic, int newPartitions) {
+    return partitions + newPartitions > MAX_PARTITIONS
+        ? Replies.refused("a realm holds at most " + MAX_PARTITIONS + " partitions")
+        : put(topic.build());
+  }
+
+  private Reply put(Topic topic) {
+    Topic old = byNumber.put(topic.getNumber(), topic);
+    byName.put(topic.getName(), topic);
+    partitions += topic.getFirstLegsCount() - (old == null ? 0 : old.getFirstLegsCount());
+    return Replies.OK;
+  }
+}
