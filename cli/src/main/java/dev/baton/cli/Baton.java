@@ -1,7 +1,9 @@
 package dev.baton.cli;
 
+import dev.baton.bench.BenchException;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Quantities;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -85,11 +87,18 @@ public final class Baton {
   }
 
   private static int onFailure(Exception failure, CommandLine command, ParseResult parsed) {
-    if (System.getenv("BATON_DEBUG") != null) {
+    if (isBug(failure)) {
       failure.printStackTrace(command.getErr());
     }
     command.getErr().println("baton: " + Failure.describe(failure));
     return ExitCode.SOFTWARE;
+  }
+
+  private static boolean isBug(Exception failure) {
+    return switch (failure) {
+      case Failure _, BenchException _, IllegalArgumentException _, UncheckedIOException _ -> false;
+      default -> failure instanceof RuntimeException;
+    };
   }
 
   static final class Version implements IVersionProvider {

@@ -36,7 +36,8 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Load load = preset == Preset.DEPOT ? Load.depot() : Load.small();
     Report report = Demo.run(load, keep, output.commentary());
-    output.printEither(report.toJson(Limits.PLANNED), "\n" + report.toText(Limits.PLANNED));
+    output.printEither(
+        report.toJson(Limits.PLANNED), "\n" + report.toText(Limits.PLANNED).stripTrailing());
     List<String> failures = report.failures(Limits.PLANNED);
     if (!failures.isEmpty()) {
       throw new Failure("the demo failed: " + String.join("; ", failures));
