@@ -111,7 +111,8 @@ final class Copier {
     long bytesPerSecond = moveBytesPerSecond.getAsLong();
     if (queue.equals(moves) && bytesPerSecond > 0) {
       nextMoveReadMs =
-          Math.max(nextMoveReadMs, host.scheduler().nowMs()) + bytes * 1000.0 / bytesPerSecond;
+          Math.max(nextMoveReadMs, (double) host.scheduler().nowMs())
+              + bytes * 1000.0 / bytesPerSecond;
     }
     // The journal answers late while the store is behind, which keeps the copy from outrunning it.
     host.journal()
