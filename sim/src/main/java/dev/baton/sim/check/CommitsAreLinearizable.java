@@ -45,6 +45,11 @@ public final class CommitsAreLinearizable {
     read(register, 0, offset);
   }
 
+  /** Whether a higher offset has been sent, so that this one might be a replay. */
+  public boolean isOvertaken(Register register, long offset) {
+    return reigns(register).keySet().stream().anyMatch(rival -> rival > offset);
+  }
+
   public void read(Register register, long startedAt, long offset) {
     Map<Long, Reign> reigns = reigns(register);
     Reign reign = reigns.get(offset);

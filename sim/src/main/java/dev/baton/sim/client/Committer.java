@@ -27,6 +27,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 /** Commits and fetches one group's offset on one partition, as a consumer that uses assign does. */
 public final class Committer {
   private static final short VERSION = 8;
+  private static final Errors REWIND_REFUSED = Errors.INVALID_COMMIT_OFFSET_SIZE;
 
   /** What a commit or a fetch came to. The offset counts only if there was no error. */
   public record Result(Errors error, long offset) {
@@ -130,14 +131,17 @@ public final class Committer {
           if (result.isOk()) {
             checkSuccess.accept(result);
           } else {
-            checkError(api, result.error());
+            checkError(api, result);
           }
         },
         next);
   }
 
-  private void checkError(ApiKeys api, Errors error) {
-    if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+  private void checkError(ApiKeys api, Result result) {
+    Errors error = result.error();
+    if (error == REWIND_REFUSED && checks.commits.isOvertaken(register, result.offset())) {
+      clients.realm().trace().count("client: overtaken commits refused");
+    } else if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       checks.errors.refused(partition(), Status.NOT_FOUND, api);
     } else if (!(error.exception() instanceof RetriableException)) {
       throw new Violation("ErrorsAreTrue", register + " answered " + error + " to " + api);
