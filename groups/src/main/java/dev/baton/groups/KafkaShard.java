@@ -17,6 +17,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnknownServerException;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -68,6 +70,7 @@ final class KafkaShard {
   private final ShardLog log;
   private final LoopTasks tasks;
   private final GroupCoordinatorShard groups;
+  private final Departures departures;
   private CatalogImage image;
 
   KafkaShard(GroupShard shard, ShardLog log) {
@@ -79,6 +82,15 @@ final class KafkaShard {
     shard.state().forEach((key, value) -> load(groups, key, value));
     groups.onLoaded(image);
     tasks.cancel(KAFKA_SWEEP);
+    departures = new Departures(shard);
+    for (LeaveGroupRequestData leave : departures.all()) {
+      tasks.schedule(
+          "departures-" + leave.groupId(),
+          0,
+          TimeUnit.MILLISECONDS,
+          false,
+          () -> leaveAgain(leave));
+    }
   }
 
   static GroupCoordinatorShard build(int index, Scheduler scheduler, LoopTasks tasks) {
@@ -123,6 +135,21 @@ final class KafkaShard {
     return result.response();
   }
 
+  LeaveGroupResponseData leave(RequestContext context, LeaveGroupRequestData request) {
+    var result = read(_ -> groups.classicGroupLeave(context, request));
+    var write = KeyedWrite.newBuilder();
+    if (result.records().isEmpty()) {
+      departures.add(request.groupId(), result.response(), write);
+    }
+    commit(result, write);
+    return result.response();
+  }
+
+  private CoordinatorResult<Void, CoordinatorRecord> leaveAgain(LeaveGroupRequestData request) {
+    var result = groups.classicGroupLeave(RequestContext.internal(request), request);
+    return new CoordinatorResult<>(result.records(), result.appendFuture(), result.replayRecords());
+  }
+
   /** Applies an operation's records, and logs them in one entry with what the write holds. */
   void commit(CoordinatorResult<?, CoordinatorRecord> result, KeyedWrite.Builder write) {
     CompletableFuture<Void> appended = result.appendFuture();
@@ -144,6 +171,7 @@ final class KafkaShard {
     if (result.replayRecords()) {
       result.records().forEach(record -> replay(groups, record));
     }
+    departures.settle(result.records(), write);
     log.append(write, onCommit);
   }
 

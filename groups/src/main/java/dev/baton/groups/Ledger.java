@@ -62,6 +62,9 @@ final class Ledger {
     if (old.getTopicsList().containsAll(topics)) {
       return old.getCreation();
     }
+    if (!entries.containsKey(group)) {
+      log.requireRoom();
+    }
     var all = new LinkedHashSet<Integer>();
     liveTopics(old).forEach(topic -> all.add(topic.getNumber()));
     all.addAll(topics);

@@ -54,6 +54,9 @@ final class Membership {
         || request.sessionTimeoutMs() > Settings.KAFKA.classicGroupMaxSessionTimeoutMs()) {
       throw Errors.INVALID_SESSION_TIMEOUT.exception();
     }
+    if (request.memberId().isEmpty()) {
+      log.requireRoom();
+    }
     var response = new CompletableFuture<JoinGroupResponseData>();
     kafka.write(groups -> groups.classicGroupJoin(exchange.context(), request, response, true));
     park(
@@ -78,6 +81,9 @@ final class Membership {
 
   void heartbeat(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
     check(request, exchange.version());
+    if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
+      log.requireRoom();
+    }
     if (request.memberId().isEmpty()) {
       var random = shard.random();
       request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
@@ -92,9 +98,7 @@ final class Membership {
 
   void leave(Exchange exchange, LeaveGroupRequest request) {
     requireGroup(request.data().groupId());
-    var response =
-        kafka.write(
-            groups -> groups.classicGroupLeave(exchange.context(), request.normalizedData()));
+    var response = kafka.leave(exchange.context(), request.normalizedData());
     log.answerProven(exchange, new LeaveGroupResponse(response, exchange.version()).data());
   }
 

@@ -113,7 +113,10 @@ final class Connection {
 
   /** Joins the classic group as its only member. */
   Member join() {
-    var joined = await(sendJoin(newMemberId()));
+    return sync(await(sendJoin(newMemberId())));
+  }
+
+  Member sync(JoinGroupResponseData joined) {
     var sync =
         new SyncGroupRequestData()
             .setGroupId(GROUP)

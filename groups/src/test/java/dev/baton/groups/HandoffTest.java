@@ -13,6 +13,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +84,26 @@ final class HandoffTest extends RealmFixture {
     // The newcomer was never logged, so it starts again, as its client does by itself.
     assertThat(second.await(newcomer).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
     assertThat(client.await(rejoin).errorCode()).isZero();
+  }
+
+  @Test
+  void aMemberThatLeftJustBeforeAHandoffIsNotWaitedFor() {
+    var other = new Connection(realm.two);
+    var staying = client.sendJoin(client.newMemberId());
+    String leaving = other.await(other.sendJoin(other.newMemberId())).memberId();
+    Member member = client.sync(client.await(staying));
+    var leave = new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(leaving);
+    other.await(other.send(leave, 1, LeaveGroupResponseData.class));
+
+    shard.handOff(realm.one);
+    realm.clock.advance(1);
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    member = client.sync(client.await(client.sendJoin(member.id())));
+    assertThat(shard.current().state().keySet())
+        .noneMatch(key -> key.startsWith(ShardLog.DEPARTURES_PREFIX));
+    shard.handOff(realm.one);
+    realm.clock.advance(1);
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.NONE);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.baton.groups.Connection.GROUP;
 import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.groups.Connection.Member;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -55,6 +56,17 @@ final class MembershipTest extends RealmFixture {
     assertThat(joinError(huge)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
     assertThat(joinError(Connection.joinRequest(client.newMemberId()).setGroupInstanceId("late")))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void aFullShardTakesNoNewcomerAndStillServesItsMembers() {
+    Member member = client.join();
+    client.commit(member, 1);
+    for (int i = 0; i < ShardLog.MAX_KEYS; i++) {
+      shard.current().state().put(ByteString.copyFromUtf8("filler" + i), ByteString.EMPTY);
+    }
+    assertThat(joinError(Connection.joinRequest(""))).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
   }
 
   @Test
