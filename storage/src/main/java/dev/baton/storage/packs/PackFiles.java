@@ -70,7 +70,7 @@ public final class PackFiles extends RecordFiles {
 
   @Override
   public boolean tidy(BooleanSupplier stopped) throws IOException {
-    for (RunFile pack : totalBytes.keySet()) {
+    for (RunFile pack : List.copyOf(totalBytes.keySet())) {
       if (extents.liveBytes(pack) == 0) {
         folder.delete(pack.name());
         totalBytes.remove(pack);
