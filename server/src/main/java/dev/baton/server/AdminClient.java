@@ -168,7 +168,7 @@ public final class AdminClient {
     }
   }
 
-  private static <T> T read(Response answer, Class<T> type) throws AdminException {
+  private static <T extends Record> T read(Response answer, Class<T> type) throws AdminException {
     try {
       return Bodies.readAnswer(answer.body(), type);
     } catch (IOException _) {

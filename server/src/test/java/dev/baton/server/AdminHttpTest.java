@@ -65,13 +65,13 @@ class AdminHttpTest {
           null                                           | the body must be one JSON object
           {"from":"a","to":"b"} {}                       | the body must be one JSON object
           {"from":"a",                                   | the body is not JSON
-          {"from":"a","from":"b"}                        | Duplicate field 'from'
+          {"from":"a","from":"b"}                        | Duplicate
           {"from":"a"}                                   | to is missing
           {"from":"a","to":"b","topic":["t"]}            | unknown field 'topic'
-          {"from":"a","to":"b","topics":"t"}             | topics has a wrong value
-          {"from":"a","to":"b","topics":[null]}          | a name in topics is missing
-          {"from":"a","to":"b","handoffsPerSecond":0.5}  | handoffsPerSecond has a wrong value
-          {"from":"a","to":"b","copyBytesPerSecond":-1}  | cannot be negative
+          {"from":"a","to":"b","topics":"t"}             | topics must be an array of names
+          {"from":"a","to":"b","topics":[null]}          | topics must be an array of names
+          {"from":"a","to":"b","handoffsPerSecond":0.5}  | handoffsPerSecond must be a whole number
+          {"from":"a","to":"b","copyBytesPerSecond":-1}  | copyBytesPerSecond must be a whole number
           """)
   void aBadBodyIsNamedAndChangesNothing(String body, String reason) throws IOException {
     assertThat(send("POST /v1/move/start", AUTHORIZED, body))

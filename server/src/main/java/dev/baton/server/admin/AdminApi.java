@@ -5,9 +5,9 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
 import dev.baton.core.api.Operator;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
-import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,8 +33,8 @@ public final class AdminApi {
     this.whyNotReady = whyNotReady;
   }
 
-  /** A malformed body is refused here, with either exception, and never reaches the loop. */
-  CompletableFuture<Answer> ask(Route route, byte[] body) throws IOException {
+  /** A malformed body is refused here, with an {@link IllegalArgumentException}. */
+  CompletableFuture<Answer> ask(Route route, byte[] body) {
     Action action = action(route, body);
     var answer = new CompletableFuture<Answer>();
     protocolLoop.execute(
@@ -47,7 +47,7 @@ public final class AdminApi {
     return answer;
   }
 
-  private Action action(Route route, byte[] body) throws IOException {
+  private Action action(Route route, byte[] body) {
     return switch (route) {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
       case READY -> done -> done.accept(readiness());
@@ -59,7 +59,7 @@ public final class AdminApi {
                       done.accept(new Answer(move.isEmpty() ? NO_CONTENT : OK, move.orElse(null))));
       case INIT -> change(operator::init);
       case START_MOVE -> {
-        var request = Bodies.readRequest(body, Bodies.StartMove.class).checked();
+        var request = moveRequest(body);
         yield change(done -> operator.startMove(request, done));
       }
       case PAUSE_MOVE -> change(operator::pauseMove);
@@ -67,7 +67,7 @@ public final class AdminApi {
       case CANCEL_MOVE -> change(operator::cancelMove);
       case MOVE_BACK -> change(operator::moveBack);
       case RETIRE -> {
-        String cluster = Bodies.readRequest(body, Bodies.Retire.class).checked();
+        String cluster = new RequestFields(body, "cluster").name("cluster");
         yield change(done -> operator.retire(cluster, done));
       }
     };
@@ -78,6 +78,17 @@ public final class AdminApi {
         .get()
         .map(reason -> new Answer(SERVICE_UNAVAILABLE, new Bodies.Outcome("NOT_READY", reason)))
         .orElseGet(() -> Answer.of(Replies.OK));
+  }
+
+  private static MoveRequest moveRequest(byte[] body) {
+    var fields =
+        new RequestFields(body, "from", "to", "topics", "handoffsPerSecond", "copyBytesPerSecond");
+    return new MoveRequest(
+        fields.name("from"),
+        fields.name("to"),
+        fields.names("topics"),
+        (int) fields.count("handoffsPerSecond", Integer.MAX_VALUE),
+        fields.count("copyBytesPerSecond", Long.MAX_VALUE));
   }
 
   private static Action change(Consumer<Consumer<Reply>> operation) {

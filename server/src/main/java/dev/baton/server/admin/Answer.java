@@ -12,7 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP status, and the value whose JSON is the body. */
-record Answer(HttpResponseStatus code, @Nullable Object body) {
+record Answer(HttpResponseStatus code, @Nullable Record body) {
   static Answer of(Reply reply) {
     Status status = reply.getStatus();
     HttpResponseStatus code =

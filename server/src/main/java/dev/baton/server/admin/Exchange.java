@@ -98,8 +98,8 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
           api.ask(route, body)
               .completeOnTimeout(tooLate, CORE_TIMEOUT_SECONDS, SECONDS)
               .thenAcceptAsync(answer -> answered(context, route, answer), context.executor());
-    } catch (IOException | IllegalArgumentException e) {
-      send(context, response(Answer.refusal(BAD_REQUEST, Bodies.describe(e))));
+    } catch (IllegalArgumentException e) {
+      send(context, response(Answer.refusal(BAD_REQUEST, String.valueOf(e.getMessage()))));
     }
   }
 
