@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class FetchApi {
   private final Broker broker;
   private final Directory directory;
+  private final Leaders leaders;
   private final LongPoll.Context context;
   private final WaitingPolls waiting;
   private long sessionPartitions;
@@ -31,6 +32,7 @@ public final class FetchApi {
   public FetchApi(Broker broker, Directory directory, Leaders leaders, Redirects redirects) {
     this.broker = broker;
     this.directory = directory;
+    this.leaders = leaders;
     this.context = new LongPoll.Context(broker, directory, redirects);
     this.waiting = new WaitingPolls(broker.scheduler());
     leaders.onGain(waiting::gained);
@@ -45,6 +47,7 @@ public final class FetchApi {
     if (namesMissingPartition(request) && exchange.awaitCatalog()) {
       return;
     }
+    leaders.followCatalog();
     Fetcher fetcher = client.resident() instanceof Fetcher known ? known : new Fetcher();
     client.setResident(fetcher);
     fetcher.fetch(exchange, request);

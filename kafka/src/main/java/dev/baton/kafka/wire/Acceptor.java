@@ -44,7 +44,7 @@ public final class Acceptor extends ChannelInitializer<Channel> {
       if (full && !wasFull) {
         LOG.warn("Refusing new clients: this node has its limit of {}", Limits.CONNECTIONS);
       }
-      var unused = socket.close();
+      var _ = socket.close();
       return;
     }
     sockets.add(socket);
@@ -55,7 +55,7 @@ public final class Acceptor extends ChannelInitializer<Channel> {
   }
 
   private Lanes lanesOf(EventLoop clientLoop) {
-    Executor protocol = tasks -> runOn(protocolLoop, () -> clients.run(tasks));
+    Executor protocol = tasks -> runOn(protocolLoop, tasks);
     Executor socket = tasks -> runOn(clientLoop, tasks);
     return new Lanes(new Lane(clientLoop, protocol), new Lane(protocolLoop, socket));
   }

@@ -45,9 +45,4 @@ public final class Clients {
   void confirmCatalog(Consumer<Boolean> done) {
     catalogChecks.confirm(done);
   }
-
-  /** Through the scheduler, so that a broken invariant stops the node as it does in the core. */
-  void run(Runnable tasks) {
-    scheduler.soon(tasks);
-  }
 }

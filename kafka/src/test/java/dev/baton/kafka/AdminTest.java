@@ -1,0 +1,109 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdminTest extends OnFakeRealm {
+  @AutoClose
+  private final Admin admin = Admin.create(Map.of("bootstrap.servers", realm.old.bootstrap()));
+
+  private void create(NewTopic topic) throws Exception {
+    admin.createTopics(List.of(topic)).all().get();
+  }
+
+  private void alter(AlterConfigOp.OpType operation, String name, String value) throws Exception {
+    var change = new AlterConfigOp(new ConfigEntry(name, value), operation);
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
+    admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
+  }
+
+  private ConfigEntry config(String topic, String name) throws Exception {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return admin.describeConfigs(List.of(resource)).all().get().get(resource).get(name);
+  }
+
+  @Test
+  void createsGrowsAndDeletesATopic() throws Exception {
+    var configs = Map.of("retention.ms", " 1000", "cleanup.policy", "delete");
+    create(new NewTopic("a", 3, (short) 1).configs(configs));
+    admin.createPartitions(Map.of("a", NewPartitions.increaseTo(5))).all().get();
+
+    assertThat(admin.describeTopics(List.of("a")).allTopicNames().get().get("a").partitions())
+        .hasSize(5);
+    assertThat(config("a", "retention.ms").value()).isEqualTo("1000");
+    assertThat(admin.describeCluster().nodes().get()).hasSize(2);
+
+    admin.deleteTopics(List.of("a")).all().get();
+    assertThat(admin.listTopics().names().get()).containsExactly(TOPIC);
+  }
+
+  @Test
+  void refusesWithKafkasErrors() {
+    assertThatThrownBy(() -> create(new NewTopic(TOPIC, 1, (short) 1)))
+        .hasCauseInstanceOf(TopicExistsException.class);
+    assertThatThrownBy(() -> create(new NewTopic("a/b", 1, (short) 1)))
+        .hasCauseInstanceOf(InvalidTopicException.class);
+    assertThatThrownBy(() -> create(new NewTopic("a", 0, (short) 1)))
+        .hasCauseInstanceOf(InvalidPartitionsException.class);
+    assertThatThrownBy(() -> create(new NewTopic("a", 1, (short) 9)))
+        .hasCauseInstanceOf(InvalidReplicationFactorException.class);
+    assertThatThrownBy(
+            () -> admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(2))).all().get())
+        .hasCauseInstanceOf(InvalidPartitionsException.class);
+    assertThatThrownBy(() -> admin.deleteTopics(List.of("a")).all().get())
+        .hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cleanup.policy, compact",
+    "compression.type, gzip",
+    "message.timestamp.type, LogAppendTime",
+    "min.insync.replicas, 3",
+    "segment.ms, 1000",
+    "retention.ms, soon",
+    "retention.ms, -2"
+  })
+  void refusesAConfigThatItWouldNotHonour(String name, String value) {
+    assertThatThrownBy(() -> create(new NewTopic("a", 1, (short) 1).configs(Map.of(name, value))))
+        .hasCauseInstanceOf(InvalidConfigurationException.class)
+        .hasMessageContaining(name);
+    assertThatThrownBy(() -> alter(AlterConfigOp.OpType.SET, name, value))
+        .hasCauseInstanceOf(InvalidConfigurationException.class);
+    assertThat(realm.get(() -> realm.topic("a"))).isNull();
+  }
+
+  @Test
+  void actsOnAnAlteredConfig() throws Exception {
+    alter(AlterConfigOp.OpType.SET, "max.message.bytes", "500");
+    assertThat(config(TOPIC, "max.message.bytes").isDefault()).isFalse();
+    assertThat(write(client, 0, batch(500)).errorCode()).isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+
+    alter(AlterConfigOp.OpType.DELETE, "max.message.bytes", "");
+    assertThat(config(TOPIC, "max.message.bytes").isDefault()).isTrue();
+    assertThat(write(client, 0, batch(500)).errorCode()).isZero();
+  }
+}

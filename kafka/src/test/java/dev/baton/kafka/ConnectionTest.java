@@ -1,0 +1,145 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.produce;
+import static dev.baton.kafka.Samples.records;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.kafka.wire.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConnectionTest extends OnFakeRealm {
+  @Test
+  void startsPipelinedRequestsAtOnceAndAnswersThemInOrder() throws Exception {
+    realm.run(() -> realm.old.heldReplies = new ArrayList<>());
+    for (int i = 0; i < 5; i++) {
+      client.send(produce(0, batch(1)), BY_NAME);
+    }
+    realm.await(() -> realm.old.heldReplies.size() == 5);
+
+    for (int i = 0; i < 5; i++) {
+      realm.run(() -> realm.old.heldReplies.removeLast().run());
+    }
+
+    for (int i = 0; i < 5; i++) {
+      assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isEqualTo(i);
+    }
+  }
+
+  @Test
+  void stopsReadingAtTheLimitAndCarriesOnBelowIt() throws Exception {
+    int limit = Limits.CONNECTION_REQUESTS_IN_FLIGHT;
+    realm.run(() -> realm.old.heldReplies = new ArrayList<>());
+    for (int i = 0; i < limit + 50; i++) {
+      client.send(produce(0, batch(1)), BY_NAME);
+    }
+    realm.await(() -> realm.old.calls >= limit);
+    Thread.sleep(100);
+    assertThat(realm.get(() -> realm.old.calls)).isEqualTo(limit);
+
+    realm.run(
+        () -> {
+          realm.old.heldReplies.forEach(Runnable::run);
+          realm.old.heldReplies = null;
+        });
+
+    for (int i = 0; i < limit + 50; i++) {
+      assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isEqualTo(i);
+    }
+  }
+
+  @Test
+  void stopsServingAClientThatDoesNotRead() throws Exception {
+    write(client, 0, batch(1_000_000));
+    for (int i = 0; i < 100; i++) {
+      client.send(fetch(0), BY_NAME);
+    }
+    client.send(produce(1, batch(1)), BY_NAME);
+    Thread.sleep(300);
+    assertThat(endOffset(1)).isZero();
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(records(client.receive(FetchResponseData.class))).containsExactly("0@0");
+    }
+    assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isZero();
+  }
+
+  @Test
+  void servesSmallRequestsWhileHugeOnesHoldTheNodesRoom() throws Exception {
+    List<RawClient> hogs = new ArrayList<>();
+    for (int i = 0; i < Limits.NODE_BYTES_IN_FLIGHT / Limits.REQUEST_BYTES; i++) {
+      hogs.add(new RawClient(realm.old));
+      hogs.getLast().sendBytes(ByteBuffer.allocate(4).putInt(Limits.REQUEST_BYTES).array());
+    }
+    Thread.sleep(500);
+    assertThat(write(client, 0, batch(1)).baseOffset()).isZero();
+    client.send(produce(0, batch(2 * Limits.SMALL_REQUEST_BYTES)), BY_NAME);
+    Thread.sleep(100);
+    assertThat(endOffset(0)).isEqualTo(1);
+
+    for (RawClient hog : hogs) {
+      hog.close();
+    }
+
+    assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 3, Limits.REQUEST_BYTES + 1})
+  void closesOnAFrameOfSize(int size) throws IOException {
+    client.sendBytes(ByteBuffer.allocate(7).putInt(size).array());
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void closesOnAnApiThatWasNotAdvertised() throws IOException {
+    var versions = client.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+    assertThat(versions.apiKeys().find(ApiKeys.END_TXN.id)).isNull();
+    assertThat(versions.apiKeys().find(ApiKeys.PRODUCE.id).minVersion()).isZero();
+
+    client.send(new EndTxnRequestData(), 1);
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void refusesAFutureApiVersionsInTheOldestLayout() throws IOException {
+    client.sendBytes(new byte[] {0, 0, 0, 11, 0, 18, 0, 99, 0, 0, 0, 42, -1, -1, 0});
+
+    ByteBuffer frame = client.receiveFrame();
+    assertThat(frame.getInt()).isEqualTo(42);
+    var response = new ApiVersionsResponseData(new ByteBufferAccessor(frame), (short) 0);
+    assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(response.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 5);
+  }
+
+  @Test
+  void dropsAndRefusesClientsWhileCutOff() throws IOException {
+    client.send(fetch(0), BY_NAME);
+    realm.run(() -> realm.old.cutOff = true);
+
+    assertThat(client.isClosedByBroker()).isTrue();
+    try (var late = new RawClient(realm.old)) {
+      assertThat(late.isClosedByBroker()).isTrue();
+    }
+  }
+}

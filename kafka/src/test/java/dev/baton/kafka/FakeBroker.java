@@ -1,0 +1,212 @@
+package dev.baton.kafka;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** One node of a {@link FakeRealm}. Tests steer it through its fields, on the protocol loop. */
+final class FakeBroker implements Broker, Broker.Topics {
+  private final FakeRealm realm;
+  private NodeInfo self;
+  volatile InetSocketAddress address;
+  boolean serving = true;
+  boolean vacating;
+  boolean cutOff;
+  boolean hasReplicas = true;
+  int dependentClients = -1;
+  int calls;
+  int endOffsetLookups;
+
+  /** Answers every call, unless it is OK. */
+  Status callStatus = Status.OK;
+
+  /** While it is set, replies to calls wait here. */
+  List<Runnable> heldReplies;
+
+  Consumer<Consumer<Reply>> confirmation = done -> done.accept(Replies.OK);
+
+  FakeBroker(FakeRealm realm, int id, String cluster) {
+    this.realm = realm;
+    this.self = NodeInfo.newBuilder().setId(id).setCluster(cluster).build();
+  }
+
+  void listenOn(InetSocketAddress bound) {
+    address = bound;
+    self = self.toBuilder().setKafkaAddress(bootstrap()).build();
+  }
+
+  String bootstrap() {
+    return address.getAddress().getHostAddress() + ":" + address.getPort();
+  }
+
+  @Override
+  public NodeInfo self() {
+    return self;
+  }
+
+  @Override
+  public Scheduler scheduler() {
+    return realm;
+  }
+
+  @Override
+  public Catalog catalog() {
+    realm.checkLoop();
+    return realm;
+  }
+
+  @Override
+  public List<NodeInfo> brokers() {
+    return Stream.of(realm.old, realm.fresh).filter(b -> b.serving).map(b -> b.self).toList();
+  }
+
+  @Override
+  public NodeInfo node(int id) {
+    return id == 1 ? realm.old.self : id == 2 ? realm.fresh.self : null;
+  }
+
+  @Override
+  public Route route(PartitionId partition) {
+    realm.checkLoop();
+    FakeRealm.Log log = realm.logs.get(partition);
+    return log == null ? null : log.route;
+  }
+
+  @Override
+  public boolean isVacating() {
+    return vacating;
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return cutOff;
+  }
+
+  @Override
+  public OptionalLong nextProducerId() {
+    return OptionalLong.of(realm.nextProducerId++);
+  }
+
+  @Override
+  public void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    realm.checkLoop();
+    calls++;
+    Reply reply =
+        callStatus == Status.OK ? realm.apply(partition, request) : Replies.of(callStatus);
+    if (heldReplies == null) {
+      realm.soon(() -> done.accept(reply));
+    } else {
+      heldReplies.add(() -> done.accept(reply));
+    }
+  }
+
+  @Override
+  public long endOffset(PartitionId partition) {
+    endOffsetLookups++;
+    return hasReplicas ? realm.logs.get(partition).endOffset : -1;
+  }
+
+  /** Even partitions answer at once, as from memory, and odd ones later, as from a disk. */
+  @Override
+  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+    FakeRealm.Log log = realm.logs.get(partition);
+    List<Batch> batches = new ArrayList<>();
+    int bytes = 0;
+    for (Batch batch : after(log, offset).toList()) {
+      bytes += batch.getPayload().size();
+      if (batches.isEmpty() || bytes <= maxBytes) {
+        batches.add(batch);
+      }
+    }
+    boolean inRange = offset >= log.startOffset && offset <= log.endOffset;
+    Status status = inRange ? Status.OK : Status.OFFSET_OUT_OF_RANGE;
+    var reading = new Reading(status, batches, log.startOffset, log.endOffset);
+    if (partition.index() % 2 == 0) {
+      done.accept(reading);
+    } else {
+      realm.soon(() -> done.accept(reading));
+    }
+  }
+
+  @Override
+  public void readByTime(PartitionId partition, long offset, long time, Consumer<Reading> done) {
+    FakeRealm.Log log = realm.logs.get(partition);
+    var found =
+        time == Long.MAX_VALUE
+            ? after(log, offset).max(Comparator.comparingLong(Batch::getMaxTimestamp))
+            : after(log, offset).filter(batch -> batch.getMaxTimestamp() >= time).findFirst();
+    done.accept(new Reading(Status.OK, found.stream().toList(), log.startOffset, log.endOffset));
+  }
+
+  private static Stream<Batch> after(FakeRealm.Log log, long offset) {
+    return log.batches.stream().filter(batch -> batch.getBaseOffset() + batch.getCount() > offset);
+  }
+
+  @Override
+  public Watch watch(PartitionId partition, Runnable listener) {
+    var watchers = realm.logs.get(partition).watchers;
+    watchers.add(listener);
+    return () -> watchers.remove(listener);
+  }
+
+  @Override
+  public void setDependentClients(int connections) {
+    dependentClients = connections;
+  }
+
+  @Override
+  public Topics topics() {
+    return this;
+  }
+
+  @Override
+  public void create(
+      String name, int partitions, int replicas, Map<String, String> set, Consumer<Reply> done) {
+    realm.create(name, partitions, set);
+    done.accept(Replies.OK);
+  }
+
+  @Override
+  public void grow(Topic topic, int partitions, Consumer<Reply> done) {
+    realm.grow(topic, partitions);
+    done.accept(Replies.OK);
+  }
+
+  @Override
+  public void configure(
+      Topic topic, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
+    var changed = topic.toBuilder().putAllConfigs(set);
+    unset.forEach(changed::removeConfigs);
+    realm.publish(changed.build());
+    done.accept(Replies.OK);
+  }
+
+  @Override
+  public void delete(Topic topic, Consumer<Reply> done) {
+    realm.topics.remove(topic.getName());
+    realm.catalogVersion++;
+    done.accept(Replies.OK);
+  }
+
+  @Override
+  public void confirm(Consumer<Reply> done) {
+    confirmation.accept(done);
+  }
+}

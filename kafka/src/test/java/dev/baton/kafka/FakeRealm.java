@@ -1,0 +1,259 @@
+package dev.baton.kafka;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.core.api.Catalog;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+
+/** Two one-node clusters, {@code old} and {@code fresh}, that share their logs in memory. */
+final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
+  static final class Log {
+    final List<Batch> batches = new ArrayList<>();
+    final Set<Runnable> watchers = new LinkedHashSet<>();
+    final Map<Long, Integer> nextSequences = new HashMap<>();
+    Route route;
+    long startOffset;
+    long endOffset;
+
+    void changed() {
+      List.copyOf(watchers).forEach(Runnable::run);
+    }
+  }
+
+  final Map<String, Topic> topics = new LinkedHashMap<>();
+  final Map<PartitionId, Log> logs = new HashMap<>();
+  final FakeBroker old = new FakeBroker(this, 1, "old");
+  final FakeBroker fresh = new FakeBroker(this, 2, "new");
+  long catalogVersion;
+  long nextProducerId;
+  private int nextTopic = PartitionId.FIRST_USER_TOPIC;
+  private final EventLoopGroup clientLoops =
+      new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+  private final EventLoop loop;
+  private final List<KafkaListener> listeners = new ArrayList<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final long originNanos = System.nanoTime();
+
+  FakeRealm() {
+    this(false);
+  }
+
+  FakeRealm(boolean protocolLoopServesClients) {
+    loop = protocolLoopServesClients ? clientLoops.next() : new DefaultEventLoop();
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    for (FakeBroker broker : List.of(old, fresh)) {
+      var listener =
+          KafkaListener.start(broker, loop, clientLoops, NioServerSocketChannel.class, anyPort);
+      listeners.add(listener);
+      run(() -> broker.listenOn(listener.address()));
+    }
+  }
+
+  void run(Runnable action) {
+    loop.submit(action).syncUninterruptibly();
+  }
+
+  <T> T get(Callable<T> query) {
+    return loop.submit(query).syncUninterruptibly().resultNow();
+  }
+
+  /** Waits until the condition, which is tried on the protocol loop, holds. */
+  void await(Callable<Boolean> condition) throws InterruptedException {
+    Instant limit = Instant.now().plus(Duration.ofSeconds(30));
+    while (!get(condition)) {
+      if (Instant.now().isAfter(limit)) {
+        throw new AssertionError("the condition never held");
+      }
+      Thread.sleep(5);
+    }
+  }
+
+  void checkLoop() {
+    if (!loop.inEventLoop()) {
+      failures.add(new AssertionError("the broker was used off the protocol loop"));
+    }
+  }
+
+  void createTopic(String name, int partitions) {
+    run(() -> create(name, partitions, Map.of()));
+  }
+
+  void create(String name, int partitions, Map<String, String> configs) {
+    grow(
+        Topic.newBuilder().setNumber(nextTopic++).setName(name).putAllConfigs(configs).build(),
+        partitions);
+  }
+
+  void grow(Topic topic, int partitions) {
+    var grown = topic.toBuilder();
+    for (int index = topic.getFirstLegsCount(); index < partitions; index++) {
+      var log = new Log();
+      log.route = Route.newBuilder().setLeader(1).setLeg(legOn(1)).setOpen(true).build();
+      logs.put(new PartitionId(topic.getNumber(), index), log);
+      grown.addFirstLegs(legOn(1));
+    }
+    publish(grown.build());
+  }
+
+  void publish(Topic topic) {
+    topics.put(topic.getName(), topic);
+    catalogVersion++;
+  }
+
+  Log log(String topic, int index) {
+    return logs.get(new PartitionId(topics.get(topic).getNumber(), index));
+  }
+
+  /** Hands the partition to the fresh node. */
+  void move(String topic, int index) {
+    reroute(topic, index, route -> route.setLeader(2).setLeg(legOn(2)).setLeaderEpoch(5));
+  }
+
+  void reroute(String topic, int index, UnaryOperator<Route.Builder> change) {
+    run(
+        () -> {
+          Log log = log(topic, index);
+          log.route =
+              change.apply(log.route.toBuilder()).setVersion(log.route.getVersion() + 1).build();
+          log.changed();
+        });
+  }
+
+  Reply apply(PartitionId partition, Request request) {
+    Log log = logs.get(partition);
+    var reply = Reply.newBuilder().setOffset(log.endOffset);
+    if (request.getWrite().hasTrim()) {
+      long before = request.getWrite().getTrim().getBeforeOffset();
+      if (before > log.endOffset) {
+        return Replies.of(Status.OFFSET_OUT_OF_RANGE);
+      }
+      log.startOffset = Math.max(log.startOffset, before);
+    } else if (request.hasWrite() && !append(log, request.getWrite().getRecords())) {
+      return Replies.of(Status.SEQUENCE_GAP);
+    }
+    return reply.setStartOffset(log.startOffset).build();
+  }
+
+  private static boolean append(Log log, Records records) {
+    if (records.hasProducerId()) {
+      int expected = log.nextSequences.getOrDefault(records.getProducerId(), 0);
+      if (records.getFirstSequence() != expected) {
+        return false;
+      }
+      log.nextSequences.put(records.getProducerId(), expected + records.getCount());
+    }
+    log.batches.add(
+        Batch.newBuilder()
+            .setBaseOffset(log.endOffset)
+            .setCount(records.getCount())
+            .setLeaderEpoch(log.route.getLeaderEpoch())
+            .setMaxTimestamp(records.getMaxTimestamp())
+            .setPayload(records.getPayload())
+            .build());
+    log.endOffset += records.getCount();
+    log.changed();
+    return true;
+  }
+
+  private static Leg legOn(int node) {
+    return Leg.newBuilder().addMembers(Member.newBuilder().setNode(node)).build();
+  }
+
+  @Override
+  public long realmId() {
+    return 0x1234_5678_9ABCL;
+  }
+
+  @Override
+  public long version() {
+    return catalogVersion;
+  }
+
+  @Override
+  public Collection<Topic> topics() {
+    return topics.values();
+  }
+
+  @Override
+  public Topic topic(String name) {
+    return topics.get(name);
+  }
+
+  @Override
+  public Topic topic(int number) {
+    return topics().stream().filter(topic -> topic.getNumber() == number).findAny().orElse(null);
+  }
+
+  @Override
+  public long nowMs() {
+    return (System.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  @Override
+  public long wallClockMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public Timer after(long delayMs, Runnable action) {
+    checkLoop();
+    var future = loop.schedule(() -> guard(action), delayMs, MILLISECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public void soon(Runnable action) {
+    checkLoop();
+    loop.execute(() -> guard(action));
+  }
+
+  private void guard(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      failures.add(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    listeners.forEach(KafkaListener::close);
+    clientLoops.shutdownGracefully(0, 1_000, MILLISECONDS).syncUninterruptibly();
+    loop.shutdownGracefully(0, 1_000, MILLISECONDS).syncUninterruptibly();
+    if (!failures.isEmpty()) {
+      throw new AssertionError("the protocol loop failed", failures.getFirst());
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.partitions;
+import static dev.baton.kafka.Samples.records;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FetchTest extends OnFakeRealm {
+  @AutoClose private RawClient producer;
+
+  @BeforeEach
+  void connectProducer() throws IOException {
+    producer = new RawClient(realm.old);
+  }
+
+  private FetchResponseData ask(FetchRequestData request) throws IOException {
+    return client.call(request, BY_NAME, FetchResponseData.class);
+  }
+
+  private static FetchRequestData next(int sessionId, int epoch, long... offsets) {
+    return fetch(offsets).setSessionId(sessionId).setSessionEpoch(epoch);
+  }
+
+  @Test
+  void writesOffsetsAndEpochsIntoTheBatches() throws IOException {
+    write(producer, 0, batch(1));
+    realm.reroute(TOPIC, 0, route -> route.setLeaderEpoch(3));
+    write(producer, 0, batch(1));
+
+    var response = ask(fetch(1, 0));
+
+    assertThat(records(response)).containsExactly("0@1");
+    var partition = partitions(response).getFirst();
+    assertThat(((MemoryRecords) partition.records()).firstBatch().partitionLeaderEpoch())
+        .isEqualTo(3);
+    assertThat(partitions(response)).extracting(p -> p.highWatermark()).containsExactly(2L, 0L);
+    assertThat(partition.lastStableOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void waitsUntilItHasTheMinimumBytes() throws IOException {
+    client.send(fetch(0, 0).setMinBytes(2_500), BY_NAME);
+    write(producer, 0, batch(1_000));
+    write(producer, 1, batch(1_000));
+    write(producer, 0, batch(1_000));
+
+    assertThat(records(client.receive(FetchResponseData.class)))
+        .containsExactly("0@0", "0@1", "1@0");
+  }
+
+  @Test
+  void answersEmptyAtItsDeadline() throws IOException {
+    var response = ask(fetch(0, 0).setMaxWaitMs(20));
+
+    assertThat(partitions(response))
+        .extracting(p -> p.errorCode())
+        .containsExactly((short) 0, (short) 0);
+    assertThat(records(response)).isEmpty();
+  }
+
+  @Test
+  void givesWayToARequestThatQueuesBehindIt() throws IOException {
+    client.send(fetch(0), BY_NAME);
+    client.send(metadata(), 13);
+
+    assertThat(records(client.receive(FetchResponseData.class))).isEmpty();
+    assertThat(client.receive(MetadataResponseData.class).brokers()).hasSize(2);
+  }
+
+  @Test
+  void givesOversizedBatchesOneAtATimeAndPartitionsInTurn() throws IOException {
+    for (int i = 0; i < 4; i++) {
+      write(producer, i % 2, batch(1_000));
+    }
+
+    var first = ask(next(0, 0, 0, 0).setMaxBytes(10));
+    var second = ask(next(first.sessionId(), 1, 1).setMaxBytes(10));
+
+    assertThat(records(first)).containsExactly("0@0");
+    assertThat(records(second)).containsExactly("1@0");
+  }
+
+  @Test
+  void looksOnlyAtWhatChangedInASession() throws IOException {
+    realm.run(() -> realm.grow(realm.topic(TOPIC), 1_000));
+    var full = ask(next(0, 0, new long[1_000]).setMaxWaitMs(0));
+    assertThat(partitions(full)).hasSize(1_000);
+    realm.run(() -> realm.old.endOffsetLookups = 0);
+
+    client.send(next(full.sessionId(), 1), BY_NAME);
+    write(producer, 777, batch(1));
+
+    var incremental = client.receive(FetchResponseData.class);
+    assertThat(partitions(incremental)).hasSize(1);
+    assertThat(records(incremental)).containsExactly("777@0");
+    assertThat(realm.get(() -> realm.old.endOffsetLookups)).isLessThan(10);
+  }
+
+  @Test
+  void repeatsRecordsUntilTheConsumerMovesOnOrForgetsThePartition() throws IOException {
+    write(producer, 0, batch(1));
+    int session = ask(next(0, 0, 0, 0)).sessionId();
+    assertThat(records(ask(next(session, 1)))).containsExactly("0@0");
+
+    var forget = new FetchRequestData.ForgottenTopic().setTopic(TOPIC).setPartitions(List.of(0));
+    var response = ask(next(session, 2).setMaxWaitMs(0).setForgottenTopicsData(List.of(forget)));
+
+    assertThat(partitions(response)).isEmpty();
+  }
+
+  @Test
+  void refusesAnUnknownSessionOrAWrongEpoch() throws IOException {
+    int session = ask(next(0, 0, 0).setMaxWaitMs(0)).sessionId();
+
+    assertThat(ask(next(session ^ 1, 1)).errorCode())
+        .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+    assertThat(ask(next(session, 2)).errorCode())
+        .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
+  }
+
+  @Test
+  void reportsFactsAboutOffsetsAndPartitions() throws IOException {
+    assertThat(partitions(ask(fetch(5, 0, 0))))
+        .extracting(p -> Errors.forCode(p.errorCode()))
+        .containsExactly(
+            Errors.OFFSET_OUT_OF_RANGE, Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  @Test
+  void dropsItsWatchesWithItsConnection() throws Exception {
+    ask(fetch(0).setMaxWaitMs(0));
+    realm.await(() -> realm.log(TOPIC, 0).watchers.size() == 2);
+    client.send(next(0, 0, 0), BY_NAME);
+    realm.await(() -> realm.log(TOPIC, 0).watchers.size() == 3);
+
+    client.close();
+
+    realm.await(() -> realm.log(TOPIC, 0).watchers.size() < 3);
+    assertThat(realm.get(() -> realm.log(TOPIC, 0).watchers.size()))
+        .as("one for each node")
+        .isEqualTo(2);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.idempotentBatch;
+import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.produce;
+import static dev.baton.kafka.Samples.records;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.kafka.wire.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ProduceTest extends OnFakeRealm {
+  @Test
+  void storesTheBytesAsTheyWereSent() throws IOException {
+    MemoryRecords sent = batch(100);
+    write(client, 0, batch(1));
+
+    assertThat(write(client, 0, sent).baseOffset()).isEqualTo(1);
+    assertThat(
+            realm.get(() -> realm.log(TOPIC, 0).batches.get(1).getPayload().asReadOnlyByteBuffer()))
+        .isEqualTo(sent.buffer());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_LEADER, 6",
+    "SEQUENCE_GAP, 6",
+    "NOT_FOUND, 6",
+    "OUTCOME_UNKNOWN, 7",
+    "OVERLOADED, 19",
+    "OUT_OF_SEQUENCE, 45",
+    "STALE_PRODUCER_EPOCH, 47",
+    "REFUSED, 87"
+  })
+  void reportsAFailureWithNoOffset(Status status, short code) throws IOException {
+    realm.run(() -> realm.old.callStatus = status);
+
+    var answer = write(client, 0, idempotentBatch(0));
+
+    assertThat(answer.errorCode()).isEqualTo(code);
+    assertThat(answer.baseOffset()).isEqualTo(-1);
+  }
+
+  static Stream<Arguments> badBatches() {
+    var record = new SimpleRecord(new byte[10]);
+    ByteBuffer flipped = batch(10).buffer();
+    flipped.put(70, (byte) 1);
+    ByteBuffer two = ByteBuffer.allocate(1_000).put(batch(1).buffer()).put(batch(1).buffer());
+    var zeros = new SimpleRecord[Limits.DECOMPRESSED_BYTES / (1 << 20) + 2];
+    Arrays.fill(zeros, new SimpleRecord(new byte[1 << 20]));
+    return Stream.of(
+        Arguments.of(
+            "a flipped bit", MemoryRecords.readableRecords(flipped), Errors.CORRUPT_MESSAGE),
+        Arguments.of("no batch", MemoryRecords.EMPTY, Errors.INVALID_RECORD),
+        Arguments.of("null", null, Errors.INVALID_RECORD),
+        Arguments.of(
+            "two batches", MemoryRecords.readableRecords(two.flip()), Errors.INVALID_RECORD),
+        Arguments.of(
+            "magic 1",
+            MemoryRecords.withRecords((byte) 1, Compression.NONE, record),
+            Errors.INVALID_RECORD),
+        Arguments.of(
+            "a base offset",
+            MemoryRecords.withRecords(5L, Compression.NONE, record),
+            Errors.INVALID_RECORD),
+        Arguments.of("transactional", edited(b -> b.put(22, (byte) 0x10)), Errors.INVALID_RECORD),
+        Arguments.of("control", edited(b -> b.put(22, (byte) 0x20)), Errors.INVALID_RECORD),
+        Arguments.of("append time", edited(b -> b.put(22, (byte) 0x08)), Errors.INVALID_TIMESTAMP),
+        Arguments.of("false gzip", edited(b -> b.put(22, (byte) 1)), Errors.CORRUPT_MESSAGE),
+        Arguments.of("a wrong last offset", edited(b -> b.putInt(23, 4)), Errors.INVALID_RECORD),
+        Arguments.of("an offset gap", edited(b -> b.put(64, (byte) 2)), Errors.INVALID_RECORD),
+        Arguments.of("an id but no sequence", edited(b -> b.putLong(43, 9)), Errors.INVALID_RECORD),
+        Arguments.of("over max.message.bytes", batch(2 << 20), Errors.MESSAGE_TOO_LARGE),
+        Arguments.of(
+            "a huge expansion",
+            MemoryRecords.withRecords(Compression.zstd().build(), zeros),
+            Errors.MESSAGE_TOO_LARGE));
+  }
+
+  /** A batch that was edited, and then given a checksum to match. */
+  private static MemoryRecords edited(Consumer<ByteBuffer> edit) {
+    ByteBuffer bytes = batch(10).buffer();
+    edit.accept(bytes);
+    var crc = new CRC32C();
+    crc.update(bytes.duplicate().position(21));
+    return MemoryRecords.readableRecords(bytes.putInt(17, (int) crc.getValue()));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("badBatches")
+  void refusesABatchWith(String fault, MemoryRecords records, Errors error) throws IOException {
+    var answer = write(client, 0, records);
+
+    assertThat(Errors.forCode(answer.errorCode())).as(fault).isEqualTo(error);
+    assertThat(answer.errorMessage()).isNotBlank();
+    assertThat(write(client, 0, batch(1)).baseOffset()).isZero();
+  }
+
+  @Test
+  void refusesTransactions() throws IOException {
+    var init = new InitProducerIdRequestData().setTransactionalId("t");
+
+    assertThat(client.call(init, 4, InitProducerIdResponseData.class).errorCode())
+        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+  }
+
+  @Test
+  void callsAPartitionUnknownOnlyWhenThatIsConfirmed() throws IOException {
+    assertThat(write(client, 9, batch(1)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+
+    realm.run(() -> realm.old.confirmation = done -> done.accept(Replies.of(Status.NO_LEADER)));
+    assertThat(write(client, 9, batch(1)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
+  void keepsOrderWhileTheCatalogCatchesUp() throws Exception {
+    List<Consumer<Reply>> confirmations = new ArrayList<>();
+    realm.run(() -> realm.old.confirmation = confirmations::add);
+    client.send(produce(2, batch(1)), BY_NAME);
+    realm.await(() -> confirmations.size() == 1);
+    realm.run(() -> realm.grow(realm.topic(TOPIC), 3));
+    client.send(produce(2, batch(1)), BY_NAME);
+    Thread.sleep(100);
+
+    realm.run(() -> confirmations.getFirst().accept(Replies.OK));
+
+    assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isZero();
+    assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void storesAllThatASenderWithoutAcksWroteBeforeItLeft() throws Exception {
+    int sent = 2 * Limits.CONNECTION_REQUESTS_IN_FLIGHT;
+    for (int i = 0; i < sent; i++) {
+      client.send(produce(0, batch(1)).setAcks((short) 0), BY_NAME);
+    }
+    client.close();
+
+    realm.await(() -> realm.old.calls >= sent);
+    assertThat(endOffset(0)).isEqualTo(sent);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.baton.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+
+/** Sends exactly the requests that a test spells out, and checks that answers come in order. */
+final class RawClient implements AutoCloseable {
+  private final Socket socket;
+  private final DataInputStream in;
+  private final Queue<RequestHeader> unanswered = new ArrayDeque<>();
+  private int correlationId;
+
+  RawClient(FakeBroker broker) throws IOException {
+    socket = new Socket(broker.address.getAddress(), broker.address.getPort());
+    socket.setSoTimeout(20_000);
+    socket.setTcpNoDelay(true);
+    in = new DataInputStream(socket.getInputStream());
+  }
+
+  <T extends ApiMessage> T call(ApiMessage request, int version, Class<T> type) throws IOException {
+    send(request, version);
+    return receive(type);
+  }
+
+  void send(ApiMessage request, int version) throws IOException {
+    var key = ApiKeys.forId(request.apiKey());
+    var header = new RequestHeader(key, (short) version, "test", correlationId++);
+    if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
+      unanswered.add(header);
+    }
+    var body =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+    sendBytes(ByteBuffer.allocate(4 + body.remaining()).putInt(body.remaining()).put(body).array());
+  }
+
+  void sendBytes(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
+  }
+
+  <T extends ApiMessage> T receive(Class<T> type) throws IOException {
+    RequestHeader request = unanswered.remove();
+    ByteBuffer frame = receiveFrame();
+    var header = ResponseHeader.parse(frame, request.toResponseHeader().headerVersion());
+    assertThat(header.correlationId()).isEqualTo(request.correlationId());
+    ApiMessage response = request.apiKey().messageType.newResponse();
+    response.read(new ByteBufferAccessor(frame), request.apiVersion());
+    assertThat(frame.remaining()).isZero();
+    return type.cast(response);
+  }
+
+  ByteBuffer receiveFrame() throws IOException {
+    return ByteBuffer.wrap(in.readNBytes(in.readInt()));
+  }
+
+  /** Waits for the broker to close the connection. False if it sends something instead. */
+  boolean isClosedByBroker() throws IOException {
+    try {
+      return in.read() < 0;
+    } catch (SocketException reset) {
+      return true;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

@@ -1,0 +1,158 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.idempotentBatch;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.partitions;
+import static dev.baton.kafka.Samples.produce;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.groups.TopicIds;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SheddingTest extends OnFakeRealm {
+  private FetchRequestData fetchById(long... offsets) {
+    FetchRequestData request = fetch(offsets);
+    request.topics().getFirst().setTopicId(realm.get(() -> TopicIds.of(realm, realm.topic(TOPIC))));
+    return request;
+  }
+
+  @Test
+  void forwardsAnIdempotentProducerAndThenPointsItToTheLeader() throws Exception {
+    realm.move(TOPIC, 0);
+    int accepted = 0;
+    ProduceResponseData response;
+    while (true) {
+      response = client.call(produce(0, idempotentBatch(accepted)), 10, ProduceResponseData.class);
+      if (only(response).errorCode() != 0) {
+        break;
+      }
+      assertThat(only(response).currentLeader().leaderId()).isEqualTo(-1);
+      accepted++;
+      Thread.sleep(20);
+    }
+
+    assertThat(only(response).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(only(response).currentLeader().leaderEpoch()).isEqualTo(5);
+    assertThat(response.nodeEndpoints().find(2).port()).isEqualTo(realm.fresh.address.getPort());
+    assertThat(endOffset(0)).isPositive().isEqualTo(accepted);
+  }
+
+  @Test
+  void closesABusyProducerThatTakesNoHintHavingAnsweredAllThatItStored() throws IOException {
+    var hello =
+        new ApiVersionsRequestData().setClientSoftwareName("lib").setClientSoftwareVersion("1");
+    client.call(hello, 3, ApiVersionsResponseData.class);
+    realm.move(TOPIC, 0);
+    List<Short> codes = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      client.send(produce(0, batch(1)), BY_NAME);
+    }
+
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                codes.add(write(client, 0, batch(1)).errorCode());
+              }
+            })
+        .isInstanceOf(EOFException.class);
+
+    assertThat(Set.copyOf(codes)).containsExactly((short) 0);
+    assertThat(endOffset(0)).isEqualTo(codes.size());
+  }
+
+  @Test
+  void closesAnUnnamedProducerOnlyInALongSilence() throws Exception {
+    realm.move(TOPIC, 0);
+    for (int sequence = 0; sequence < 80; sequence++) {
+      var response =
+          client.call(produce(0, idempotentBatch(sequence)), 7, ProduceResponseData.class);
+      assertThat(only(response).baseOffset()).isEqualTo(sequence);
+      Thread.sleep(50);
+    }
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void pointsAWaitingConsumerToTheLeader() throws IOException {
+    client.send(fetchById(0, 0), 16);
+    realm.move(TOPIC, 1);
+
+    var response = client.receive(FetchResponseData.class);
+
+    assertThat(partitions(response)).extracting(p -> (int) p.errorCode()).containsExactly(0, 6);
+    assertThat(partitions(response).get(1).currentLeader().leaderId()).isEqualTo(2);
+    assertThat(response.nodeEndpoints().find(2).port()).isEqualTo(realm.fresh.address.getPort());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"not open", "not serving", "older than the consumer's"})
+  void servesFromItsShadowWhileTheLeaderIs(String state) throws IOException {
+    realm.run(() -> realm.fresh.serving = !state.equals("not serving"));
+    realm.reroute(TOPIC, 0, route -> route.setLeader(2).setOpen(!state.equals("not open")));
+    FetchRequestData request = fetch(0).setMaxWaitMs(700);
+    request
+        .topics()
+        .getFirst()
+        .partitions()
+        .getFirst()
+        .setCurrentLeaderEpoch(state.startsWith("older") ? 9 : 0);
+
+    var response = client.call(request, BY_NAME, FetchResponseData.class);
+
+    assertThat(partitions(response).getFirst().errorCode()).isZero();
+  }
+
+  @Test
+  void endsWaitingFetchesOnTheNodeThatGainsAPartition() throws Exception {
+    realm.move(TOPIC, 0);
+    try (var consumer = new RawClient(realm.fresh)) {
+      consumer.send(fetch(0), BY_NAME);
+      realm.await(() -> realm.fresh.endOffsetLookups > 0);
+
+      realm.move(TOPIC, 1);
+
+      assertThat(partitions(consumer.receive(FetchResponseData.class)).getFirst().errorCode())
+          .isZero();
+    }
+  }
+
+  @Test
+  void countsUntoldClientsAndDismissesThemOnceItLeadsNothing() throws Exception {
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    realm.run(() -> realm.old.vacating = true);
+    try (var told = new RawClient(realm.old)) {
+      told.call(metadata(TOPIC), 13, MetadataResponseData.class);
+      realm.await(() -> realm.old.dependentClients == 1);
+
+      realm.move(TOPIC, 0);
+      realm.move(TOPIC, 1);
+
+      assertThat(client.isClosedByBroker()).isTrue();
+      client.close();
+      realm.await(() -> realm.old.dependentClients == 0);
+      assertThat(told.call(metadata(), 13, MetadataResponseData.class).brokers()).hasSize(2);
+    }
+  }
+}
