@@ -6,7 +6,9 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
+import dev.baton.server.net.Address;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -44,7 +46,7 @@ final class Readiness {
 
   void awaitServing() throws IOException, InterruptedException {
     for (LocalNode node : nodes) {
-      await(node, client -> notServing(client.status()));
+      await(node, client -> notServing(node, client.status()));
     }
   }
 
@@ -55,7 +57,7 @@ final class Readiness {
           client -> {
             RealmStatus status = client.status();
             return status.unavailable() == 0
-                ? notServing(status)
+                ? notServing(node, status)
                 : Optional.of("sees " + status.unavailable() + " unavailable partitions");
           });
     }
@@ -74,13 +76,23 @@ final class Readiness {
         .map(node -> "does not see node " + node.id());
   }
 
-  private static Optional<String> notServing(RealmStatus status) {
+  private static Optional<String> notServing(LocalNode node, RealmStatus status) {
     return switch (status.stage()) {
-      case "serving" -> Optional.empty();
+      case "serving" -> closedPort(node);
       case "retired" ->
           throw new Failure("node " + status.node() + " is retired, and will not serve again");
       default -> Optional.of("is " + status.stage() + ", not serving");
     };
+  }
+
+  /** A node opens its Kafka port a moment after it begins to serve. */
+  private static Optional<String> closedPort(LocalNode node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(Address.parse(node.kafka()).resolve(), (int) REQUEST_TIMEOUT.toMillis());
+      return Optional.empty();
+    } catch (IOException _) {
+      return Optional.of("has not opened its Kafka port");
+    }
   }
 
   private void await(LocalNode node, Check check) throws IOException, InterruptedException {
