@@ -53,6 +53,13 @@ class AdminClientTest {
     assertThat(client.moveStatus()).isEqualTo(first.move);
   }
 
+  @Test
+  void aStartingNodeDoesNotClaimThatThereIsNoMove() {
+    first.whyNotReady = Optional.of("the node is starting");
+
+    assertThat(failureOf(client(first.port)::moveStatus).kind()).isEqualTo(Kind.TRY_AGAIN);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "REFUSED, REFUSED",

@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
+import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Replies;
@@ -50,13 +51,9 @@ public final class AdminApi {
   private Action action(Route route, byte[] body) {
     return switch (route) {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
-      case READY -> done -> done.accept(readiness());
+      case READY -> done -> done.accept(ifReady(Answer.of(Replies.OK)));
       case STATUS -> done -> done.accept(new Answer(OK, operator.status()));
-      case MOVE_STATUS ->
-          done ->
-              operator.moveStatus(
-                  move ->
-                      done.accept(new Answer(move.isEmpty() ? NO_CONTENT : OK, move.orElse(null))));
+      case MOVE_STATUS -> done -> operator.moveStatus(move -> done.accept(report(move)));
       case INIT -> change(operator::init);
       case START_MOVE -> {
         var request = moveRequest(body);
@@ -73,11 +70,16 @@ public final class AdminApi {
     };
   }
 
-  private Answer readiness() {
+  /** A node that does not serve may not have heard of a move, so it cannot say there is none. */
+  private Answer report(Optional<MoveStatus> move) {
+    return move.isPresent() ? new Answer(OK, move.get()) : ifReady(new Answer(NO_CONTENT, null));
+  }
+
+  private Answer ifReady(Answer answer) {
     return whyNotReady
         .get()
         .map(reason -> new Answer(SERVICE_UNAVAILABLE, new Bodies.Outcome("NOT_READY", reason)))
-        .orElseGet(() -> Answer.of(Replies.OK));
+        .orElse(answer);
   }
 
   private static MoveRequest moveRequest(byte[] body) {
