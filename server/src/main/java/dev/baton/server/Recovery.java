@@ -32,10 +32,8 @@ record Recovery(
       return replay();
     } catch (DamagedJournalException e) {
       LOG.error(
-          "THE JOURNAL IS DAMAGED: {}. Setting it aside in {}. This node starts as a blank disk,"
-              + " and has only what other replicas can give it. Check the disk.",
-          e.getMessage(),
-          config.dataDir());
+          "DATA LOST ON THIS DISK: {}. The node now has only what other replicas can give it.",
+          e.getMessage());
       storage.resetJournal();
       return replay();
     }
