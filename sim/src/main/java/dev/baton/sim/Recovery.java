@@ -72,14 +72,16 @@ final class Recovery {
     if (move == null) {
       return null;
     }
+    int unstarted = move.state().equals("cancelled") ? move.planned() : 0;
+    if (move.confirmed() && move.released() + unstarted == move.total()) {
+      return null;
+    }
     if (move.state().equals("paused")) {
       var admin = new MoveAdmin(clients);
       scenario.<Reply>ask(
           server, (via, next) -> admin.order(via, "resume move", Operator::resumeMove, next));
-      return move;
     }
-    int unstarted = move.state().equals("cancelled") ? move.planned() : 0;
-    return move.confirmed() && move.released() + unstarted == move.total() ? null : move;
+    return move;
   }
 
   /** Believes a clean status only if every node's routes bear it out. */

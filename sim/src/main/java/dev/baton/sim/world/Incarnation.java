@@ -197,6 +197,9 @@ public final class Incarnation {
     @Override
     public void applied(PartitionId partition, long index, Entry entry) {
       trace.note(id(), partition, () -> "applied " + index + " " + Trace.text(entry));
+      if (entry.getCatalogChange().hasRetire()) {
+        realm.askedToRetire(entry.getCatalogChange().getRetire().getCluster());
+      }
       realm.witnesses().forEach(witness -> witness.applied(member, partition, index, entry));
     }
 
@@ -211,9 +214,10 @@ public final class Incarnation {
 
     @Override
     public void refused(String reason) {
-      if (!realm.isRetired(machine.cluster())) {
+      if (!realm.wasAskedToRetire(machine.cluster())) {
         throw new Violation("NoRefusalToServe", machine + " gave up: " + reason);
       }
+      realm.retired(machine.cluster());
     }
   }
 }

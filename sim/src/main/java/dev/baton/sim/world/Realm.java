@@ -35,6 +35,7 @@ public final class Realm {
   private final Wires wires;
   private final Map<String, Machine> byAddress = new LinkedHashMap<>();
   private final List<Witness> witnesses = new ArrayList<>();
+  private final Set<String> askedToRetire = new HashSet<>();
   private final Set<String> retired = new HashSet<>();
 
   public Realm(Layout layout, Dice dice, Trace.@Nullable Log log) {
@@ -152,6 +153,15 @@ public final class Realm {
 
   @Nullable Machine at(String address) {
     return byAddress.get(address);
+  }
+
+  void askedToRetire(String cluster) {
+    askedToRetire.add(cluster);
+  }
+
+  /** Whether the catalog's log holds such a request: the one excuse for a node that won't start. */
+  boolean wasAskedToRetire(String cluster) {
+    return askedToRetire.contains(cluster);
   }
 
   List<Witness> witnesses() {
