@@ -14,7 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** An admin port that gives a list of answers in turn, and then repeats the last. */
 final class ScriptedNode implements AutoCloseable {
-  record Answer(int code, Object body) {
+  record Answer(int code, Record body) {
     static final Answer DONE = new Answer(200, new Bodies.Outcome("OK", ""));
 
     static Answer notYet(String reason) {
