@@ -157,7 +157,7 @@ public final class Keeper {
   private void report(Replica replica) {
     Member leader = replica.leader();
     if (host.self().equals(leader)) {
-      releases.onHeld(leader, replica.id(), replica.route().getLeg().getNumber());
+      releases.onHeld(host.self(), replica.id(), replica.route().getLeg().getNumber());
     } else if (leader != null) {
       replica.send(
           leader, PeerMessage.newBuilder().setHistoryHeld(HistoryHeld.getDefaultInstance()));

@@ -23,7 +23,8 @@ final class Feed {
   /** The receiver should be asked for an Ack even if there is nothing new. */
   boolean prompted = true;
 
-  boolean needsSnapshot;
+  /** For a receiver with no state, the lowest route version that it would take. Otherwise -1. */
+  long wantedSnapshot = -1;
 
   /** Refusals of earlier rounds are echoes of the one that made this feed rewind. */
   long rewoundInRound;

@@ -125,7 +125,7 @@ final class Feeds {
     if (ack.getRefused()) {
       if (ack.getRound() >= feed.rewoundInRound) {
         feed.rewoundInRound = ++round;
-        feed.needsSnapshot = ack.getBlank();
+        feed.wantedSnapshot = ack.hasWantsSnapshot() ? ack.getWantsSnapshot() : -1;
         feed.sentIndex = Math.min(ack.getIndex(), sendableIndex(feed));
         feed.windowStart = feed.sentIndex;
         feed.prompted = true;
@@ -157,6 +157,9 @@ final class Feeds {
     boolean newsLeft = false;
     for (int i = 0; i < feeds.size(); i++) {
       Feed feed = feeds.get(i);
+      if (mustWait(feed)) {
+        continue;
+      }
       sendEntries(feed);
       if (feed.prompted || (withNews && hasNews(feed))) {
         send(feed, append(feed, feed.sentIndex).setQuiet(!feed.prompted));
@@ -180,13 +183,18 @@ final class Feeds {
     }
   }
 
+  /**
+   * A receiver that is slow gets one snapshot at a time, and none gets one that it would refuse.
+   */
+  private boolean mustWait(Feed feed) {
+    return feed.wantedSnapshot >= 0
+        ? feed.wantedSnapshot > replica.route().getVersion()
+        : feed.sentIndex < log.baseIndex() && feed.windowStart < feed.sentIndex && !feed.prompted;
+  }
+
   private void sendEntries(Feed feed) {
-    if (feed.needsSnapshot || feed.sentIndex < log.baseIndex()) {
-      // One snapshot at a time, or a receiver that is slow would be sent ever more of them.
-      if (!feed.needsSnapshot && !feed.prompted && feed.windowStart < feed.sentIndex) {
-        return;
-      }
-      feed.needsSnapshot = false;
+    if (feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex()) {
+      feed.wantedSnapshot = -1;
       feed.sentIndex = ledger.commitIndex();
       feed.windowStart = Math.max(feed.sentIndex - 1, 0);
       send(feed, append(feed, feed.sentIndex).setSnapshot(ledger.state().snapshot()));
@@ -212,10 +220,9 @@ final class Feeds {
   }
 
   private boolean hasNews(Feed feed) {
-    return feed.sentIndex >= log.baseIndex()
-        && (feed.toldCommit < Math.min(ledger.commitIndex(), feed.sentIndex)
-            || feed.toldSettled < settledIndex()
-            || feed.toldHistoryWhole != replica.isHistoryWhole());
+    return (feed.toldCommit < Math.min(ledger.commitIndex(), feed.sentIndex)
+        || feed.toldSettled < settledIndex()
+        || feed.toldHistoryWhole != replica.isHistoryWhole());
   }
 
   private Append.Builder after(long index) {

@@ -26,7 +26,8 @@ public final class Quorum {
       Member actual = agreeing.apply(named.getNode());
       if (actual != null) {
         present++;
-        namedDisks += actual.getDisk() == named.getDisk() ? 1 : 0;
+        // A member that was down when it was named has no disk to lose, and is in no majority.
+        namedDisks += named.getDisk() == 0 || actual.getDisk() == named.getDisk() ? 1 : 0;
         namedIncarnations += actual.getIncarnation() == named.getIncarnation() ? 1 : 0;
       }
     }

@@ -108,11 +108,8 @@ public final class Replicas {
   public @Nullable Replica create(Snapshot snapshot) {
     Route route = snapshot.getRoute();
     PartitionId partition = Routes.partition(route);
-    Route tombstone = tombstones.get(partition);
     host.routes().offer(route);
-    if (replicas.containsKey(partition)
-        || (tombstone != null && route.getVersion() <= tombstone.getVersion())
-        || !isNeeded(partition)) {
+    if (replicas.containsKey(partition) || route.getVersion() < lowestAcceptedVersion(partition)) {
       return null;
     }
     Replica replica = add(snapshot);
@@ -235,17 +232,29 @@ public final class Replicas {
     Route route = host.routes().get(partition);
     if (route != null && (route.getDeleted() || route.getLeg().getNumber() > message.getLeg())) {
       host.peers().send(from, RouteTable.message(route));
-      return;
     }
     Append append = message.getAppend();
-    if (message.hasAppend() && !append.hasSnapshot() && !append.getQuiet()) {
-      answer.setAck(Ack.newBuilder().setRefused(true).setBlank(true).setRound(append.getRound()));
+    if (message.hasAppend() && !append.getQuiet()) {
+      answer.setAck(
+          Ack.newBuilder()
+              .setRefused(true)
+              .setRound(append.getRound())
+              .setWantsSnapshot(lowestAcceptedVersion(partition)));
     } else if (message.hasVoteRequest() || message.hasLegNotice()) {
       answer.setFactsRequest(FactsRequest.getDefaultInstance());
     } else {
       return;
     }
     host.peers().send(from, answer.build());
+  }
+
+  /**
+   * A state from before this node last left the partition would let it vote there a second time.
+   */
+  private long lowestAcceptedVersion(PartitionId partition) {
+    Route latest = host.routes().get(partition);
+    Route left = latest != null && !isNeeded(partition) ? latest : tombstones.get(partition);
+    return left == null ? 0 : left.getDeleted() ? Long.MAX_VALUE : left.getVersion() + 1;
   }
 
   private boolean isNeeded(PartitionId partition) {

@@ -175,9 +175,14 @@ public final class CatalogContent implements Content {
   }
 
   private Reply retire(CatalogChange.Retire retire) {
-    if (!isRetired(retire.getCluster()) && retire.getCheckedVersion() != version - 1) {
+    if (isRetired(retire.getCluster())) {
+      return Replies.OK;
+    }
+    if (retire.getCheckedVersion() != version - 1) {
       return Replies.of(Status.NOT_YET, "the catalog changed during the check");
     }
+    // The move is over, so a pause has nothing left to hold back.
+    move = move.toBuilder().setState(Move.State.RUNNING).build();
     clusters.computeIfPresent(
         retire.getCluster(), (_, cluster) -> cluster.toBuilder().setRetired(true).build());
     return Replies.OK;
