@@ -1,0 +1,47 @@
+# Committed offsets live in the data partition
+
+**Problem.** During a move a group's coordinator and its partitions are in different clusters, in
+every combination. An offset must never be lost, stale or rewound. Tools that copy offsets between
+clusters have written stale ones, and ones beyond the target's end.
+
+**Options.** Offsets in the group's shard, as in Kafka, make a partition's state move in two pieces at
+two times, and send all commits through 32 logs. In the partition's own log they move at the instant
+of its seal, and spread over all nodes. We chose that. The price is a read for each partition in
+OffsetFetch, and a fence against deposed coordinators.
+
+**The token.** A generation or member epoch cannot order commits: it restarts when an empty group is
+swept, and one that was never logged can pass validation. The coordinator stamps (shard epoch,
+counter) instead. The partition refuses a lower token, and a read raises its fence.
+
+**Keeping order across a handoff.** A pipelined commit that the old coordinator has sent can be fenced
+by the new one, after the client's next commit has gone there.
+
+| Option | Verdict |
+|---|---|
+| Return an error | Java's async commit reports it, and librdkafka repeats it after newer ones |
+| Stamp it again at the new coordinator | It overtakes its successor, and rewinds |
+| One request in flight for each connection and shard | Safe to repeat, and what Kafka does. But a client could commit only once a round trip |
+| The same, and commits that queue up are merged | **Chosen.** In a test, 101 pipelined commits made 3 partition writes |
+
+A commit costs 2.6 to 3.4 µs in this module (four warm rounds of 300,000 against the test fakes,
+encoding included), and writes nothing to the shard.
+
+**Wrong guesses.**
+
+- *Refuse a member's older connection.* kafkajs and others share one connection to each broker, so a
+  member comes back to an older one when that node becomes its coordinator. It would be refused for
+  ever, and so would a new connection on a node whose clock is slow. Now age counts only for a
+  forwarded commit, which the client cures by finding its coordinator, or between two connections to
+  the coordinator's own node.
+- *A superseded commit is a success.* That holds only if the winner came later. A deposed coordinator
+  can be given a commit after its successor has acknowledged another, and would acknowledge and drop
+  it. Success now needs a quorum to confirm the term.
+- *Ten seconds after a change of coordinator is the only time that clients replay.* They also do after
+  changing connection, which shedding delays, and after a commit that failed on a partition's
+  failover. Each starts the guard.
+- *A new creation id is enough to delete a group.* A deposed coordinator could still store, and
+  acknowledge, a commit under the old id. Deletion fences the group's partitions first.
+
+**Open.** A consumer that uses `assign` sends no heartbeat, so only an error to a commit can move it,
+and Java's async commit shows that error to the application. We do that only when its node is about
+to be switched off.

@@ -1,0 +1,43 @@
+# Group membership runs on Kafka's coordinator classes
+
+**Problem.** Unmodified clients expect the classic and KIP-848 protocols in every detail. Kafka's
+implementation is about 14,000 lines. Ours must run on one thread, under a simulated clock, and move
+between clusters without a rebalance.
+
+| Option | Verdict |
+|---|---|
+| Write both protocols | Most control, but each deviation is a client bug that we would meet in the field |
+| `GroupCoordinatorService` | Brings its own threads and Kafka's storage types, and stores every commit |
+| `GroupCoordinatorShard` | **Chosen.** No thread, takes our clock and timers, and returns keyed records. A prototype needed 83 lines |
+
+It is internal API, so its version is pinned and only the `groups` module sees it. Its records are
+keyed, so the last value of each key is a snapshot, and a shard moves like any partition.
+
+**Numbers.** One run each on a busy 32-core machine, against the test fakes, except where a range
+gives three runs.
+
+| Opening a shard | Time |
+|---|---|
+| Empty, in a cold JVM | 371 to 492 ms |
+| Empty, after a rehearsal at start-up (which takes 498 to 569 ms on another thread) | 9 to 12 ms |
+| 280 KIP-848 groups of 4 members, the first time | 50 ms |
+| The same, warm | 10 ms |
+
+**What the shard class does not do for us.**
+
+- It trusts its topic image. A coordinator on a node whose catalog lags would revoke the partitions
+  of a topic that it has not heard of. A quorum read of the catalog at every open would put the
+  catalog inside every handoff. So the shard logs the catalog version that it acted on, and only a
+  coordinator that is behind that version waits.
+- It hashes each partition's racks into a group's metadata, so true racks would start a rebalance at
+  every move. We report none.
+- It logs a classic group only when a rebalance ends. A member that left just before a handoff came
+  back to life, and its partitions would have gone unread for a session timeout. We log departures.
+- It completes join and sync futures in the middle of an operation, before their records exist, and
+  never completes one that the member has repeated.
+- It draws classic member ids from `UUID.randomUUID()`, with no hook. A simulation that joins classic
+  groups is not exactly repeatable.
+
+**Wrong guess.** The plan was to keep Kafka's expiry sweep, and to list, describe and delete groups
+that have only offsets ourselves. Turning the sweep off and making such groups known to Kafka's class
+at load, by an empty commit, left one code path for all of them.
