@@ -127,11 +127,14 @@ public final class Replica {
       flushSoon();
     } else if (message.hasFactsRequest()) {
       feeds.teach(from, message.getFactsRequest());
-    } else if (leg > ownLeg) {
-      var request = FactsRequest.newBuilder().setAfterIndex(ledger.commitIndex());
-      send(from, PeerMessage.newBuilder().setFactsRequest(request));
-    } else if (message.hasAck()) {
-      onAck(from, leg, message.getAck());
+    } else if (leg > ownLeg || message.hasAck()) {
+      if (message.hasAck()) {
+        onAck(from, leg, message.getAck());
+      }
+      if (leg > ownLeg) {
+        var request = FactsRequest.newBuilder().setAfterIndex(ledger.commitIndex());
+        send(from, PeerMessage.newBuilder().setFactsRequest(request));
+      }
     } else if (leg < ownLeg) {
       send(from, PeerMessage.newBuilder().setLegNotice(LegNotice.getDefaultInstance()));
     } else if (mayTakePart()) {
