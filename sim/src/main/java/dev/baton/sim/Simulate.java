@@ -51,6 +51,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(names = "--fail-fast", description = "Start no more seeds once one has failed.")
+  boolean failFast;
+
   @Option(names = "--trace", description = "With --seed, print what happens.")
   boolean trace;
 
@@ -122,6 +125,9 @@ public final class Simulate implements Callable<Integer> {
         () -> {
           for (long seed = next.getAndIncrement(); seed <= last; seed = next.getAndIncrement()) {
             tally.add(Simulation.run(seed, null));
+            if (failFast && !tally.allPassed()) {
+              return;
+            }
           }
         };
     try (var pool = Executors.newFixedThreadPool(threads)) {

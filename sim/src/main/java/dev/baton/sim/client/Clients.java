@@ -25,6 +25,7 @@ public final class Clients {
   private final Map<PartitionId, String> topicNames = new LinkedHashMap<>();
   private int lastSerial;
   private boolean flaky;
+  private double replyLossChance;
 
   public Clients(Realm realm, Checks checks, Dice dice) {
     this.realm = realm;
@@ -35,6 +36,11 @@ public final class Clients {
   /** Flaky clients lose some replies, and some of them give up early. */
   public void setFlaky(boolean flaky) {
     this.flaky = flaky;
+    loseReplies(flaky ? 0.02 : 0);
+  }
+
+  public void loseReplies(double chance) {
+    replyLossChance = chance;
   }
 
   public Connection connectTo(Incarnation server) {
@@ -76,7 +82,7 @@ public final class Clients {
   }
 
   boolean losesReply() {
-    return flaky && dice.chance(0.02);
+    return dice.chance(replyLossChance);
   }
 
   Realm realm() {

@@ -58,6 +58,7 @@ final class Saboteur {
       case FAILING_DISK -> failDisk(target);
       case KILL -> forAWhile(target::kill, target::start);
       case POWER_LOSS -> forAWhile(target::powerOff, target::start);
+      case LONG_OUTAGE -> longOutage(target);
       case CLUSTER_CRASH -> crashAll(realm.cluster(target.cluster()));
       case REALM_CRASH -> crashAll(realm.machines());
       case EMPTY_DISK -> among(bound.mayBeWiped(), target, it -> forAWhile(it::wipe, it::start));
@@ -120,6 +121,17 @@ final class Saboteur {
         });
   }
 
+  /** Long enough for the node to be replaced, and to come back to find that it has been. */
+  private void longOutage(Machine target) {
+    int durationMs = dice.between(3_000, 7_000);
+    if (dice.nextBoolean()) {
+      target.powerOff();
+      after(durationMs, target::start);
+    } else {
+      after(durationMs, wires.cut(List.of(target), realm.allBut(List.of(target)))::mend);
+    }
+  }
+
   private void crashAll(List<Machine> machines) {
     boolean power = dice.chance(0.7);
     machines.forEach(
@@ -161,10 +173,14 @@ final class Saboteur {
   }
 
   private void later(Runnable action) {
+    after(durationMs(), action);
+  }
+
+  private void after(int delayMs, Runnable action) {
     realm
         .timeline()
         .afterMs(
-            durationMs(),
+            delayMs,
             () -> {
               if (!stopped) {
                 action.run();

@@ -1,0 +1,57 @@
+package dev.baton.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.sim.Simulation.Outcome;
+import dev.baton.sim.world.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SeedsTest {
+  @Test
+  void theQuickSetKeepsEveryPromiseAndReachesTheMainSteps() {
+    List<Outcome> outcomes =
+        LongStream.rangeClosed(1, 60)
+            .parallel()
+            .mapToObj(seed -> Simulation.run(seed, null))
+            .toList();
+
+    assertThat(outcomes)
+        .filteredOn(outcome -> outcome.violation() != null)
+        .map(outcome -> "scripts/simulate --seed " + outcome.seed() + ": " + outcome.violation())
+        .isEmpty();
+    assertThat(outcomes)
+        .flatMap(outcome -> outcome.counts().keySet())
+        .contains(
+            "ELECTED",
+            "ELECTED_BY_ALL_MEMBERS",
+            "SEALED",
+            "RENEWED",
+            "RELEASED",
+            "TAIL_REPLACED",
+            "SNAPSHOT_INSTALLED",
+            "HISTORY_COPIED",
+            "CHECKPOINTED",
+            "client: commits acknowledged",
+            "operator: retire");
+  }
+
+  @Test
+  void aSeedAlwaysGivesTheSameRunWhetherOrNotItIsLogged() {
+    for (long seed = 1; seed <= 3; seed++) {
+      List<String> lines = new ArrayList<>();
+      Outcome logged =
+          Simulation.run(
+              seed, new Trace.Log(lines::add, Set.of(1), Set.of("topic16-0"), true, false));
+      Outcome silent = Simulation.run(seed, null);
+
+      assertThat(lines).anyMatch(line -> line.contains("heal"));
+      assertThat(silent.traceHash()).isEqualTo(logged.traceHash());
+      assertThat(silent.counts()).isEqualTo(logged.counts());
+      assertThat(Simulation.run(seed + 100, null).traceHash()).isNotEqualTo(silent.traceHash());
+    }
+  }
+}
