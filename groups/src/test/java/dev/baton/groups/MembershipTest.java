@@ -77,6 +77,7 @@ final class MembershipTest extends RealmFixture {
     assertThat(partitions(joined)).containsExactly(0, 1, 2);
 
     shard.handOff(realm.three);
+    realm.clock.advance(3_000);
     var next =
         new Connection(realm.three).ask(staying(joined), ConsumerGroupHeartbeatResponseData.class);
     assertThat(next.errorCode()).isZero();
