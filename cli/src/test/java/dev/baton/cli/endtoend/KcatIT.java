@@ -23,6 +23,11 @@ class KcatIT {
   /** kcat reads its input in blocks, so short lines would reach it in rare bursts. */
   private static final String PADDING = "x".repeat(500);
 
+  private static final String TRANSPORT = "Local: Broker transport failure";
+
+  /** An old node sends librdkafka 2.0 on by closing its connection, which kcat calls an error. */
+  private static final String SHED = ".*" + TRANSPORT + ".*: Disconnected.*";
+
   @RegisterExtension final TestRealm realm = new TestRealm();
 
   private final AtomicBoolean producing = new AtomicBoolean(true);
@@ -53,10 +58,9 @@ class KcatIT {
       realm.baton("move", "start", "--from", "old", "--to", "new");
       realm.baton("move", "wait", "--phase", "released", "--timeout", "2m");
       awaitMore(consumer);
-      assertThat(producer.err()).doesNotContain("ERROR");
-      assertThat(consumer.err()).doesNotContain("ERROR");
-
       realm.baton("retire", "old", "--wait", "--timeout", "2m");
+      assertThat(complaints(producer, consumer)).allMatch(line -> line.matches(SHED));
+
       realm.local("down", "--cluster", "old");
       awaitMore(consumer);
 
@@ -64,6 +68,7 @@ class KcatIT {
       int count = sent.get();
       producer.awaitSuccess();
       Program.await("all is read", () -> consumer.out().lines().count() >= count);
+      assertThat(complaints(producer, consumer)).allMatch(line -> line.contains(TRANSPORT));
       assertThat(consumer.err()).as("rebalances").containsOnlyOnce("rebalanced");
       Program.signal(consumer.process().pid(), "TERM");
       assertOnceAndInOrder(consumer.awaitSuccess().lines().map(Delivery::parse).toList(), count);
@@ -86,6 +91,13 @@ class KcatIT {
           .map(Delivery::offset)
           .isEqualTo(LongStream.range(0, partition.size()).boxed().toList());
     }
+  }
+
+  private static List<String> complaints(Program producer, Program consumer) throws Exception {
+    return (producer.err() + consumer.err())
+        .lines()
+        .filter(line -> line.contains("ERROR") || line.contains("Delivery failed"))
+        .toList();
   }
 
   /** Sends messages whose keys count up from zero, and returns how many. */
