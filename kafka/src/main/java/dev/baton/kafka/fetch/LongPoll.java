@@ -205,6 +205,9 @@ final class LongPoll {
     if (share.batches.isEmpty()) {
       share.error = error;
       share.redirect = redirect;
+      if (redirect != null) {
+        redirects.sent(exchange.client(), redirect);
+      }
     }
     share.complete = true;
     due = true;

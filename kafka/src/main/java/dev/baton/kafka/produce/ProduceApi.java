@@ -187,6 +187,7 @@ public final class ProduceApi {
     }
 
     private void hint(PartitionProduceResponse answer, Redirect redirect) {
+      redirects.sent(exchange.client(), redirect);
       Endpoint leader = redirect.leader();
       answer.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(redirect.leaderEpoch());
       if (response.nodeEndpoints().find(leader.id()) == null) {

@@ -60,6 +60,12 @@ public final class Redirects {
     return GRACE_MS + client.jitterMs(CONSUMER_SPREAD_MS) - leaderAgeMs(partition);
   }
 
+  /** A client that is refused and sent on refreshes its metadata, if only from another node. */
+  public void sent(Client client, Redirect redirect) {
+    client.usage().toldOfNewBrokers |=
+        broker.isVacating() && !redirect.leader().cluster().equals(broker.self().getCluster());
+  }
+
   /** Whether the route is so recent that things may yet fall into place. */
   public boolean isWorthHolding(PartitionId partition) {
     return leaderAgeMs(partition) < HOLD_MS;
