@@ -23,6 +23,8 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -31,6 +33,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SheddingTest extends OnFakeRealm {
+  private static final ApiVersionsRequestData HELLO =
+      new ApiVersionsRequestData().setClientSoftwareName("lib").setClientSoftwareVersion("1");
+
   private FetchRequestData fetchById(long... offsets) {
     FetchRequestData request = fetch(offsets);
     request.topics().getFirst().setTopicId(realm.get(() -> TopicIds.of(realm, realm.topic(TOPIC))));
@@ -60,9 +65,7 @@ class SheddingTest extends OnFakeRealm {
 
   @Test
   void closesABusyProducerThatTakesNoHintHavingAnsweredAllThatItStored() throws IOException {
-    var hello =
-        new ApiVersionsRequestData().setClientSoftwareName("lib").setClientSoftwareVersion("1");
-    client.call(hello, 3, ApiVersionsResponseData.class);
+    client.call(HELLO, 3, ApiVersionsResponseData.class);
     realm.move(TOPIC, 0);
     List<Short> codes = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
@@ -154,5 +157,22 @@ class SheddingTest extends OnFakeRealm {
       realm.await(() -> realm.old.dependentClients == 0);
       assertThat(told.call(metadata(), 13, MetadataResponseData.class).brokers()).hasSize(2);
     }
+  }
+
+  @Test
+  void dismissesAnUntoldClientThatNeverFallsIdle() throws IOException {
+    client.call(HELLO, 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.vacating = true);
+    realm.move(TOPIC, 0);
+    realm.move(TOPIC, 1);
+
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                client.call(new ListOffsetsRequestData(), 1, ListOffsetsResponseData.class);
+                Thread.sleep(20);
+              }
+            })
+        .isInstanceOf(EOFException.class);
   }
 }

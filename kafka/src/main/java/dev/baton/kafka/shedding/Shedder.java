@@ -31,8 +31,11 @@ public final class Shedder implements AutoCloseable {
   /** A client that was served this recently is still at work here. */
   private static final long ACTIVE_MS = 1_500;
 
+  /** Long enough for every answer that sends a producer or a consumer on. */
+  private static final long STAY_MS = 2_500;
+
   /** Longer than a heartbeat interval, so that a live member is sent on by an answer instead. */
-  private static final long GROUP_IDLE_MS = 6_000;
+  private static final long GROUP_STAY_MS = 6_000;
 
   private static final long DISMISSAL_SPREAD_MS = 1_000;
 
@@ -44,6 +47,7 @@ public final class Shedder implements AutoCloseable {
   private final Leaders leaders;
   private Scheduler.Timer timer = () -> {};
   private boolean vacating;
+  private long lastLedAtMs = Usage.NEVER;
   private long lastDismissalMs = Usage.NEVER;
 
   public Shedder(Broker broker, Clients clients, Leaders leaders) {
@@ -99,21 +103,31 @@ public final class Shedder implements AutoCloseable {
 
   /** While this node leads anything, a dismissed client might only come back, as untold as ever. */
   private void vacate(long nowMs) {
-    boolean emptied = !leaders.leadsAnything();
+    if (leaders.leadsAnything()) {
+      lastLedAtMs = nowMs;
+    }
     int dependents = 0;
     for (Client client : clients.all()) {
       Usage usage = client.usage();
       boolean untold = usage.pastHandshake && !usage.toldOfNewBrokers;
       if (untold || nowMs - usage.servedAtMs < ACTIVE_MS) {
         dependents++;
-      }
-      long idleMs = usage.runsGroups ? GROUP_IDLE_MS : ACTIVE_MS;
-      if (untold && emptied && client.quietMs() >= idleMs + client.jitterMs(DISMISSAL_SPREAD_MS)) {
-        client.closeIfQuiet();
-        lastDismissalMs = nowMs;
+        if (lastLedAtMs < nowMs && hasOverstayed(client, nowMs - lastLedAtMs)) {
+          client.closeIfQuiet();
+          lastDismissalMs = nowMs;
+        }
       }
     }
     boolean refreshing = nowMs - lastDismissalMs < REFRESH_MS;
     broker.setDependentClients(refreshing ? Math.max(dependents, 1) : dependents);
+  }
+
+  /** Some never fall idle, yet get no answer that sends them on: a polling admin client is one. */
+  private static boolean hasOverstayed(Client client, long ledNothingForMs) {
+    Usage usage = client.usage();
+    long allowedMs =
+        (usage.runsGroups ? GROUP_STAY_MS : STAY_MS) + client.jitterMs(DISMISSAL_SPREAD_MS);
+    return client.quietMs() >= allowedMs
+        || (usage.namedItsSoftware && Math.min(ledNothingForMs, client.ageMs()) >= allowedMs);
   }
 }

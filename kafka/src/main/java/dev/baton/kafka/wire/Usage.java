@@ -13,7 +13,9 @@ public final class Usage {
 
   public boolean runsGroups;
 
-  /** It has been given, or sent to, another cluster's brokers since this node began to be vacated. */
+  /**
+   * It has been given, or sent to, another cluster's brokers since this node began to be vacated.
+   */
   public boolean toldOfNewBrokers;
 
   /** When it last produced, fetched or ran a group through this node. */
