@@ -90,7 +90,7 @@ final class Services implements AutoCloseable {
     var produce = new ProduceApi(broker, directory, redirects);
     var ids = new ProducerIdApi(broker);
     var fetch = new FetchApi(broker, directory, leaders, redirects);
-    var offsets = new ListOffsetsApi(broker, directory);
+    var offsets = new ListOffsetsApi(broker, directory, redirects);
     apis.put(ApiKeys.PRODUCE, Api.prepared(3, 13, ProduceRequestData.class, produce::prepare));
     apis.put(ApiKeys.INIT_PRODUCER_ID, Api.of(0, 5, InitProducerIdRequestData.class, ids::serve));
     apis.put(ApiKeys.FETCH, Api.of(4, 18, FetchRequestData.class, fetch::serve));

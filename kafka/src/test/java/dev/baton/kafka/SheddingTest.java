@@ -109,6 +109,24 @@ class SheddingTest extends OnFakeRealm {
     assertThat(response.nodeEndpoints().find(2).port()).isEqualTo(realm.fresh.address.getPort());
   }
 
+  @Test
+  void sendsOffsetLookupsToTheLeader() throws Exception {
+    var latest = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(-1);
+    var topic =
+        new ListOffsetsRequestData.ListOffsetsTopic().setName(TOPIC).setPartitions(List.of(latest));
+    var request = new ListOffsetsRequestData().setTopics(List.of(topic));
+    realm.move(TOPIC, 0);
+
+    short code = 0;
+    while (code == 0) {
+      var response = client.call(request, 7, ListOffsetsResponseData.class);
+      code = response.topics().getFirst().partitions().getFirst().errorCode();
+      Thread.sleep(20);
+    }
+
+    assertThat(code).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"not open", "not serving", "older than the consumer's"})
   void servesFromItsShadowWhileTheLeaderIs(String state) throws IOException {

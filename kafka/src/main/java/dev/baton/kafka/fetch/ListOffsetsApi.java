@@ -15,6 +15,9 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Gather;
 import dev.baton.kafka.wire.OutgoingRecords;
@@ -33,10 +36,12 @@ public final class ListOffsetsApi {
 
   private final Broker broker;
   private final Directory directory;
+  private final Redirects redirects;
 
-  public ListOffsetsApi(Broker broker, Directory directory) {
+  public ListOffsetsApi(Broker broker, Directory directory, Redirects redirects) {
     this.broker = broker;
     this.directory = directory;
+    this.redirects = redirects;
   }
 
   public void serve(Exchange exchange, ListOffsetsRequestData request) {
@@ -56,6 +61,8 @@ public final class ListOffsetsApi {
         if (partition == null) {
           Errors error = Directory.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
           answer.setErrorCode(error.code());
+        } else if (shed(partition, exchange.client())) {
+          answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         } else {
           gather.partStarted();
           var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
@@ -64,6 +71,16 @@ public final class ListOffsetsApi {
       }
     }
     gather.allStarted();
+  }
+
+  /** Any node could answer, but Java's admin client keeps to a leader until that one refuses. */
+  private boolean shed(PartitionId partition, Client client) {
+    Redirect redirect = redirects.of(broker.route(partition));
+    if (redirect == null || redirects.consumerDueInMs(partition, client) > 0) {
+      return false;
+    }
+    redirects.sent(client, redirect);
+    return true;
   }
 
   private boolean namesMissingPartition(ListOffsetsRequestData request) {
