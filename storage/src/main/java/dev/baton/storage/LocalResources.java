@@ -26,8 +26,8 @@ final class LocalResources implements Closeable {
   private final FileChannel lock;
   private final ExecutorService journalWriter = pool("journal", 1);
 
-  /** One each for the store's writes, its merges, the next journal file and a discard. */
-  private final ExecutorService background = pool("storage", 4);
+  /** One each for the store's writes, syncs and merges, the next journal file and a discard. */
+  private final ExecutorService background = pool("storage", 5);
 
   private final ExecutorService readers = pool("reader", 4);
 

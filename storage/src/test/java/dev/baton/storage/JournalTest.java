@@ -56,7 +56,7 @@ class JournalTest {
   void aFlippedBitNeverLosesRecordsSilently(@ForAll long seed) throws IOException {
     var node = started(seed);
     appendDurably(node, 1 + node.random.nextInt(40));
-    node.disk.flipBit(path -> path.startsWith("journal")).orElseThrow();
+    assertThat(node.disk.flipBit(path -> path.startsWith("journal"))).isPresent();
     List<JournalRecord> replayed;
     try {
       replayed = node.start();

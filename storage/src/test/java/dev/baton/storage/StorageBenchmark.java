@@ -10,11 +10,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Rough speeds on real files. It runs only when asked for by name, as docs/storage.md shows. */
 class StorageBenchmark {
@@ -104,6 +106,35 @@ class StorageBenchmark {
           openSeconds * 1e3,
           megabytes / secondsSince(start));
     }
+  }
+
+  /** What live writes wait while a copy fills the store as fast as it can, and flushes. */
+  @ParameterizedTest
+  @EnumSource
+  void journalDuringACopy(StoreFormat format) throws Exception {
+    ByteString payload = Samples.payload(1, 16_000);
+    var latenciesNs = new long[500];
+    var added = new AtomicInteger();
+    try (var node = new LocalNode(dir, format, _ -> {})) {
+      for (int round = 0; round < latenciesNs.length; round++) {
+        long start = System.nanoTime();
+        addWhenThereIsRoom(
+            node,
+            250,
+            _ -> {
+              int count = added.getAndIncrement();
+              var partition = new PartitionId(16, count % 1200);
+              node.storage.store().add(partition, Samples.batch(count / 1200, 1, 0, payload));
+              node.storage.store().flush(() -> {});
+              node.storage.journal().append(Samples.record(count, 0));
+            });
+        latenciesNs[round] = System.nanoTime() - start;
+      }
+    }
+    Arrays.sort(latenciesNs);
+    System.out.printf(
+        "journal during a copy into %s: p50 %.1f ms, p99 %.1f ms, max %.1f ms%n",
+        format, latenciesNs[250] / 1e6, latenciesNs[495] / 1e6, latenciesNs[499] / 1e6);
   }
 
   private static void addWhenThereIsRoom(LocalNode node, int count, Consumer<LocalNode> addOne) {

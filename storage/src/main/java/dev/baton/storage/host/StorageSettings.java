@@ -5,6 +5,7 @@ package dev.baton.storage.host;
  *
  * @param journalFileBytes the size that journal files grow to, doubling from a 32nd of it
  * @param unwrittenBytes how much may wait for the store before the journal holds back its answers
+ *     (a write under way may hold as much again in memory)
  * @param cacheBytes how much of what the store has written stays in memory for tail reads
  * @param blockBytes the size of a checksummed block of batches, and the spacing of index entries
  * @param runBytes the size at which a segment, or a partition's run in a pack, is closed
@@ -20,7 +21,7 @@ public record StorageSettings(
     long packBytes,
     long flushGapMs) {
   public static final StorageSettings DEFAULT =
-      new StorageSettings(32 << 20, 64 << 20, 32 << 20, 64 << 10, 64 << 20, 4L << 30, 250);
+      new StorageSettings(32 << 20, 32 << 20, 32 << 20, 64 << 10, 64 << 20, 4L << 30, 250);
 
   /** Small enough that a short simulation rolls, evicts, merges and holds back. */
   public static final StorageSettings TINY =

@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,11 +54,13 @@ public final class PackFiles extends RecordFiles {
   }
 
   @Override
-  public void write(SortedMap<PartitionId, List<Batch>> batches) throws IOException {
+  public void write(SortedMap<PartitionId, List<Batch>> batches, Consumer<Batch> progress)
+      throws IOException {
     try (var writer = new PackWriter(folder, Pack.file(nextNumber.getAndIncrement()), settings)) {
       for (var entry : batches.entrySet()) {
         for (Batch batch : entry.getValue()) {
           writer.add(entry.getKey(), batch);
+          progress.accept(batch);
         }
       }
       use(writer.commit());

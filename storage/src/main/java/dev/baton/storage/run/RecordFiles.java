@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * A store format: how runs are laid out in files. Reading is the same for all.
  *
- * <p>One thread at a time writes, removes and syncs. One more may tidy, and any number may read.
+ * <p>One thread at a time writes and removes. One more may sync, one more may tidy, and any number
+ * may read.
  */
 public abstract class RecordFiles {
   protected final Disk folder;
@@ -23,10 +25,15 @@ public abstract class RecordFiles {
     this.folder = folder;
   }
 
-  /** Stores batches that are not held. Each list ascends, and may have gaps. */
-  public abstract void write(SortedMap<PartitionId, List<Batch>> batches) throws IOException;
+  /**
+   * Stores batches that are not held. Each list ascends, and may have gaps.
+   *
+   * @param progress told of each batch as the write gets past it
+   */
+  public abstract void write(SortedMap<PartitionId, List<Batch>> batches, Consumer<Batch> progress)
+      throws IOException;
 
-  /** Makes all that is held durable. */
+  /** Makes all that was held before the call durable. */
   public abstract void sync() throws IOException;
 
   /** Frees some space or merges some files, and returns whether there may be more to do. */

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -86,7 +87,7 @@ final class Segment {
   }
 
   /** Appends batches for as long as they are consecutive and there is room, and says how many. */
-  int append(List<Batch> batches) throws IOException {
+  int append(List<Batch> batches, Consumer<Batch> progress) throws IOException {
     try (DiskFile file = folder.openOrCreate(run.file().name())) {
       if (run.bytes() == 0) {
         file.write(0, FileKind.SEGMENT.header());
@@ -96,20 +97,19 @@ final class Segment {
       while (count < batches.size()
           && batches.get(count).getBaseOffset() == writer.endOffset()
           && writer.runBytes() < settings.runBytes()) {
-        writer.add(batches.get(count++));
+        writer.add(batches.get(count));
+        progress.accept(batches.get(count++));
       }
       finish(writer);
       return count;
     }
   }
 
-  void sync() throws IOException {
-    try (DiskFile file = folder.open(run.file().name())) {
-      file.sync();
-    }
-    if (run.indexEntries() > recordedAsDurable.indexEntries() || isFull()) {
+  /** Notes that the segment has been synced since its run was the given one. */
+  void recordAsDurable(Run synced) throws IOException {
+    if (synced.indexEntries() > recordedAsDurable.indexEntries() || isFull()) {
       try (DiskFile index = folder.openOrCreate(run.file().indexName())) {
-        Mark end = run.end();
+        Mark end = synced.end();
         index.write(
             0,
             FileKind.SEGMENT_INDEX.header(
@@ -117,9 +117,9 @@ final class Segment {
                 end.offset(),
                 end.position(),
                 end.maxTimestampBefore(),
-                run.indexEntries()));
+                synced.indexEntries()));
       }
-      recordedAsDurable = run;
+      recordedAsDurable = synced;
     }
   }
 

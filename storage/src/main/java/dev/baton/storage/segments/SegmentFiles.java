@@ -3,6 +3,7 @@ package dev.baton.storage.segments;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +45,8 @@ public final class SegmentFiles extends RecordFiles {
   }
 
   @Override
-  public synchronized void write(SortedMap<PartitionId, List<Batch>> batches) throws IOException {
+  public synchronized void write(
+      SortedMap<PartitionId, List<Batch>> batches, Consumer<Batch> progress) throws IOException {
     for (var entry : batches.entrySet()) {
       List<Batch> left = entry.getValue();
       while (!left.isEmpty()) {
@@ -53,21 +56,33 @@ public final class SegmentFiles extends RecordFiles {
           segment = new Segment(folder, settings, entry.getKey(), offset, nextNumber++);
           namesUnsynced = true;
         }
-        left = left.subList(segment.append(left), left.size());
+        left = left.subList(segment.append(left, progress), left.size());
         use(segment);
       }
     }
   }
 
+  /** This takes a sync for each partition, so it holds no lock meanwhile, and writes go on. */
   @Override
-  public synchronized void sync() throws IOException {
-    for (Segment segment : unsynced.values()) {
-      segment.sync();
-    }
-    unsynced.clear();
-    if (namesUnsynced) {
-      folder.syncNames();
+  public void sync() throws IOException {
+    List<Run> runs;
+    boolean syncNames;
+    synchronized (this) {
+      runs = unsynced.values().stream().map(Segment::run).toList();
+      unsynced.clear();
+      syncNames = namesUnsynced;
       namesUnsynced = false;
+    }
+    for (Run run : runs) {
+      try (DiskFile file = openUnlessDeleted(run.file())) {
+        if (file != null) {
+          file.sync();
+          recordAsDurable(run);
+        }
+      }
+    }
+    if (syncNames) {
+      folder.syncNames();
     }
   }
 
@@ -136,6 +151,17 @@ public final class SegmentFiles extends RecordFiles {
       unsynced.put(number, segment);
     }
     extents.put(segment.run());
+  }
+
+  private synchronized @Nullable DiskFile openUnlessDeleted(RunFile file) throws IOException {
+    return byNumber.containsKey(file.number()) ? folder.open(file.name()) : null;
+  }
+
+  private synchronized void recordAsDurable(Run synced) throws IOException {
+    Segment segment = byNumber.get(synced.file().number());
+    if (segment != null) {
+      segment.recordAsDurable(synced);
+    }
   }
 
   private synchronized List<Segment> unused() {

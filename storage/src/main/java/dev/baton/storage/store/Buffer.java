@@ -21,7 +21,7 @@ final class Buffer {
   private List<Stretch> open = new ArrayList<>();
   private List<Stretch> writing = List.of();
   private long openBytes;
-  private long writingBytes;
+
   private long cachedBytes;
 
   Buffer(long maxCachedBytes) {
@@ -30,10 +30,6 @@ final class Buffer {
 
   long openBytes() {
     return openBytes;
-  }
-
-  long unwrittenBytes() {
-    return openBytes + writingBytes;
   }
 
   void add(PartitionState partition, Batch batch) {
@@ -52,7 +48,7 @@ final class Buffer {
   /** Closes the open stretches. Gives what is left of them, which another thread may then read. */
   List<Range<Stretch>> startWriting() {
     writing = open;
-    writingBytes = openBytes;
+
     open = new ArrayList<>();
     openBytes = 0;
     var parts = new ArrayList<Range<Stretch>>(writing.size());
@@ -86,7 +82,7 @@ final class Buffer {
       }
     }
     writing = List.of();
-    writingBytes = 0;
+
     while (cachedBytes > maxCachedBytes) {
       evict(cached.removeFirst());
     }

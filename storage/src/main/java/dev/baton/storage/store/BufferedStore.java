@@ -34,7 +34,7 @@ public final class BufferedStore implements RecordStore {
 
   private final Map<PartitionId, PartitionState> partitions = new HashMap<>();
   private final RecordFiles files;
-  private final StorageSettings settings;
+
   private final Workers workers;
   private final Buffer buffer;
   private final WriteBehind writeBehind;
@@ -42,7 +42,7 @@ public final class BufferedStore implements RecordStore {
 
   public BufferedStore(RecordFiles files, StorageSettings settings, Workers workers) {
     this.files = files;
-    this.settings = settings;
+
     this.workers = workers;
     buffer = new Buffer(settings.cacheBytes());
     writeBehind = new WriteBehind(files, buffer, settings, workers, this::dropDamaged);
@@ -66,7 +66,7 @@ public final class BufferedStore implements RecordStore {
   }
 
   public boolean isOverBudget() {
-    return buffer.unwrittenBytes() > settings.unwrittenBytes();
+    return writeBehind.isOverBudget();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.baton.storage.store;
 
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.DamagedRecordsException;
@@ -10,35 +11,39 @@ import dev.baton.storage.run.RecordFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Brings the files up to date with the buffer, one pass at a time. A pass applies removals, then
- * writes if a quarter of the budget is waiting, then syncs if a flush is due. All fields belong to
- * the protocol loop.
+ * Brings the files up to date with the buffer, one pass at a time. A pass applies removals, and
+ * then writes if half the budget is waiting or a flush is due. Syncing and tidying run beside later
+ * passes.
  */
 final class WriteBehind {
+  /**
+   * Room is given back in steps as a write goes on. Given back at its end, it would hold up the
+   * journal's answers for a whole write each time that a history copy fills the budget.
+   */
+  private static final int ROOM_STEPS = 32;
+
   private record Removal(PartitionId partition, long from, long to) {}
 
-  private record Pass(List<Removal> removals, List<Range<Stretch>> parts, boolean sync) {}
+  private record Pass(List<Removal> removals, List<Range<Stretch>> parts) {}
 
   private final RecordFiles files;
   private final Buffer buffer;
-  private final StorageSettings settings;
+  private final long budgetBytes;
   private final Workers workers;
+  private final Flushes flushes;
   private final Consumer<DamagedRecordsException> onDamage;
+
+  /** The only field that the writing thread changes. The rest belong to the protocol loop. */
+  private final AtomicLong bytesLeftInPass = new AtomicLong();
+
   private Runnable onRoom = () -> {};
   private List<Removal> removals = new ArrayList<>();
-  private List<Runnable> waitingFlushes = new ArrayList<>();
-  private List<Runnable> runningFlushes = new ArrayList<>();
   private boolean started;
   private boolean passing;
-  private boolean syncing;
-  private boolean inFlushGap;
-
-  /** True at first, because what a killed process wrote may still be in the page cache alone. */
-  private boolean addedSinceSync = true;
-
   private boolean tidying;
   private boolean changedSinceTidy = true;
 
@@ -50,9 +55,10 @@ final class WriteBehind {
       Consumer<DamagedRecordsException> onDamage) {
     this.files = files;
     this.buffer = buffer;
-    this.settings = settings;
     this.workers = workers;
     this.onDamage = onDamage;
+    budgetBytes = settings.unwrittenBytes();
+    flushes = new Flushes(workers, settings.flushGapMs(), this::passIfDue);
   }
 
   void start(Runnable onRoom) {
@@ -66,16 +72,18 @@ final class WriteBehind {
   void spillIfFull() throws IOException {
     Invariants.check(!started, "only a replay writes on the protocol loop");
     if (isWriteDue()) {
-      run(nextPass(false));
-      buffer.finishWriting();
+      run(nextPass(true), _ -> {});
+      finishWriting();
     }
   }
 
+  boolean isOverBudget() {
+    return buffer.openBytes() + bytesLeftInPass.get() > budgetBytes;
+  }
+
   void added() {
-    addedSinceSync = true;
-    if (isWriteDue()) {
-      passIfDue();
-    }
+    flushes.added();
+    passIfDue();
   }
 
   void removed(PartitionId partition, long from, long to) {
@@ -84,76 +92,73 @@ final class WriteBehind {
   }
 
   void flush(Runnable done) {
-    if (addedSinceSync) {
-      waitingFlushes.add(done);
-      passIfDue();
-    } else if (syncing) {
-      runningFlushes.add(done);
-    } else {
-      workers.onLoop(done);
-    }
+    flushes.request(done);
   }
 
   private boolean isWriteDue() {
-    return buffer.openBytes() > settings.unwrittenBytes() / 4;
+    return buffer.openBytes() > budgetBytes / 2;
   }
 
   private void passIfDue() {
-    boolean flushDue = !waitingFlushes.isEmpty() && !inFlushGap;
+    boolean flushDue = flushes.isRoundDue();
     if (!started || passing || !(flushDue || isWriteDue() || !removals.isEmpty())) {
       return;
     }
     passing = true;
     if (flushDue) {
-      syncing = true;
-      addedSinceSync = false;
-      runningFlushes = waitingFlushes;
-      waitingFlushes = new ArrayList<>();
+      flushes.beginRound();
     }
-    Pass pass = nextPass(flushDue);
+    Pass pass = nextPass(flushDue || isWriteDue());
     workers.inBackground(
         () -> {
-          run(pass);
-          workers.onLoop(this::passed);
+          run(pass, this::giveBackRoom);
+          workers.onLoop(() -> passed(flushDue));
         });
   }
 
-  private Pass nextPass(boolean sync) {
-    var pass = new Pass(removals, sync || isWriteDue() ? buffer.startWriting() : List.of(), sync);
+  private Pass nextPass(boolean write) {
+    bytesLeftInPass.set(write ? buffer.openBytes() : 0);
+    var pass = new Pass(removals, write ? buffer.startWriting() : List.of());
     removals = new ArrayList<>();
     return pass;
   }
 
-  private void run(Pass pass) throws IOException {
+  private void run(Pass pass, Consumer<Batch> progress) throws IOException {
     pass.removals().forEach(it -> files.remove(it.partition(), it.from(), it.to()));
     if (!pass.parts().isEmpty()) {
-      files.write(Buffer.sorted(pass.parts()));
-    }
-    if (pass.sync()) {
-      files.sync();
+      files.write(Buffer.sorted(pass.parts()), progress);
     }
   }
 
-  private void passed() {
-    List<Runnable> flushed = runningFlushes;
-    runningFlushes = new ArrayList<>();
-    if (syncing) {
-      inFlushGap = true;
-      workers.onLoopAfter(settings.flushGapMs(), this::endFlushGap);
+  private void giveBackRoom(Batch written) {
+    int bytes = Stretch.bytesOf(written);
+    long left = bytesLeftInPass.addAndGet(-bytes);
+    long stepBytes = budgetBytes / ROOM_STEPS + 1;
+    if (left / stepBytes != (left + bytes) / stepBytes) {
+      workers.onLoop(onRoom);
     }
-    syncing = false;
+  }
+
+  private void sync() throws IOException {
+    files.sync();
+    workers.onLoop(flushes::endRound);
+  }
+
+  private void passed(boolean beganFlush) {
+    if (beganFlush) {
+      workers.inBackground(this::sync);
+    }
     passing = false;
     changedSinceTidy = true;
-    buffer.finishWriting();
+    finishWriting();
     passIfDue();
     tidyIfDue();
     onRoom.run();
-    flushed.forEach(Runnable::run);
   }
 
-  private void endFlushGap() {
-    inFlushGap = false;
-    passIfDue();
+  private void finishWriting() {
+    bytesLeftInPass.set(0);
+    buffer.finishWriting();
   }
 
   private void tidyIfDue() {
