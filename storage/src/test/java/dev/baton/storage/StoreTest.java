@@ -140,6 +140,34 @@ class StoreTest {
     assertThat(unwritten * PAYLOAD_BYTES).isLessThan(StorageSettings.TINY.unwrittenBytes());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void whatAKilledProcessWroteIsDurableAfterTheNextFlush(StoreFormat format) throws IOException {
+    start(format);
+    batches(0, 500).forEach(batch -> node.store().add(PARTITION, batch));
+    node.settle();
+    restart();
+    long held = node.store().firstMissing(PARTITION, 0);
+    assertThat(held).isPositive();
+    assertThat(flush()).isTrue();
+    node.disk.crash();
+    restart();
+    assertThat(digest(0, 500)).isEqualTo(Samples.digest(batches(0, held)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRemovedCopyNeverHidesItsReplacement(StoreFormat format) throws IOException {
+    start(format);
+    addAndFlush(0, 5);
+    node.store().add(PARTITION, Samples.batch(6, 1, 6, Samples.payload(-1, PAYLOAD_BYTES)));
+    addAndFlush(7, 12);
+    node.store().remove(PARTITION, 6, 7);
+    addAndFlush(5, 7);
+    restart();
+    assertThat(digest(0, 12)).isEqualTo(Samples.digest(batches(0, 12)));
+  }
+
   @Test
   void closeFlushesShareAPack() throws IOException {
     start(StoreFormat.PACKS);

@@ -1,0 +1,24 @@
+# Back-pressure from the store
+
+**Problem.** While the store is over its budget of unwritten records, the journal holds back its answers. That paces a
+history copy, but live acknowledgements wait in the same queue.
+
+**Wrong guess.** The first version (2e29ce3) gave room back when a write ended, and synced inside that write. We took the budget
+for a rare safety net. But an unthrottled copy sits at the budget all the time, so each wait was a whole write, and for `segments`
+1,200 fsyncs more.
+
+**Now** room comes back in 32 steps as a write goes on, and a flush syncs beside later writes. The budget went from 64 to 32 MiB, because
+a write under way now holds memory outside it.
+
+`StorageBenchmark.journalDuringACopy` adds 4 MB over 1,200 partitions, asks for a flush and waits for the journal, 500 times. Three
+alternating runs on a busy 32-core VM, in ms:
+
+| | p50 | p99 | max |
+|---|---|---|---|
+| `segments`, before | 1.1 to 1.4 | 808 to 1,154 | 1,031 to 1,455 |
+| `segments`, now | 6.7 to 7.3 | 28 to 84 | 81 to 181 |
+| `packs`, before | 0.7 to 0.9 | 83 to 86 | 239 to 397 |
+| `packs`, now | 6.8 to 7.8 | 28 to 35 | 173 to 333 |
+
+The wait is spread out, not gone, and the maximum for `packs` hardly moved; we have not found its cause. To remove the wait, a copy needs
+its own signal to pause, at a lower mark than the one that holds back the journal.

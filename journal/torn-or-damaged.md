@@ -1,0 +1,23 @@
+# Telling a torn journal from a damaged one
+
+**Problem.** Replay stops at a bad checksum. If that write was torn, it was never acknowledged and may be cut
+off. If it was damaged later, cutting it off silently drops acknowledged entries and votes.
+
+**Options**, reasoned and not built, except the last.
+
+- A checksum on each record, and "damage if any good record follows". A group commit writes many records at
+  once and a disk may keep the later sectors alone, so ordinary power losses would look like damage.
+- A second copy of each header, stored apart. It costs a second place to write in every commit.
+- Look for zeroed sectors in the bad write. It rules out recycling files, and zeroing doubles the bytes written.
+- **One frame for each sync**, written only after the last is durable. Any valid header then proves that all
+  before its position was durable. It costs 24 bytes a sync.
+
+**The last frame** has no header after it, and on a quiet node it stays last for hours. So a writer that goes idle
+leaves an empty frame, unsynced, which the next frame overwrites. It must be overwritten and not appended to:
+otherwise two unsynced frames would follow one another, and the proof would be lost.
+
+**Missing files** leave no checksum to fail, so a manifest names the first and the last. It is updated in the
+background when a file is prepared, never in a commit.
+
+**On damage we do not guess.** The disk's id names the journal's folder, so one atomic write of `identity` both sets
+the journal aside and makes the node a blank disk, a case that the protocol already handles.
