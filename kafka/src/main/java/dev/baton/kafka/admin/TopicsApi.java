@@ -148,13 +148,15 @@ public final class TopicsApi {
     }
   }
 
+  /** Three is always allowed, so that topics can be created while one of three nodes is down. */
   private int expectedReplicas(int asked) {
     int brokers = directory.serving().size();
-    if (asked != UNSPECIFIED && (asked < 1 || asked > brokers)) {
+    int max = Math.max(brokers, USUAL_REPLICAS);
+    if (asked != UNSPECIFIED && (asked < 1 || asked > max)) {
       throw new InvalidReplicationFactorException(
-          "The replication factor must be from 1 to " + brokers + ", the brokers now serving");
+          "The replication factor must be from 1 to " + max + ", not " + asked);
     }
-    return Math.max(asked, Math.min(USUAL_REPLICAS, brokers));
+    return Math.min(Math.max(asked, USUAL_REPLICAS), brokers);
   }
 
   private static void checkPartitions(int partitions, int min, @Nullable Iterable<?> assignments) {
