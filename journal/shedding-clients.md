@@ -1,0 +1,70 @@
+# Holding, forwarding and shedding clients
+
+## The problem
+
+When a partition changes leader, Kafka answers `NOT_LEADER_OR_FOLLOWER` and lets the client retry. We
+tried that, and the alternatives, on eight client libraries against an in-memory stand-in for two
+clusters. The table gives the worst time from send to acknowledgement, in ms, with 2 s between the
+seal and the new leader's opening, and one to three runs a case.
+
+| The old leader | Java 4.4 | librdkafka 2.0 | kafkajs | franz-go | Sarama |
+|---|---|---|---|---|---|
+| refuses | 2,445 | 3,112 | 4,380 | 5,970 | fails sends |
+| holds, then refuses with a hint | 2,175 | 2,465 | 2,441 | 2,058 | 2,187 |
+| holds, forwards and answers | 2,025 | 2,023 | 2,050 | 2,019 | 2,023 |
+
+Worse, in waves of moves kafkajs lost 26 to 50% of its acknowledged records under any kind of
+refusal: a retry skips each broker that has already answered part of the send. With forwarding it
+lost none.
+
+So the old leader holds and forwards. But a forwarded client learns of the move only at its periodic
+refresh, after 5 to 10 minutes, and the old cluster should be free to stop in seconds.
+
+## Sending clients on
+
+| Option | Verdict |
+|---|---|
+| A leader hint on a successful answer | Only librdkafka 2.14 acted on it, and it stalled 1 s on some moves |
+| Refuse with a hint | Chosen for idempotent Produce v10+ and for Fetch. Those clients resend in order |
+| Close the connection | Chosen for other producers. Java and librdkafka refresh their metadata |
+| Go on forwarding | Chosen for a busy producer that does not name its library |
+
+A close that crosses a request is a refusal in all but name, and kafkajs sends its next request
+the moment that an answer arrives. It gives no library name, so clients without one are closed only
+after a second's silence. The price is that a busy kafkajs holds `retire` until its own refresh. In
+one run through a real move it had 10,014 records acknowledged and stored, each once.
+
+A close shuts only our half of the socket at first. A full close with bytes unread resets the
+connection, which can destroy the last answers, and a producer without idempotence would then store
+those batches twice. Requests with `acks=0` are still served meanwhile, as nobody will repeat them.
+
+## The long poll on the new leader
+
+A consumer has one fetch in flight to each broker. Sent to a new leader, it cannot ask for the
+partition until its fetch that is already waiting there returns. So for 1.5 s after a node gains a
+partition, it ends waiting fetches every 25 ms if they read that topic, and after 150 ms otherwise.
+Ending them all at 25 ms would multiply the idle fetches of 9,000 groups by twenty during a move.
+
+Worst delivery wait across a move for a Java 4.4 consumer, on the tests' in-memory broker, in
+alternating runs on a busy machine:
+
+| | Seven runs, ms |
+|---|---|
+| Fetches left alone | 289, 115, 125, 500, 11, 48, 467 |
+| Fetches ended early | 18, 22, 3, 15, 18, 4, 17 |
+
+## Wrong guesses
+
+- **That any node may as well answer ListOffsets.** It can, through a forwarded barrier. But a Java
+  admin client then kept coming back to the old leader, even after its connection was closed, and
+  `retire` never finished. ListOffsets is now refused like Fetch, and `retire` finished 7 s after the
+  release.
+- **That closing idle connections is enough.** A polling client is never idle. A node that leads
+  nothing now also closes named clients that outstay every answer that could have sent them on.
+- **That only Metadata tells a client of the new brokers.** Consumers that had already followed a
+  refusal still counted as untold, and were disconnected for nothing.
+
+## Left open
+
+An idempotent librdkafka 2.0 producer waited 1.05 s for one acknowledgement in a move that closed its
+connection, where one without idempotence waited 0.2 s. That is one run, and the cause is not known.
