@@ -66,5 +66,5 @@ alternating runs on a busy machine:
 
 ## Left open
 
-An idempotent librdkafka 2.0 producer waited 1.05 s for one acknowledgement in a move that closed its
-connection, where one without idempotence waited 0.2 s. That is one run, and the cause is not known.
+In two moves that closed its connections, an idempotent librdkafka 2.0 producer's worst wait for an
+acknowledgement was 1.05 and 1.06 s. Without idempotence it was 0.21 and 0.33 s. The cause is not known.
