@@ -1,23 +1,34 @@
 package dev.baton.cli;
 
 import dev.baton.cli.operate.StatusText;
+import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.server.AdminException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show the clusters, their nodes, and what is wrong.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin final Target target = new Target();
   @Mixin final Output output = new Output();
 
+  @Option(names = "--partitions", description = "List every partition instead.")
+  boolean partitions;
+
   @Override
   public Integer call() throws IOException, AdminException {
-    RealmStatus status = target.connect().client().status();
-    output.print(status, StatusText.of(status));
+    if (partitions) {
+      List<PartitionStatus> all = target.connect().client().partitions();
+      output.print(all, StatusText.of(all));
+    } else {
+      RealmStatus status = target.connect().client().status();
+      output.print(status, StatusText.of(status));
+    }
     return ExitCode.OK;
   }
 }

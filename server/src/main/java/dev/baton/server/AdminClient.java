@@ -9,6 +9,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.server.AdminException.Kind;
 import dev.baton.server.admin.Bodies;
@@ -65,6 +66,10 @@ public final class AdminClient {
 
   public RealmStatus status() throws AdminException {
     return read(call(Route.STATUS, NO_BODY), RealmStatus.class);
+  }
+
+  public List<PartitionStatus> partitions() throws AdminException {
+    return read(call(Route.PARTITIONS, NO_BODY), PartitionStatus.All.class).partitions();
   }
 
   public void startMove(MoveRequest request) throws AdminException {

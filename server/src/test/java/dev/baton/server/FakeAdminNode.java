@@ -2,6 +2,7 @@ package dev.baton.server;
 
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
+import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.ClusterStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
@@ -39,7 +40,12 @@ final class FakeAdminNode implements Operator, AutoCloseable {
     var node = new NodeStatus(port, "a", "k:1", "a:2", "serving", 3, 4);
     var cluster = new ClusterStatus("old", "packs", false, port, List.of(node));
     var problem = new Problem("commandé-0", "a \"cause\"", "");
-    return new RealmStatus(port, "serving", List.of(cluster), 5, 6, 7, 8, List.of(problem));
+    return new RealmStatus(port, "serving", List.of(cluster), 5, 6, 9, 7, 8, List.of(problem));
+  }
+
+  @Override
+  public PartitionStatus.All partitions() {
+    return new PartitionStatus.All(List.of());
   }
 
   @Override

@@ -2,11 +2,13 @@ package dev.baton.cli.operate;
 
 import dev.baton.cli.console.Table;
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.ClusterStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.StringJoiner;
 
 /** A realm's and a move's status, for people. */
@@ -26,6 +28,9 @@ public final class StatusText {
                 realm.degraded(),
                 realm.node(),
                 realm.stage()));
+    if (realm.scheduled() > 0) {
+      text.add("%,d scheduled messages are pending".formatted(realm.scheduled()));
+    }
     realm.clusters().forEach(cluster -> text.add(of(cluster)));
     if (!realm.problems().isEmpty()) {
       Table problems = new Table("PARTITION", "PROBLEM", "REMEDY");
@@ -33,6 +38,33 @@ public final class StatusText {
       text.add(problems.toString());
     }
     return text.toString();
+  }
+
+  public static String of(List<PartitionStatus> partitions) {
+    Table table =
+        new Table(
+            "PARTITION",
+            "CLUSTER",
+            "LEG",
+            "LEADER",
+            "EPOCH",
+            "MEMBERS",
+            "PHASE",
+            "PLANNED",
+            "FORMER");
+    for (PartitionStatus each : partitions) {
+      table.add(
+          each.name(),
+          each.cluster(),
+          each.leg(),
+          each.leader(),
+          each.leaderEpoch(),
+          each.members(),
+          each.phase(),
+          each.planned(),
+          each.former());
+    }
+    return table.toString();
   }
 
   public static String of(MoveStatus move) {

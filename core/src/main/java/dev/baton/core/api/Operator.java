@@ -24,6 +24,9 @@ public interface Operator {
   /** This node's present view. It asks nobody, so it answers even when much is down. */
   RealmStatus status();
 
+  /** Every partition's route, also from this node's present view. */
+  PartitionStatus.All partitions();
+
   /** Answered once the move is durable. It takes over from a move the other way. */
   void startMove(MoveRequest request, Consumer<Reply> done);
 

@@ -8,6 +8,7 @@ import java.util.List;
  * @param node the node that answered
  * @param stage that node's stage: starting, admitted, serving or retired
  * @param partitions the users' partitions; the other counts include internal ones
+ * @param scheduled pending scheduled messages, as the live leaders last counted them
  * @param unavailable partitions with no live leader
  * @param degraded partitions with a member that is down, not yet renewed, or short of history
  * @param problems the first 100 of those partitions, the unavailable ones first
@@ -18,6 +19,7 @@ public record RealmStatus(
     List<ClusterStatus> clusters,
     int topics,
     int partitions,
+    long scheduled,
     int unavailable,
     int degraded,
     List<Problem> problems) {

@@ -10,24 +10,26 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work of a cluster's control leader: repair, deletion, and moves towards this cluster. It
- * looks at the routes only after something has changed, and is never asked during a seal or a
- * failover.
+ * The work of a cluster's control leader: repair, balance, deletion, and moves towards this
+ * cluster. It looks at the routes only after something has changed, and is never asked during a
+ * seal or a failover.
  */
 public final class Controller {
   static final long INTERVAL_MS = 50;
 
-  private static final long NODE_DOWN_INTERVAL_MS = 500;
+  private static final long NODE_CHECK_INTERVAL_MS = 500;
 
   private final Host host;
   private final Replicas replicas;
@@ -35,9 +37,10 @@ public final class Controller {
   private final Steering steering;
   private final Mover mover;
   private final Repairer repairer;
+  private final Balancer balancer;
   private final Set<Integer> purging = new HashSet<>();
   private boolean due;
-  private Scheduler.@Nullable Timer nodeDownCheck;
+  private Scheduler.@Nullable Timer nodeCheck;
 
   public Controller(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
     this.host = host;
@@ -46,6 +49,7 @@ public final class Controller {
     this.steering = new Steering(calls, this::wake);
     this.mover = new Mover(host, steering);
     this.repairer = new Repairer(host, steering);
+    this.balancer = new Balancer(host, steering);
     host.routes().onChange(_ -> wake());
   }
 
@@ -74,16 +78,15 @@ public final class Controller {
     items.addAll(Survey.of(catalog.content(), host.routes()));
     var placer = new Placer(host.cluster(), host.directory());
     items.forEach(item -> placer.count(steering.expected(item)));
-    for (Survey.Item item : items) {
-      if (isOursToSteer(item) && !steering.isFull()) {
-        tend(item, scope, placer);
-      }
-    }
+    List<Survey.Item> ours = items.stream().filter(this::isOursToSteer).toList();
+    ours.stream().takeWhile(_ -> !steering.isFull()).forEach(item -> tend(item, scope, placer));
     purgeDeletedTopics();
     if (mover.advance(scope, items, placer) || steering.isFull()) {
       wake();
+    } else if (!MoveScope.takesEverythingFrom(scope.move(), host.cluster())) {
+      balancer.balance(ours, placer);
     }
-    watchNodesThatAreDown();
+    watchUnsettledNodes();
   }
 
   private boolean isOursToSteer(Survey.Item item) {
@@ -131,16 +134,15 @@ public final class Controller {
         .allMatch(route -> route != null && route.getDeleted());
   }
 
-  /** No event marks the moment when a node has been down long enough to count as dead. */
-  private void watchNodesThatAreDown() {
-    if (nodeDownCheck != null) {
-      nodeDownCheck.cancel();
+  /** No event marks the moment when a node has been down, or up, for long enough to act on. */
+  private void watchUnsettledNodes() {
+    if (nodeCheck != null) {
+      nodeCheck.cancel();
     }
-    boolean soonDead =
+    boolean unsettled =
         host.directory().nodes().stream()
-            .anyMatch(
-                node ->
-                    !host.directory().isUp(node.getId()) && !Repairer.isDead(host, node.getId()));
-    nodeDownCheck = soonDead ? host.scheduler().after(NODE_DOWN_INTERVAL_MS, this::wake) : null;
+            .map(NodeInfo::getId)
+            .anyMatch(node -> !Repairer.isDead(host, node) && !Balancer.isSettled(host, node));
+    nodeCheck = unsettled ? host.scheduler().after(NODE_CHECK_INTERVAL_MS, this::wake) : null;
   }
 }

@@ -21,6 +21,8 @@ public final class MoveScope {
     RELEASED
   }
 
+  private static final long DEFAULT_COPY_BYTES_PER_SECOND = 100_000_000;
+
   private final Move move;
   private final List<Pattern> patterns;
   private final Map<String, Boolean> selected = new HashMap<>();
@@ -38,6 +40,13 @@ public final class MoveScope {
     return move.getFrom().equals(cluster)
         && move.getTopicsCount() == 0
         && move.getState() != Move.State.CANCELLED;
+  }
+
+  /** The latest move's limit also paces the copies that rebalancing makes. */
+  public static long copyBytesPerSecond(Move move) {
+    return move.getCopyBytesPerSecond() > 0
+        ? move.getCopyBytesPerSecond()
+        : DEFAULT_COPY_BYTES_PER_SECOND;
   }
 
   public boolean selects(Survey.Item item) {

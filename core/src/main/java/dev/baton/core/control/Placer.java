@@ -17,9 +17,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses nodes of one cluster for partitions: spread over zones and hosts, then by load. */
@@ -44,9 +46,9 @@ public final class Placer {
   /** Counts a partition where it is, or where it is planned to be. */
   public void count(Route route) {
     if (Routes.isPlannedOn(route, cluster)) {
-      count(route.getPlanned().getNodesList(), route.getPlanned().getNodes(0));
+      count(route.getPlanned().getNodesList(), route.getPlanned().getNodes(0), 1);
     } else if (!route.getDeleted() && route.getLeg().getCluster().equals(cluster)) {
-      count(Routes.nodes(route.getLeg()), route.getLeader());
+      count(Routes.nodes(route.getLeg()), route.getLeader(), 1);
     }
   }
 
@@ -80,7 +82,7 @@ public final class Placer {
                       .thenComparingInt(node -> sharing(chosen, node, NodeInfo::getHost))
                       .thenComparing(node -> !directory.isUp(node.getId()))
                       .thenComparing(node -> !preferred.contains(node.getId()))
-                      .thenComparingInt(node -> seats.getOrDefault(node.getId(), 0)));
+                      .thenComparingInt(node -> seats(node.getId())));
       if (best.isEmpty()) {
         break;
       }
@@ -97,13 +99,13 @@ public final class Placer {
         Collections.min(
             chosen,
             Comparator.comparing((Integer node) -> !directory.isUp(node))
-                .thenComparingInt(node -> leads.getOrDefault(node, 0))));
+                .thenComparingInt(this::leads)));
   }
 
   public Seats seat(List<Integer> chosen, int leader) {
     var ordered = new LinkedHashSet<>(chosen);
     ordered.addFirst(leader);
-    count(ordered, leader);
+    count(ordered, leader, 1);
     return Seats.newBuilder().setCluster(cluster).addAllNodes(ordered).build();
   }
 
@@ -128,6 +130,52 @@ public final class Placer {
     return leg.build();
   }
 
+  /** Seats a partition that was counted on its present members. */
+  Seats reseat(Route route, List<Integer> chosen, int leader) {
+    count(Routes.nodes(route.getLeg()), route.getLeader(), -1);
+    return seat(chosen, leader);
+  }
+
+  int seats(int node) {
+    return seats.getOrDefault(node, 0);
+  }
+
+  int leads(int node) {
+    return leads.getOrDefault(node, 0);
+  }
+
+  List<Integer> lightestOfEachZone(IntPredicate fit) {
+    var lightest = new TreeMap<String, Integer>();
+    nodes.stream()
+        .filter(node -> fit.test(node.getId()))
+        .forEach(
+            node ->
+                lightest.merge(
+                    node.getZone(), node.getId(), (a, b) -> seats(a) <= seats(b) ? a : b));
+    return List.copyOf(lightest.values());
+  }
+
+  /** Whether the taker is of this cluster, and leaves the members spread as well as the giver. */
+  boolean mayReplace(List<Integer> members, int giver, int taker) {
+    NodeInfo leaving = directory.info(giver);
+    NodeInfo joining = directory.info(taker);
+    if (leaving == null
+        || joining == null
+        || !joining.getCluster().equals(cluster)
+        || members.contains(taker)) {
+      return false;
+    }
+    List<NodeInfo> staying =
+        members.stream()
+            .filter(node -> node != giver)
+            .flatMap(node -> Stream.ofNullable(directory.info(node)))
+            .toList();
+    return sharing(staying, joining, NodeInfo::getZone)
+            <= sharing(staying, leaving, NodeInfo::getZone)
+        && sharing(staying, joining, NodeInfo::getHost)
+            <= sharing(staying, leaving, NodeInfo::getHost);
+  }
+
   /** The evenest spread that the zones allow. It is kept even while a whole zone is down. */
   private int membersPerZone(int count) {
     int perZone = 1;
@@ -150,8 +198,8 @@ public final class Placer {
     return sharing;
   }
 
-  private void count(Collection<Integer> members, int leader) {
-    members.forEach(node -> seats.merge(node, 1, Integer::sum));
-    leads.merge(leader, 1, Integer::sum);
+  private void count(Collection<Integer> members, int leader, int change) {
+    members.forEach(node -> seats.merge(node, change, Integer::sum));
+    leads.merge(leader, change, Integer::sum);
   }
 }

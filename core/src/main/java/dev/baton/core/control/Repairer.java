@@ -46,7 +46,7 @@ final class Repairer {
       members.stream().takeWhile(_ -> nodes.size() < count).forEach(nodes::add);
       host.observer().on(Observer.Event.MEMBER_REPLACED, item.id());
       int leader = nodes.contains(route.getLeader()) ? route.getLeader() : nodes.getFirst();
-      steering.plan(item, route.getMoveId(), placer.seat(List.copyOf(nodes), leader));
+      steering.plan(item, route.getMoveId(), placer.reseat(route, List.copyOf(nodes), leader));
     } else if (Routes.isPlannedOn(route, host.cluster())) {
       steering.plan(item, route.getMoveId(), null);
     }

@@ -14,6 +14,9 @@ public final class Survey {
   /** A partition, its topic and its route. */
   public record Item(PartitionId id, Topic topic, Route route) {
     public String name() {
+      if (id.isControl()) {
+        return "control of " + route.getLeg().getCluster();
+      }
       return id.isData() ? topic.getName() + "-" + id.index() : id.toString();
     }
   }

@@ -2,9 +2,10 @@ package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Batch;
-import dev.baton.core.state.DataContent;
+import dev.baton.core.state.History;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,76 +17,82 @@ import java.util.function.LongSupplier;
  */
 final class Copier {
   private static final int READ_BYTES = 1 << 20;
-  private static final int READS_AT_ONCE = 4;
+  private static final int READS_AT_ONCE = 8;
   private static final long RETRY_MS = 500;
 
-  /** Work that takes one slot until it calls {@link #next}. */
+  /** How much unused allowance is kept, so that a pause between reads does not lower the rate. */
+  private static final long BURST_MS = 100;
+
   private record Job(Replica replica, int skip, Runnable done) {}
 
   private final Host host;
   private final HistoryPeers peers;
-  private final LongSupplier moveBytesPerSecond;
+  private final Verifier verifier;
+  private final LongSupplier pacedBytesPerSecond;
 
   /** History that has too few copies goes first, and is not throttled. */
-  private final Deque<Job> repairs = new ArrayDeque<>();
+  private final Deque<Job> urgent = new ArrayDeque<>();
 
-  private final Deque<Job> moves = new ArrayDeque<>();
+  private final Deque<Job> paced = new ArrayDeque<>();
   private int reading;
-  private double nextMoveReadMs;
+  private double nextPacedReadMs;
   private boolean wakeDue;
 
-  Copier(Host host, HistoryPeers peers, LongSupplier moveBytesPerSecond) {
+  Copier(Host host, HistoryPeers peers, Verifier verifier, LongSupplier pacedBytesPerSecond) {
     this.host = host;
     this.peers = peers;
-    this.moveBytesPerSecond = moveBytesPerSecond;
-  }
-
-  /** The first retained offset that the store lacks, or the end offset. */
-  long firstMissing(Replica replica) {
-    DataContent data = replica.state().data();
-    return Math.min(host.store().firstMissing(replica.id(), data.retainedFrom()), data.endOffset());
-  }
-
-  boolean hasHole(Replica replica) {
-    return replica.id().isData() && firstMissing(replica) < replica.state().data().endOffset();
+    this.verifier = verifier;
+    this.pacedBytesPerSecond = pacedBytesPerSecond;
   }
 
   /** Runs {@code done} when the holes are filled, or after a pause if no holder could help. */
   void copy(Replica replica, int skip, Runnable done) {
-    queueOf(replica).addLast(new Job(replica, skip, done));
+    enqueue(new Job(replica, skip, done), false);
     next();
   }
 
-  private Deque<Job> queueOf(Replica replica) {
-    boolean fromOtherCluster =
-        replica.route().getFormerList().stream()
-            .anyMatch(s -> !s.getCluster().equals(host.cluster()));
-    return fromOtherCluster ? moves : repairs;
+  /** Scheduled messages go ahead of records, since some may soon be due. */
+  private void enqueue(Job job, boolean underWay) {
+    Deque<Job> queue = isUrgent(job.replica()) ? urgent : paced;
+    History holed = verifier.withHole(job.replica());
+    if (underWay || (holed != null && !holed.key().equals(job.replica().id()))) {
+      queue.addFirst(job);
+    } else {
+      queue.addLast(job);
+    }
+  }
+
+  /** The history is at full strength only while all its earlier holders are there. */
+  private boolean isUrgent(Replica replica) {
+    List<Integer> former = Routes.formerNodes(replica.route());
+    return former.isEmpty() || !former.stream().allMatch(host.directory()::isUp);
   }
 
   private void next() {
     while (reading < READS_AT_ONCE) {
-      Job job = repairs.isEmpty() && mayReadForMove() ? moves.poll() : repairs.poll();
+      Job job = urgent.isEmpty() && mayReadPaced() ? paced.poll() : urgent.poll();
       if (job == null) {
         return;
       }
-      if (job.replica().mayTakePart() && hasHole(job.replica())) {
+      History holed = job.replica().mayTakePart() ? verifier.withHole(job.replica()) : null;
+      if (holed == null) {
+        host.scheduler().soon(job.done());
+      } else {
         reading++;
         peers.fetch(
             job.replica(),
-            firstMissing(job.replica()),
+            holed.key(),
+            verifier.firstMissing(holed),
             READ_BYTES,
             job.skip(),
-            batches -> store(job, batches));
-      } else {
-        host.scheduler().soon(job.done());
+            batches -> store(job, holed, batches));
       }
     }
   }
 
-  private boolean mayReadForMove() {
-    long waitMs = (long) nextMoveReadMs - host.scheduler().nowMs();
-    if (waitMs > 0 && !moves.isEmpty() && !wakeDue) {
+  private boolean mayReadPaced() {
+    long waitMs = (long) nextPacedReadMs - host.scheduler().nowMs();
+    if (waitMs > 0 && !paced.isEmpty() && !wakeDue) {
       wakeDue = true;
       host.scheduler()
           .after(
@@ -98,21 +105,18 @@ final class Copier {
     return waitMs <= 0;
   }
 
-  private void store(Job job, List<Batch> batches) {
-    Replica replica = job.replica();
+  private void store(Job job, History history, List<Batch> batches) {
     long bytes = 0;
     for (Batch batch : batches) {
-      if (!replica.isDropped() && batch.getBaseOffset() >= replica.state().data().retainedFrom()) {
-        host.store().add(replica.id(), batch);
+      if (!job.replica().isDropped() && batch.getBaseOffset() >= history.retainedFrom()) {
+        host.store().add(history.key(), batch);
       }
       bytes += batch.getPayload().size();
     }
-    Deque<Job> queue = queueOf(replica);
-    long bytesPerSecond = moveBytesPerSecond.getAsLong();
-    if (queue.equals(moves) && bytesPerSecond > 0) {
-      nextMoveReadMs =
-          Math.max(nextMoveReadMs, (double) host.scheduler().nowMs())
-              + bytes * 1000.0 / bytesPerSecond;
+    if (!isUrgent(job.replica())) {
+      double earliestMs = (double) (host.scheduler().nowMs() - BURST_MS);
+      nextPacedReadMs =
+          Math.max(nextPacedReadMs, earliestMs) + bytes * 1000.0 / pacedBytesPerSecond.getAsLong();
     }
     // The journal answers late while the store is behind, which keeps the copy from outrunning it.
     host.journal()
@@ -122,9 +126,9 @@ final class Copier {
               if (batches.isEmpty()) {
                 host.scheduler().after(RETRY_MS, job.done());
               } else {
-                host.observer().on(Observer.Event.HISTORY_COPIED, replica.id());
+                host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
                 // Finishing one partition before starting another releases the source sooner.
-                queue.addFirst(job);
+                enqueue(job, true);
               }
               next();
             });

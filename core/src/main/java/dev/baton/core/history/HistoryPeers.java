@@ -36,11 +36,17 @@ public final class HistoryPeers {
    *
    * @param skip how many holders to pass over at first, because their copies failed a check
    */
-  void fetch(Replica replica, long offset, int maxBytes, int skip, Consumer<List<Batch>> done) {
+  void fetch(
+      Replica replica,
+      PartitionId key,
+      long offset,
+      int maxBytes,
+      int skip,
+      Consumer<List<Batch>> done) {
     var holders = new ArrayList<>(holders(replica));
     Collections.rotate(holders, -skip);
     var request = HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes);
-    askNext(replica.id(), holders.iterator(), request, done);
+    askNext(key, holders.iterator(), request, done);
   }
 
   public void onRequest(Member from, PartitionId partition, HistoryRequest request) {

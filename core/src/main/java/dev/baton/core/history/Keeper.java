@@ -10,15 +10,17 @@ import dev.baton.core.proto.HistoryHeld;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
+import dev.baton.core.state.History;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Makes this node hold all retained history of each partition that it is a member of, and tells the
- * leader when it does.
+ * leader when it does. It does one thing at a time for each partition.
  *
  * <pre>
  * a hole in the store       copy: a leader from anyone, a follower once its leader has it all
@@ -27,18 +29,24 @@ import java.util.function.LongSupplier;
  * </pre>
  */
 public final class Keeper {
+  /** One chunk of one history. */
+  record Piece(PartitionId key, Chunk chunk) {}
+
   private static final class Progress {
     boolean busy;
 
     /** The leg for which the history was last found durable and whole. */
     long heldInLeg;
 
-    long verifiedTo;
-    int mismatches;
+    /** For each history, how far this incarnation has checked the digests. */
+    final Map<PartitionId, Long> verifiedTo = new HashMap<>(1);
+
+    int failures;
   }
 
   private final Host host;
   private final Replicas replicas;
+  private final Verifier verifier;
   private final Copier copier;
   private final Releases releases;
   private final Map<PartitionId, Progress> progress = new HashMap<>();
@@ -52,7 +60,8 @@ public final class Keeper {
     this.host = host;
     this.replicas = replicas;
     this.releases = releases;
-    this.copier = new Copier(host, peers, moveBytesPerSecond);
+    this.verifier = new Verifier(host);
+    this.copier = new Copier(host, peers, verifier, moveBytesPerSecond);
     host.store().onDamage(this::onDamage);
   }
 
@@ -65,33 +74,67 @@ public final class Keeper {
     if (!replica.mayTakePart()) {
       return;
     }
-    Progress state = progress.computeIfAbsent(replica.id(), _ -> new Progress());
-    boolean whole = !copier.hasHole(replica);
-    replica.setHistoryWhole(whole);
+    Progress state = progressOf(replica);
+    History holed = verifier.withHole(replica);
+    replica.setHistoryWhole(holed == null);
     if (state.busy) {
       return;
     }
     Route route = replica.route();
-    Runnable resume =
-        () -> {
-          state.busy = false;
-          reconsider(replica);
-        };
-    if (!whole) {
+    if (holed != null) {
       state.heldInLeg = 0;
-      state.verifiedTo = Math.min(state.verifiedTo, copier.firstMissing(replica));
+      for (History history : replica.state().content().histories()) {
+        state.verifiedTo.computeIfPresent(
+            history.key(), (_, to) -> Math.min(to, verifier.firstMissing(history)));
+      }
       if (replica.leadership() != null || replica.leaderHasHistory()) {
-        state.busy = true;
-        copier.copy(replica, state.mismatches, resume);
+        copier.copy(replica, state.failures, occupy(replica, state));
       }
     } else if (route.getUnreleased() && route.getOpen()) {
       if (state.heldInLeg == route.getLeg().getNumber()) {
         report(replica);
       } else {
-        state.busy = true;
-        confirm(replica, state, resume);
+        confirm(replica, state, occupy(replica, state));
       }
     }
+  }
+
+  /** Checks one chunk, unless the partition has more urgent work. */
+  void scrub(Replica replica, Piece piece, Runnable done) {
+    if (!replica.mayTakePart() || progressOf(replica).busy) {
+      done.run();
+      return;
+    }
+    Progress state = progressOf(replica);
+    Runnable resume = occupy(replica, state);
+    host.observer().on(Observer.Event.SCRUBBED, replica.id());
+    verifier.verify(
+        replica,
+        piece.key(),
+        piece.chunk(),
+        _ -> {
+          resume.run();
+          done.run();
+        });
+  }
+
+  static Stream<Piece> pieces(Replica replica) {
+    return replica.state().content().histories().stream()
+        .flatMap(
+            history -> history.chunks().stream().map(chunk -> new Piece(history.key(), chunk)));
+  }
+
+  private Progress progressOf(Replica replica) {
+    return progress.computeIfAbsent(replica.id(), _ -> new Progress());
+  }
+
+  /** Starts a step, and returns the action that ends it. */
+  private Runnable occupy(Replica replica, Progress state) {
+    state.busy = true;
+    return () -> {
+      state.busy = false;
+      reconsider(replica);
+    };
   }
 
   /** A report lets others delete their copies, so it speaks only of what a crash would keep. */
@@ -102,56 +145,40 @@ public final class Keeper {
           state.heldInLeg = leg;
           host.journal().whenDurable(done);
         };
-    if (!replica.id().isData()) {
+    if (pieces(replica).findAny().isEmpty()) {
       held.run();
       return;
     }
-    List<Chunk> unverified =
-        replica.route().getFormerCount() == 0
-            ? List.of()
-            : replica.state().data().chunks().all().stream()
-                .filter(chunk -> chunk.getClosed() && chunk.getEndOffset() > state.verifiedTo)
-                .toList();
+    List<Piece> unverified =
+        pieces(replica)
+            .filter(piece -> piece.chunk().getClosed() && replica.route().getFormerCount() > 0)
+            .filter(
+                piece ->
+                    piece.chunk().getEndOffset() > state.verifiedTo.getOrDefault(piece.key(), 0L))
+            .toList();
     host.store().flush(() -> verify(replica, state, unverified.iterator(), held, done));
   }
 
   private void verify(
-      Replica replica, Progress state, Iterator<Chunk> chunks, Runnable passed, Runnable failed) {
-    if (!chunks.hasNext()) {
+      Replica replica, Progress state, Iterator<Piece> pieces, Runnable passed, Runnable failed) {
+    if (!pieces.hasNext()) {
       passed.run();
       return;
     }
-    Chunk chunk = chunks.next();
-    host.store()
-        .digest(
-            replica.id(),
-            chunk.getFirstOffset(),
-            chunk.getEndOffset(),
-            digest -> {
-              if (replica.isDropped()) {
-                return;
-              }
-              boolean expired = chunk.getEndOffset() <= replica.state().data().retainedFrom();
-              if (expired || digest == chunk.getDigest()) {
-                state.verifiedTo = chunk.getEndOffset();
-                verify(replica, state, chunks, passed, failed);
-              } else {
-                reject(replica, state, chunk);
-                failed.run();
-              }
-            });
-  }
-
-  private void reject(Replica replica, Progress state, Chunk chunk) {
-    host.observer().on(Observer.Event.DIGEST_MISMATCH, replica.id());
-    host.observer()
-        .log(
-            replica.id()
-                + ": the digest differs from offset "
-                + chunk.getFirstOffset()
-                + ", so those records are copied again");
-    state.mismatches++;
-    host.store().remove(replica.id(), chunk.getFirstOffset(), chunk.getEndOffset());
+    Piece piece = pieces.next();
+    verifier.verify(
+        replica,
+        piece.key(),
+        piece.chunk(),
+        good -> {
+          if (good) {
+            state.verifiedTo.put(piece.key(), piece.chunk().getEndOffset());
+            verify(replica, state, pieces, passed, failed);
+          } else {
+            state.failures++;
+            failed.run();
+          }
+        });
   }
 
   private void report(Replica replica) {
@@ -164,12 +191,12 @@ public final class Keeper {
     }
   }
 
-  private void onDamage(PartitionId partition) {
-    host.observer().log(partition + ": stored records are damaged, so they are copied again");
+  private void onDamage(PartitionId key) {
+    host.observer().on(Observer.Event.DAMAGE_FOUND, key.owner());
     host.scheduler()
         .soon(
             () -> {
-              Replica replica = replicas.get(partition);
+              Replica replica = replicas.get(key.owner());
               if (replica != null) {
                 reconsider(replica);
               }

@@ -48,7 +48,11 @@ public final class Reader {
       done.accept(reading(replica, Status.OFFSET_OUT_OF_RANGE, List.of()));
     } else if (offset < data.endOffset()) {
       fetch(
-          replica, offset, maxBytes, batches -> done.accept(reading(replica, Status.OK, batches)));
+          replica,
+          partition,
+          offset,
+          maxBytes,
+          batches -> done.accept(reading(replica, Status.OK, batches)));
     } else if (offset == data.endOffset()) {
       done.accept(reading(replica, Status.OK, List.of()));
     } else {
@@ -82,7 +86,10 @@ public final class Reader {
           long wanted =
               timestamp != Long.MAX_VALUE
                   ? timestamp
-                  : data.chunks().all().stream().mapToLong(Chunk::getMaxTimestamp).max().orElse(0);
+                  : data.records().chunks().stream()
+                      .mapToLong(Chunk::getMaxTimestamp)
+                      .max()
+                      .orElse(0);
           search(replica, offset, wanted, done);
         });
   }
@@ -92,7 +99,7 @@ public final class Reader {
     DataContent data = replica.state().data();
     long offset = Math.max(from, data.startOffset());
     Optional<Chunk> chunk =
-        data.chunks().all().stream()
+        data.records().chunks().stream()
             .filter(c -> c.getEndOffset() > offset && c.getMaxTimestamp() >= timestamp)
             .findFirst();
     if (chunk.isEmpty()) {
@@ -109,7 +116,11 @@ public final class Reader {
                 search(replica, start, timestamp, done);
               } else {
                 fetch(
-                    replica, start, SCAN_BYTES, batches -> scan(replica, batches, timestamp, done));
+                    replica,
+                    replica.id(),
+                    start,
+                    SCAN_BYTES,
+                    batches -> scan(replica, batches, timestamp, done));
               }
             });
   }
@@ -127,16 +138,18 @@ public final class Reader {
     }
   }
 
-  private void fetch(Replica replica, long offset, int maxBytes, Consumer<List<Batch>> done) {
+  /** Reads one of the replica's histories here, or else from a node that has it. */
+  public void fetch(
+      Replica replica, PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
     host.store()
         .read(
-            replica.id(),
+            key,
             offset,
             maxBytes,
             batches -> {
               if (batches.isEmpty()) {
                 host.observer().on(Observer.Event.HISTORY_PROXIED, replica.id());
-                peers.fetch(replica, offset, maxBytes, 0, done);
+                peers.fetch(replica, key, offset, maxBytes, 0, done);
               } else {
                 done.accept(batches);
               }

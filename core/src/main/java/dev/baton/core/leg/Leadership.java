@@ -95,6 +95,19 @@ public final class Leadership {
     replica.flushSoon();
   }
 
+  /** Runs the action once the term's first entry, and so all that it inherited, has committed. */
+  public void whenOpen(Runnable action) {
+    barriers.addFirst(
+        new Waiter(
+            0,
+            reply -> {
+              if (Replies.isOk(reply)) {
+                action.run();
+              }
+            }));
+    replica.flushSoon();
+  }
+
   /** Runs the action when the term ends, after every proposal and barrier has been answered. */
   public void whenEnded(Runnable action) {
     atEnd.add(action);

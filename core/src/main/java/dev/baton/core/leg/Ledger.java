@@ -14,10 +14,11 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.TermHistory;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class Ledger {
   private final PartitionId id;
   private final Host host;
   private final Log log;
-  private final Consumer<Batch> toStore;
+  private final BiConsumer<PartitionId, Batch> toStore;
   private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
 
@@ -44,7 +45,7 @@ final class Ledger {
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
     this.log = new Log(usage, state.index(), state.ballot());
-    this.toStore = batch -> host.store().add(id, batch);
+    this.toStore = host.store()::add;
   }
 
   PartitionState state() {
@@ -177,10 +178,12 @@ final class Ledger {
     log.forgetThrough(commitIndex());
   }
 
-  /** Frees the space of records that have expired. */
+  /**
+   * Frees the space of records that have expired, and of scheduled messages that were delivered.
+   */
   void removeExpired() {
-    if (id.isData() && state.data().retainedFrom() > 0) {
-      host.store().remove(id, 0, state.data().retainedFrom());
+    for (History history : state.content().histories()) {
+      host.store().remove(history.key(), 0, history.retainedFrom());
     }
   }
 
@@ -208,7 +211,7 @@ final class Ledger {
       Entry entry = log.entry(index);
       Reply reply = state.apply(entry, toStore);
       host.observer().applied(id, index, entry);
-      if (entry.hasTrim()) {
+      if (entry.hasTrim() || entry.hasDeliver()) {
         removeExpired();
       }
       // No-ops that helped to commit a seal give up their places to the next leg.

@@ -90,7 +90,7 @@ public final class Replicas {
   public void start() {
     tombstones.forEach(
         (partition, route) -> {
-          host.store().remove(partition, 0, Long.MAX_VALUE);
+          removeRecords(partition);
           host.routes().offer(route);
         });
     for (Replica replica : all()) {
@@ -220,6 +220,15 @@ public final class Replicas {
     due.forEach(replica -> replica.flush(true));
   }
 
+  private void removeRecords(PartitionId partition) {
+    if (partition.isData()) {
+      host.store().remove(partition, 0, Long.MAX_VALUE);
+      for (int lane = 0; lane < PartitionId.LANES; lane++) {
+        host.store().remove(partition.lane(lane), 0, Long.MAX_VALUE);
+      }
+    }
+  }
+
   private Replica add(Snapshot snapshot) {
     var replica = new Replica(this, snapshot);
     replicas.put(replica.id(), replica);
@@ -280,7 +289,7 @@ public final class Replicas {
       tombstones.put(partition, requireNonNull(host.routes().get(partition)));
       checkpoint(partition);
       replica.drop();
-      host.store().remove(partition, 0, Long.MAX_VALUE);
+      removeRecords(partition);
       replica.report(Observer.Event.REPLICA_DROPPED);
       listener.onDropped(partition);
     }

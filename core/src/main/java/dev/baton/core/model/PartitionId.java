@@ -7,6 +7,12 @@ public record PartitionId(int topic, int index) implements Comparable<PartitionI
   public static final int GROUPS_TOPIC = 2;
   public static final int FIRST_USER_TOPIC = 16;
   public static final int GROUP_SHARDS = 32;
+
+  /** How many lanes a partition's schedule has. The last takes delays of years. */
+  public static final int LANES = 9;
+
+  private static final int LANE_SHIFT = 24;
+
   public static final PartitionId CATALOG = new PartitionId(CATALOG_TOPIC, 0);
 
   /** The catalog refuses a cluster whose name would give it another's control partition. */
@@ -25,6 +31,16 @@ public record PartitionId(int topic, int index) implements Comparable<PartitionI
   /** The form used in messages and files. */
   public long packed() {
     return (long) topic << 32 | index;
+  }
+
+  /** What the store knows one lane of this partition's schedule by. */
+  public PartitionId lane(int lane) {
+    return new PartitionId(topic, index | (lane + 1) << LANE_SHIFT);
+  }
+
+  /** The partition that this is a lane of, or else this one. */
+  public PartitionId owner() {
+    return isData() ? new PartitionId(topic, index & ((1 << LANE_SHIFT) - 1)) : this;
   }
 
   public boolean isControl() {
@@ -57,7 +73,10 @@ public record PartitionId(int topic, int index) implements Comparable<PartitionI
       case CONTROL_TOPIC -> "control";
       case CATALOG_TOPIC -> "catalog";
       case GROUPS_TOPIC -> "groups-" + index;
-      default -> "topic" + topic + "-" + index;
+      default ->
+          equals(owner())
+              ? "topic" + topic + "-" + index
+              : owner() + "-lane" + ((index >> LANE_SHIFT) - 1);
     };
   }
 }

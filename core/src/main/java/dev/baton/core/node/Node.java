@@ -10,11 +10,13 @@ import dev.baton.core.control.Controller;
 import dev.baton.core.control.FirstLegs;
 import dev.baton.core.control.Founding;
 import dev.baton.core.control.Lifecycle;
+import dev.baton.core.control.MoveScope;
 import dev.baton.core.control.TopicAdmin;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.Keeper;
 import dev.baton.core.history.Reader;
 import dev.baton.core.history.Releases;
+import dev.baton.core.history.Scrubber;
 import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
@@ -115,7 +117,7 @@ public final class Node {
             replicas,
             historyPeers,
             releases,
-            () -> catalog.content().move().getCopyBytesPerSecond());
+            () -> MoveScope.copyBytesPerSecond(catalog.content().move()));
     watches = new Watches(scheduler);
     routes.onChange(route -> watches.onChanged(Routes.partition(route)));
     firstLegs = new FirstLegs(host, replicas);
@@ -132,7 +134,7 @@ public final class Node {
             reader,
             watches,
             lifecycle);
-    services = new Services(host, calls, catalog, broker, ports.coordinators());
+    services = new Services(host, replicas, reader, calls, catalog, broker, ports.coordinators());
     var founding = new Founding(host, replicas, calls, config.seeds(), !config.link().isEmpty());
     operator = new NodeOperator(host, catalog, founding);
   }
@@ -148,6 +150,7 @@ public final class Node {
       replicas.start();
       replicas.all().forEach(this::onAdvanced);
       checkpointer.start();
+      new Scrubber(host.scheduler(), replicas, keeper).start();
       host.peers().start();
     }
   }

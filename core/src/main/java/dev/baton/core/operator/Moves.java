@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /** Starts, steers and reports on moves. A realm has one at a time, recorded in its catalog. */
 final class Moves {
   private static final int DEFAULT_HANDOFFS_PER_SECOND = 400;
-  private static final long DEFAULT_COPY_BYTES_PER_SECOND = 100_000_000;
+
   private static final int MAX_TOPIC_PATTERNS = 1_000;
 
   private final Host host;
@@ -50,10 +50,7 @@ final class Moves {
                   request.handoffsPerSecond() == 0
                       ? DEFAULT_HANDOFFS_PER_SECOND
                       : request.handoffsPerSecond())
-              .setCopyBytesPerSecond(
-                  request.copyBytesPerSecond() == 0
-                      ? DEFAULT_COPY_BYTES_PER_SECOND
-                      : request.copyBytesPerSecond());
+              .setCopyBytesPerSecond(request.copyBytesPerSecond());
       confirmed(done, current -> replace(current, next, done));
     }
   }

@@ -2,6 +2,7 @@ package dev.baton.core.operator;
 
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
+import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.Founding;
@@ -35,6 +36,11 @@ public final class NodeOperator implements Operator {
   @Override
   public RealmStatus status() {
     return new StatusReport(host, catalog).build();
+  }
+
+  @Override
+  public PartitionStatus.All partitions() {
+    return new StatusReport(host, catalog).partitions();
   }
 
   @Override

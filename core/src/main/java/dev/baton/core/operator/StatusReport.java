@@ -1,11 +1,14 @@
 package dev.baton.core.operator;
 
+import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.control.MoveScope;
 import dev.baton.core.control.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
@@ -45,10 +48,7 @@ final class StatusReport {
     host.directory()
         .nodes()
         .forEach(node -> stores.putIfAbsent(node.getCluster(), node.getStore()));
-    stores.keySet().stream()
-        .filter(cluster -> !catalog.content().isRetired(cluster))
-        .forEach(cluster -> Survey.control(cluster, host.routes()).forEach(this::examine));
-    Survey.of(catalog.content(), host.routes()).forEach(this::examine);
+    items().forEach(this::examine);
     Collection<Topic> topics = catalog.topics();
     return new RealmStatus(
         host.node(),
@@ -56,16 +56,48 @@ final class StatusReport {
         stores.entrySet().stream().map(entry -> cluster(entry.getKey(), entry.getValue())).toList(),
         topics.size(),
         topics.stream().mapToInt(Topic::getFirstLegsCount).sum(),
+        host.directory().nodes().stream()
+            .flatMap(node -> Stream.ofNullable(host.directory().standing(node.getId())))
+            .mapToLong(Standing::getScheduled)
+            .sum(),
         unavailable.size(),
         degraded.size(),
         Stream.concat(unavailable.stream(), degraded.stream()).limit(MAX_PROBLEMS).toList());
   }
 
+  PartitionStatus.All partitions() {
+    var scope = new MoveScope(catalog.content().move());
+    return new PartitionStatus.All(items().map(item -> partition(item, scope)).toList());
+  }
+
+  private static PartitionStatus partition(Survey.Item item, MoveScope scope) {
+    Route route = item.route();
+    return new PartitionStatus(
+        item.name(),
+        route.getLeg().getCluster(),
+        route.getLeg().getNumber(),
+        route.getLeader(),
+        route.getLeaderEpoch(),
+        Routes.nodes(route.getLeg()),
+        scope.selects(item) ? scope.phase(route).name().toLowerCase(Locale.ROOT) : "",
+        route.getPlanned().getNodesList(),
+        Routes.formerNodes(route));
+  }
+
+  private Stream<Survey.Item> items() {
+    Stream<Survey.Item> controls =
+        host.directory().nodes().stream()
+            .map(NodeInfo::getCluster)
+            .distinct()
+            .filter(cluster -> !catalog.content().isRetired(cluster))
+            .flatMap(cluster -> Survey.control(cluster, host.routes()).stream());
+    return Stream.concat(Survey.of(catalog.content(), host.routes()).stream(), controls)
+        .filter(item -> !item.route().getDeleted());
+  }
+
   private void examine(Survey.Item item) {
     Route route = item.route();
-    if (route.getDeleted()) {
-      return;
-    }
+
     leads.merge(route.getLeader(), 1, Integer::sum);
     var down = new ArrayList<Integer>();
     var restarted = new ArrayList<Integer>();
@@ -76,7 +108,7 @@ final class StatusReport {
         (present == null ? down : restarted).add(named.getNode());
       }
     }
-    String name = item.id().isControl() ? "control of " + route.getLeg().getCluster() : item.name();
+    String name = item.name();
     if (!Quorum.isReached(route.getLeg(), node -> host.directory().participant(node, item.id()))) {
       unavailable.add(noQuorum(name, down, restarted));
     } else if (!route.getOpen() || down.contains(route.getLeader())) {

@@ -23,6 +23,7 @@ public final class Directory {
   private final NodeInfo selfInfo;
   private final Scheduler scheduler;
   private final Observer observer;
+  private final long startedAtMs;
   private final Map<Integer, Link> links = new LinkedHashMap<>();
   private final Set<String> retiredClusters = new HashSet<>();
   private Standing standing = Standing.getDefaultInstance();
@@ -33,6 +34,7 @@ public final class Directory {
     this.selfInfo = selfInfo;
     this.scheduler = scheduler;
     this.observer = observer;
+    this.startedAtMs = scheduler.nowMs();
   }
 
   public Member self() {
@@ -97,7 +99,15 @@ public final class Directory {
   /** Zero for a node that is up, or not known. */
   public long downForMs(int node) {
     Link link = links.get(node);
-    return link == null || link.up ? 0 : scheduler.nowMs() - link.downSinceMs;
+    return link == null || link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
+  }
+
+  /** Zero for a node that is down, or not known. */
+  public long upForMs(int node) {
+    Link link = links.get(node);
+    return node == self.getNode()
+        ? scheduler.nowMs() - startedAtMs
+        : link == null || !link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
   }
 
   static boolean takesPart(Standing standing) {
@@ -146,7 +156,7 @@ public final class Directory {
 
   void setUp(Link link, boolean up) {
     link.up = up;
-    link.downSinceMs = scheduler.nowMs();
+    link.changedAtMs = scheduler.nowMs();
     observer.log("node " + link.info.getId() + " is " + (up ? "up" : "down"));
   }
 

@@ -20,7 +20,7 @@ final class Link {
 
   Standing standing = Standing.getDefaultInstance();
   boolean up;
-  long downSinceMs;
+  long changedAtMs;
 
   /** Counted in this node's own heartbeats, so that a pause here is not taken for silence there. */
   int silentBeats = Peers.SILENT_BEATS;
@@ -36,7 +36,7 @@ final class Link {
 
   Link(NodeInfo info, long nowMs) {
     this.info = info;
-    this.downSinceMs = nowMs;
+    this.changedAtMs = nowMs;
   }
 
   boolean isHeard() {

@@ -27,6 +27,10 @@ public interface Observer {
     CALL_TIMED_OUT,
     BATCH_PARKED,
     MEMBER_REPLACED,
+    REBALANCED,
+    DELIVERED,
+    SCRUBBED,
+    DAMAGE_FOUND,
     CHECKPOINTED
   }
 

@@ -17,7 +17,7 @@ import dev.baton.core.state.DataContent;
 import java.util.function.Consumer;
 
 /** Serves a user's partition: records, offsets and groups' commits. */
-public final class DataService implements Service {
+final class DataService implements Service {
   private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
 
   private final Replica replica;
@@ -25,8 +25,18 @@ public final class DataService implements Service {
   private final LogService log;
   private final Retention retention;
   private final Overtakers overtakers;
+  private final Courier courier;
+  private final ScheduleBudget scheduleBudget;
 
-  public DataService(Host host, Replica replica, Leadership term, Retention retention) {
+  DataService(
+      Host host,
+      Replica replica,
+      Leadership term,
+      Retention retention,
+      Courier courier,
+      ScheduleBudget scheduleBudget) {
+    this.courier = courier;
+    this.scheduleBudget = scheduleBudget;
     this.replica = replica;
     this.term = term;
     this.retention = retention;
@@ -50,6 +60,8 @@ public final class DataService implements Service {
   private void produce(Records records, Consumer<Reply> done) {
     if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
       done.accept(Replies.of(Status.OVERLOADED, "the partition's members cannot keep up"));
+    } else if (records.getScheduledCount() > 0 && !scheduleBudget.hasRoom(replica)) {
+      done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));
     } else {
       append(records, done);
     }
@@ -61,6 +73,10 @@ public final class DataService implements Service {
         reply -> {
           overtakers.answerOrPark(records, reply, done);
           retention.onAppended();
+          if (records.getScheduledCount() > 0) {
+            courier.onScheduled(records);
+            scheduleBudget.recountSoon();
+          }
         });
   }
 

@@ -10,10 +10,10 @@ import java.util.function.Consumer;
 /**
  * Appends writes and confirms reads: all that control and the catalog need, and the others' base.
  */
-public final class LogService implements Service {
+final class LogService implements Service {
   private final Leadership term;
 
-  public LogService(Leadership term) {
+  LogService(Leadership term) {
     this.term = term;
   }
 

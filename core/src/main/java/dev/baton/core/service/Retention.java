@@ -11,7 +11,8 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
-import dev.baton.core.state.Chunks;
+import dev.baton.core.state.History;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * never disagree on what is kept, and the only timer is for the moment when the oldest chunk
  * expires.
  */
-public final class Retention {
+final class Retention {
   private static final long MAX_CHUNK_BYTES = 16 << 20;
   private static final long MIN_CHUNK_BYTES = 16 << 10;
 
@@ -37,7 +38,7 @@ public final class Retention {
   private Scheduler.@Nullable Timer expiry;
   private boolean trimming;
 
-  public Retention(Host host, Replica replica, Leadership term) {
+  Retention(Host host, Replica replica, Leadership term) {
     this.host = host;
     this.replica = replica;
     this.term = term;
@@ -45,7 +46,7 @@ public final class Retention {
   }
 
   /** Until this is called, everything is kept. */
-  public void configure(Topic topic) {
+  void configure(Topic topic) {
     long ms = orForEver(TopicSetting.RETENTION_MS.of(topic));
     long bytes = orForEver(TopicSetting.RETENTION_BYTES.of(topic));
     if (ms != keepMs || bytes != keepBytes) {
@@ -59,20 +60,24 @@ public final class Retention {
   Records.Builder stamp(Records records) {
     long nowMs = host.scheduler().wallClockMs();
     Records.Builder stamped = records.toBuilder().setAppendTimeMs(nowMs);
-    ChunkOrBuilder open = chunks().open();
-    if (open != null
-        && (open.getBytes()
-                >= Math.clamp(keepBytes / CHUNKS_PER_RETENTION, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)
-            || nowMs - open.getFirstAppendMs() > Math.max(keepMs / CHUNKS_PER_RETENTION, 1_000))) {
-      stamped.setClosesChunk(open.getFirstOffset());
-    }
+    chunkToClose(nowMs).ifPresent(stamped::setClosesChunk);
     return stamped;
   }
 
+  /** The first offset of the open chunk, if it has grown large or old enough. */
+  OptionalLong chunkToClose(long nowMs) {
+    ChunkOrBuilder open = records().open();
+    long maxBytes = Math.clamp(keepBytes / CHUNKS_PER_RETENTION, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    long maxMs = Math.max(keepMs / CHUNKS_PER_RETENTION, 1_000);
+    return open != null && (open.getBytes() >= maxBytes || nowMs - open.getFirstAppendMs() > maxMs)
+        ? OptionalLong.of(open.getFirstOffset())
+        : OptionalLong.empty();
+  }
+
   void onAppended() {
-    ChunkOrBuilder oldest = chunks().first();
+    ChunkOrBuilder oldest = records().first();
     if (oldest != null
-        && ((expiry == null && keepMs != Long.MAX_VALUE) || isSurplus(oldest, chunks().bytes()))) {
+        && ((expiry == null && keepMs != Long.MAX_VALUE) || isSurplus(oldest, records().bytes()))) {
       enforce();
     }
   }
@@ -83,9 +88,9 @@ public final class Retention {
       return;
     }
     long nowMs = host.scheduler().wallClockMs();
-    long bytes = chunks().bytes();
+    long bytes = records().bytes();
     long trimBefore = 0;
-    for (Chunk chunk : chunks().all()) {
+    for (Chunk chunk : records().chunks()) {
       long ageMs = Math.max(nowMs - chunk.getLastAppendMs(), 0);
       if (ageMs < keepMs && !isSurplus(chunk, bytes)) {
         if (trimBefore == 0 && keepMs != Long.MAX_VALUE) {
@@ -111,8 +116,8 @@ public final class Retention {
     return oldest.getClosed() && totalBytes - oldest.getBytes() >= keepBytes;
   }
 
-  private Chunks chunks() {
-    return replica.state().data().chunks();
+  private History records() {
+    return replica.state().data().records();
   }
 
   private void cancelExpiry() {

@@ -4,11 +4,12 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +19,8 @@ import java.util.Map;
 /** Starts the right service whenever this node begins to lead a partition. */
 public final class Services {
   private final Host host;
+  private final Reader reader;
+  private final ScheduleBudget scheduleBudget;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -28,11 +31,15 @@ public final class Services {
 
   public Services(
       Host host,
+      Replicas replicas,
+      Reader reader,
       Calls calls,
       CatalogCopy catalog,
       Broker broker,
       GroupShard.CoordinatorFactory coordinators) {
     this.host = host;
+    this.reader = reader;
+    this.scheduleBudget = new ScheduleBudget(host, replicas);
     this.calls = calls;
     this.catalog = catalog;
     this.broker = broker;
@@ -46,7 +53,12 @@ public final class Services {
       retentions.put(partition, retention);
       term.whenEnded(() -> retentions.remove(partition));
       configure(partition, retention);
-      calls.serve(partition, term, new DataService(host, replica, term, retention));
+      var courier = new Courier(host, replica, term, reader, retention);
+      calls.serve(
+          partition,
+          term,
+          new DataService(host, replica, term, retention, courier, scheduleBudget));
+      scheduleBudget.recountSoon();
     } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {
       calls.serve(partition, term, new LogService(term));
     } else if (catalogIsCurrent) {
@@ -79,13 +91,11 @@ public final class Services {
   }
 
   private void openShard(Replica replica, Leadership term) {
-    term.barrier(
-        reply -> {
-          if (Replies.isOk(reply)) {
-            var service = new ShardService(host, replica, term, broker);
-            service.open(coordinators);
-            calls.serve(replica.id(), term, service);
-          }
+    term.whenOpen(
+        () -> {
+          var service = new ShardService(host, replica, term, broker);
+          service.open(coordinators);
+          calls.serve(replica.id(), term, service);
         });
   }
 }

@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a group shard, by running a coordinator for the length of the term. */
-public final class ShardService implements Service, GroupShard {
+final class ShardService implements Service, GroupShard {
   private final Host host;
   private final Replica replica;
   private final Leadership term;
@@ -29,7 +29,7 @@ public final class ShardService implements Service, GroupShard {
   private @Nullable Coordinator coordinator;
   private int epoch;
 
-  public ShardService(Host host, Replica replica, Leadership term, Broker broker) {
+  ShardService(Host host, Replica replica, Leadership term, Broker broker) {
     this.host = host;
     this.replica = replica;
     this.term = term;
@@ -40,7 +40,7 @@ public final class ShardService implements Service, GroupShard {
   /**
    * Call this once the term's first entry has committed, as only then are state and epoch final.
    */
-  public void open(CoordinatorFactory coordinators) {
+  void open(CoordinatorFactory coordinators) {
     epoch = replica.route().getLeaderEpoch();
     coordinator = coordinators.open(this);
     term.whenEnded(coordinator::close);

@@ -1,38 +1,52 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
-import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
-/** The state of a user's partition: offsets, digests, producers and groups' commits. */
+/** The state of a user's partition: offsets, digests, producers, commits and the schedule. */
 public final class DataContent implements Content {
-  private final Chunks chunks;
+  /** What a batch that holds a scheduled record is acknowledged with. */
+  private static final long NO_OFFSET = -1;
+
+  private final History records;
+  private final Schedule schedule;
   private final ProducerTable producers;
   private final CommitTable commits;
   private long startOffset;
-  private long endOffset;
 
-  DataContent(DataState state) {
-    chunks = new Chunks(state.getChunksList());
+  DataContent(PartitionId partition, DataState state) {
+    records = new History(partition, state.getChunksList(), state.getEndOffset());
+    schedule = new Schedule(partition, state.getLanesList());
     producers = new ProducerTable(state.getProducersList());
     commits = new CommitTable(state.getCommitsList(), state.getFencesList());
     startOffset = state.getStartOffset();
-    endOffset = state.getEndOffset();
   }
 
   @Override
   public void writeTo(Snapshot.Builder snapshot) {
-    var state = DataState.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset);
-    state.addAllChunks(chunks.all());
+    var state = DataState.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset());
+    state.addAllChunks(records.chunks());
+    schedule.writeTo(state);
     producers.writeTo(state);
     commits.writeTo(state);
     snapshot.setData(state);
+  }
+
+  /** The soonest lanes of the schedule come first, and the records last. */
+  @Override
+  public List<History> histories() {
+    return Stream.concat(schedule.histories(), Stream.of(records)).toList();
   }
 
   /** The first offset that clients may read. */
@@ -41,17 +55,15 @@ public final class DataContent implements Content {
   }
 
   public long endOffset() {
-    return endOffset;
+    return records.endOffset();
   }
 
-  /** The first offset that members keep. Whole chunks are kept, so that their digests hold. */
-  public long retainedFrom() {
-    ChunkOrBuilder first = chunks.first();
-    return first == null ? endOffset : first.getFirstOffset();
+  public History records() {
+    return records;
   }
 
-  public Chunks chunks() {
-    return chunks;
+  public Schedule schedule() {
+    return schedule;
   }
 
   public CommitTable commits() {
@@ -62,33 +74,55 @@ public final class DataContent implements Content {
    * Deduplication happens here, not before the append. So every verdict on a sequence is a
    * committed fact, and a retry is never answered before its original has committed.
    */
-  Reply append(Records records, int leaderEpoch, Consumer<Batch> appended) {
-    if (records.hasProducerId()) {
-      Reply verdict = producers.admit(records, endOffset);
+  Reply append(Records sent, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
+    long offset = sent.getScheduledCount() == 0 ? endOffset() : NO_OFFSET;
+    if (sent.hasProducerId()) {
+      Reply verdict = producers.admit(sent, offset);
       if (verdict != null) {
         return verdict;
       }
     }
-    Batch batch =
-        Batch.newBuilder()
-            .setBaseOffset(endOffset)
-            .setCount(records.getCount())
-            .setLeaderEpoch(leaderEpoch)
-            .setMaxTimestamp(records.getMaxTimestamp())
-            .setPayload(records.getPayload())
-            .build();
-    chunks.add(batch, records);
-    endOffset += records.getCount();
-    appended.accept(batch);
-    return Reply.newBuilder().setOffset(batch.getBaseOffset()).setStartOffset(startOffset).build();
+    if (sent.hasClosesChunk()) {
+      records.closeChunkAt(sent.getClosesChunk());
+    }
+    int immediate = sent.getCount() - sent.getScheduledCount();
+    if (immediate > 0) {
+      Batch.Builder batch =
+          Batch.newBuilder()
+              .setCount(immediate)
+              .setLeaderEpoch(leaderEpoch)
+              .setMaxTimestamp(sent.getMaxTimestamp())
+              .setPayload(sent.getPayload());
+      records.append(batch, sent.getChecksum(), sent.getAppendTimeMs(), store);
+    }
+    for (int i = 0; i < sent.getScheduledCount(); i++) {
+      schedule.add(sent.getScheduled(i), sent.getAppendTimeMs(), store);
+    }
+    return Reply.newBuilder().setOffset(offset).setStartOffset(startOffset).build();
+  }
+
+  /** One entry both gives a message its offset and ends its wait, so it appears exactly once. */
+  Reply deliver(Deliver deliver, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
+    if (deliver.hasClosesChunk()) {
+      records.closeChunkAt(deliver.getClosesChunk());
+    }
+    for (Deliver.Message message : deliver.getMessagesList()) {
+      if (schedule.remove(message.getLane(), message.getBatch().getBaseOffset())) {
+        Batch.Builder batch = message.getBatch().toBuilder().setLeaderEpoch(leaderEpoch);
+        records.append(
+            batch, Digests.checksum(batch.getPayload()), deliver.getAppendTimeMs(), store);
+      }
+    }
+    schedule.dropDelivered();
+    return Replies.OK;
   }
 
   Reply trim(long beforeOffset) {
-    if (beforeOffset < 0 || beforeOffset > endOffset) {
-      return Replies.of(Status.OFFSET_OUT_OF_RANGE, "the partition ends at offset " + endOffset);
+    if (beforeOffset < 0 || beforeOffset > endOffset()) {
+      return Replies.of(Status.OFFSET_OUT_OF_RANGE, "the partition ends at offset " + endOffset());
     }
     startOffset = Math.max(startOffset, beforeOffset);
-    chunks.dropBefore(startOffset);
+    records.dropBefore(startOffset);
     return Reply.newBuilder().setStartOffset(startOffset).build();
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.model.Ballot;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
@@ -11,7 +12,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Everything that moves with a partition, as of one committed entry. */
 public final class PartitionState {
@@ -54,13 +55,14 @@ public final class PartitionState {
     return (DataContent) content;
   }
 
-  /** Folds in the next entry. Records that get offsets go to {@code appended}. */
-  public Reply apply(Entry entry, Consumer<Batch> appended) {
+  /** Folds in the next entry. Its payloads go to the store. */
+  public Reply apply(Entry entry, BiConsumer<PartitionId, Batch> store) {
     check(entry.getLeg() == route.getLeg().getNumber(), "an entry belongs to the open leg", route);
     check(!route.getDeleted(), "nothing follows a final seal", route);
     terms.add(++index, entry);
     return switch (entry.getBodyCase()) {
-      case RECORDS -> data().append(entry.getRecords(), route.getLeaderEpoch(), appended);
+      case RECORDS -> data().append(entry.getRecords(), route.getLeaderEpoch(), store);
+      case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
       case COMMIT -> data().commits().commit(entry.getCommit());
       case FENCE -> data().commits().raise(entry.getFence());
       case TRIM -> data().trim(entry.getTrim().getBeforeOffset());
@@ -87,7 +89,7 @@ public final class PartitionState {
       next.setSealOffset(data.endOffset());
       // Only closed chunks are verified, and all that earlier members hold must be.
       if (next.getFormerCount() > 0) {
-        data.chunks().closeLast();
+        data.histories().forEach(History::closeChunk);
       }
     }
     return reroute(next);

@@ -53,6 +53,7 @@ public final class AdminApi {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
       case READY -> done -> done.accept(ifReady(Answer.of(Replies.OK)));
       case STATUS -> done -> done.accept(new Answer(OK, operator.status()));
+      case PARTITIONS -> done -> done.accept(new Answer(OK, operator.partitions()));
       case MOVE_STATUS -> done -> operator.moveStatus(move -> done.accept(report(move)));
       case INIT -> change(operator::init);
       case START_MOVE -> {

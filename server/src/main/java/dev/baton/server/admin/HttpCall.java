@@ -18,7 +18,7 @@ public final class HttpCall {
   @SuppressWarnings("ArrayRecordComponent")
   public record Response(int code, byte[] body) {}
 
-  private static final int MAX_ANSWER_BYTES = 16 << 20;
+  private static final int MAX_ANSWER_BYTES = 64 << 20;
 
   private HttpCall() {}
 

@@ -9,6 +9,7 @@ public enum Route {
   READY("GET", "/readyz"),
   INIT("POST", "/v1/init"),
   STATUS("GET", "/v1/status"),
+  PARTITIONS("GET", "/v1/partitions"),
   MOVE_STATUS("GET", "/v1/move"),
   START_MOVE("POST", "/v1/move/start"),
   PAUSE_MOVE("POST", "/v1/move/pause"),

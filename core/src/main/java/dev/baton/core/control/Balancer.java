@@ -1,0 +1,122 @@
+package dev.baton.core.control;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Route;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Evens out a cluster's seats and leaders, a few handoffs at a time. So a node that was away gets
+ * its share back, first of all the partitions whose history it still holds.
+ *
+ * <p>Each step narrows the gap between two nodes, so balancing always comes to an end.
+ */
+final class Balancer {
+  /** A node that has just come up may be about to fail again. */
+  private static final long SETTLED_AFTER_MS = 5_000;
+
+  private static final int MAX_COPIES = 16;
+  private static final int MAX_STEPS_PER_ROUND = 8;
+
+  /** Gaps within this share of the larger load are left alone. */
+  private static final int TOLERANCE_PERCENT = 10;
+
+  private final Host host;
+  private final Steering steering;
+
+  Balancer(Host host, Steering steering) {
+    this.host = host;
+    this.steering = steering;
+  }
+
+  static boolean isSettled(Host host, int node) {
+    return host.directory().upForMs(node) >= SETTLED_AFTER_MS;
+  }
+
+  /** The items are this cluster's partitions that may be steered now. */
+  void balance(List<Survey.Item> items, Placer placer) {
+    List<Integer> lightest = placer.lightestOfEachZone(this::isFit);
+    long copies = items.stream().map(Survey.Item::route).filter(Balancer::isCopying).count();
+    int steps = 0;
+    for (Survey.Item item : items) {
+      Route route = item.route();
+      if (steps == MAX_STEPS_PER_ROUND) {
+        return;
+      }
+      if (route.hasPlanned()
+          || steering.awaits(item)
+          || item.id().topic() < PartitionId.GROUPS_TOPIC) {
+        continue;
+      }
+      List<Integer> members = Routes.nodes(route.getLeg());
+      if (!members.stream().allMatch(this::isUp)) {
+        continue;
+      }
+      if (route.getUnreleased()) {
+        steps += swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
+      } else if (copies < MAX_COPIES
+          && swapSeat(item, members, lightest, TOLERANCE_PERCENT, placer)) {
+        copies++;
+        steps++;
+      } else if (swapLeader(item, members, placer)) {
+        steps++;
+      }
+    }
+  }
+
+  private boolean swapSeat(
+      Survey.Item item, List<Integer> members, List<Integer> takers, int tolerance, Placer placer) {
+    for (int taker : takers) {
+      for (int giver : members) {
+        if (isGap(placer.seats(giver), placer.seats(taker), tolerance)
+            && placer.mayReplace(members, giver, taker)) {
+          List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
+          int leader = item.route().getLeader();
+          replan(item, nodes, leader == giver ? taker : leader, placer);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean swapLeader(Survey.Item item, List<Integer> members, Placer placer) {
+    int lightest = Collections.min(members, Comparator.comparingInt(placer::leads));
+    boolean swap =
+        isGap(placer.leads(item.route().getLeader()), placer.leads(lightest), TOLERANCE_PERCENT)
+            && isFit(lightest);
+    if (swap) {
+      replan(item, members, lightest, placer);
+    }
+    return swap;
+  }
+
+  private void replan(Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
+    host.observer().on(Observer.Event.REBALANCED, item.id());
+    steering.plan(item, item.route().getMoveId(), placer.reseat(item.route(), nodes, leader));
+  }
+
+  private List<Integer> returnedHolders(Route route) {
+    return Routes.formerNodes(route).stream().filter(this::isFit).toList();
+  }
+
+  private boolean isUp(int node) {
+    return host.directory().participant(node, PartitionId.CATALOG) != null;
+  }
+
+  private boolean isFit(int node) {
+    return isUp(node) && isSettled(host, node);
+  }
+
+  private static boolean isCopying(Route route) {
+    return route.hasPlanned() || route.getFormerCount() > 0;
+  }
+
+  private static boolean isGap(int heavy, int light, int tolerancePercent) {
+    return heavy - light > 1 + heavy * tolerancePercent / 100;
+  }
+}

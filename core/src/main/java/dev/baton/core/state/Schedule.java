@@ -1,0 +1,167 @@
+package dev.baton.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.ChunkOrBuilder;
+import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.ScheduleLane;
+import dev.baton.core.proto.Scheduled;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * A partition's pending scheduled messages.
+ *
+ * <p>Their payloads are histories like any other, so they are stored, copied and verified by the
+ * same code. A history frees its space from the front, and so one message due next month would pin
+ * all that followed it. Hence the lanes: each takes delays up to eight times those of the one
+ * before.
+ */
+public final class Schedule {
+  /** A pending message. Among equal times, the one that was produced first comes first. */
+  public record Ticket(long dueMs, int lane, long offset) implements Comparable<Ticket> {
+    @Override
+    public int compareTo(Ticket other) {
+      if (dueMs != other.dueMs) {
+        return Long.compare(dueMs, other.dueMs);
+      }
+      return lane != other.lane
+          ? Integer.compare(other.lane, lane)
+          : Long.compare(offset, other.offset);
+    }
+  }
+
+  /** The first lane takes delays below 2 to this power, in milliseconds. */
+  private static final int FIRST_LANE_BITS = 13;
+
+  private static final int BITS_PER_LANE = 3;
+  private static final long CHUNK_BYTES = 4 << 20;
+
+  private record Lane(History history, DueTimes dueTimes) {}
+
+  private final PartitionId partition;
+  private final Map<Integer, Lane> lanes = new TreeMap<>();
+
+  Schedule(PartitionId partition, List<ScheduleLane> stored) {
+    this.partition = partition;
+    stored.forEach(lane -> lanes.put(lane.getNumber(), lane(lane)));
+  }
+
+  public long pending() {
+    return sum(DueTimes::pending);
+  }
+
+  /** The memory that the index takes, which some delivered messages still add to. */
+  public long indexBytes() {
+    return sum(DueTimes::bytes);
+  }
+
+  /** The time of the soonest message, or {@link Long#MAX_VALUE} if there is none. */
+  public long nextDueMs() {
+    long next = Long.MAX_VALUE;
+    for (Lane lane : lanes.values()) {
+      for (DueTimes.Page page : lane.dueTimes().pages()) {
+        next = Math.min(next, page.soonestMs());
+      }
+    }
+    return next;
+  }
+
+  /** The soonest messages that are due, in order. */
+  public List<Ticket> due(long nowMs, int limit) {
+    var pages = new TreeMap<Ticket, DueTimes.Page>();
+    lanes.forEach(
+        (number, lane) -> {
+          for (DueTimes.Page page : lane.dueTimes().pages()) {
+            if (page.soonestMs() <= nowMs) {
+              pages.put(new Ticket(page.soonestMs(), number, page.firstOffset()), page);
+            }
+          }
+        });
+    var soonest = new TreeSet<Ticket>();
+    for (Map.Entry<Ticket, DueTimes.Page> page : pages.entrySet()) {
+      // A page's key is a lower bound for all its tickets.
+      if (soonest.size() == limit && page.getKey().compareTo(soonest.last()) > 0) {
+        break;
+      }
+      page.getValue()
+          .forEachDue(
+              soonest.size() == limit ? soonest.last().dueMs() : nowMs,
+              (offset, dueMs) -> {
+                soonest.add(new Ticket(dueMs, page.getKey().lane(), offset));
+                if (soonest.size() > limit) {
+                  soonest.removeLast();
+                }
+              });
+    }
+    return List.copyOf(soonest);
+  }
+
+  Stream<History> histories() {
+    return lanes.values().stream().map(Lane::history);
+  }
+
+  void add(Scheduled message, long nowMs, BiConsumer<PartitionId, Batch> store) {
+    int delayBits = Long.SIZE - Long.numberOfLeadingZeros(Math.max(message.getDueMs() - nowMs, 0));
+    int number =
+        Math.clamp(
+            Math.ceilDiv(delayBits - FIRST_LANE_BITS, BITS_PER_LANE), 0, PartitionId.LANES - 1);
+    Lane lane =
+        lanes.computeIfAbsent(
+            number, _ -> lane(ScheduleLane.newBuilder().setNumber(number).build()));
+    ChunkOrBuilder open = lane.history().open();
+    if (open != null && open.getBytes() >= CHUNK_BYTES) {
+      lane.history().closeChunk();
+    }
+    Batch.Builder batch =
+        Batch.newBuilder()
+            .setCount(1)
+            .setMaxTimestamp(message.getTimestamp())
+            .setPayload(message.getPayload());
+    long offset =
+        lane.history().append(batch, Digests.checksum(message.getPayload()), nowMs, store);
+    lane.dueTimes().add(offset, message.getDueMs());
+  }
+
+  /** Returns whether the message was still pending. */
+  boolean remove(int lane, long offset) {
+    return requireNonNull(lanes.get(lane)).dueTimes().remove(offset);
+  }
+
+  void dropDelivered() {
+    for (Lane lane : lanes.values()) {
+      lane.history().dropBefore(lane.dueTimes().firstPending().orElse(lane.history().endOffset()));
+    }
+  }
+
+  void writeTo(DataState.Builder state) {
+    lanes.forEach(
+        (number, lane) ->
+            state.addLanes(
+                ScheduleLane.newBuilder()
+                    .setNumber(number)
+                    .setEndOffset(lane.history().endOffset())
+                    .addAllChunks(lane.history().chunks())
+                    .addAllPages(
+                        lane.dueTimes().pages().stream().map(DueTimes.Page::stored).toList())));
+  }
+
+  private Lane lane(ScheduleLane stored) {
+    return new Lane(
+        new History(
+            partition.lane(stored.getNumber()), stored.getChunksList(), stored.getEndOffset()),
+        new DueTimes(stored.getPagesList()));
+  }
+
+  private long sum(ToLongFunction<DueTimes> count) {
+    return lanes.values().stream().map(Lane::dueTimes).mapToLong(count).sum();
+  }
+}
