@@ -23,6 +23,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>sim</module>
+    <module>faults</module>
   </modules>
 
   <properties>

@@ -1,0 +1,58 @@
+package dev.baton.faults.rig;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Silently drops traffic between nodes. Clients and operators still reach every node. */
+public final class Firewall {
+  private static final String TABLE = "ip baton_faults";
+
+  private boolean hasRules;
+
+  public void cut(List<Node> side, List<Node> otherSide) throws IOException, InterruptedException {
+    drop(between(side, otherSide));
+    drop(between(otherSide, side));
+  }
+
+  /**
+   * Nodes send over the connections that they dial, so this drops only those. Dropping every packet
+   * in one direction would starve the other direction of TCP's acknowledgements.
+   */
+  public void cutOneWay(List<Node> from, List<Node> to) throws IOException, InterruptedException {
+    drop(between(from, to) + " tcp dport " + set(to, Node::peerPort));
+  }
+
+  /** Drops all that is sent to these nodes or by them, as if their machines had lost power. */
+  public void unplug(List<Node> nodes) throws IOException, InterruptedException {
+    drop("ip saddr " + set(nodes, Node::host));
+    drop("ip daddr " + set(nodes, Node::host));
+  }
+
+  public void clear() throws IOException, InterruptedException {
+    if (hasRules) {
+      Shell.run("nft", "delete table " + TABLE);
+      hasRules = false;
+    }
+  }
+
+  private void drop(String match) throws IOException, InterruptedException {
+    Shell.run(
+        "nft",
+        String.join(
+            "; ",
+            "add table " + TABLE,
+            "add chain " + TABLE + " cuts { type filter hook input priority 0; }",
+            "add rule " + TABLE + " cuts " + match + " drop"));
+    hasRules = true;
+  }
+
+  private static String between(List<Node> from, List<Node> to) {
+    return "ip saddr " + set(from, Node::host) + " ip daddr " + set(to, Node::host);
+  }
+
+  private static String set(List<Node> nodes, Function<Node, String> field) {
+    return nodes.stream().map(field).distinct().collect(Collectors.joining(", ", "{ ", " }"));
+  }
+}

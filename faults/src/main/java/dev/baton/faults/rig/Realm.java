@@ -1,0 +1,190 @@
+package dev.baton.faults.rig;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.baton.server.AdminClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The processes of two linked clusters, driven through {@code baton local}. It knows which nodes it
+ * has stopped, so that it notices any that stop by themselves.
+ */
+public final class Realm {
+  public static final String OLD = "old";
+  public static final String NEW = "new";
+
+  private static final Path BATON = Path.of(System.getProperty("baton.home", ""), "bin", "baton");
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Path folder;
+  private final Map<String, String> environment;
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<Node, Long> pids = new HashMap<>();
+  private final Set<Node> frozen = new HashSet<>();
+  private String secret = "";
+
+  public Realm(Path folder) throws IOException, InterruptedException {
+    this.folder = Files.createDirectories(folder);
+    environment = Map.of("LD_PRELOAD", compileFsyncShim().toString());
+  }
+
+  /** Creates {@link #OLD} on segments and {@link #NEW} on packs. */
+  public void create(int oldNodes, int newNodes) throws IOException, InterruptedException {
+    up(OLD, oldNodes, List.of("--store", "segments"));
+    up(NEW, newNodes, List.of("--store", "packs", "--link", OLD));
+    secret = Files.readString(folder.resolve("secret"));
+  }
+
+  public List<Node> nodes() {
+    return List.copyOf(nodes);
+  }
+
+  public List<Node> cluster(String name) {
+    return nodes.stream().filter(node -> node.cluster().equals(name)).toList();
+  }
+
+  public Node node(int id) {
+    return nodes.stream().filter(node -> node.id() == id).findAny().orElseThrow();
+  }
+
+  /** The nodes that have been neither killed nor frozen. */
+  public List<Node> awake() {
+    return nodes.stream().filter(n -> pids.containsKey(n) && !frozen.contains(n)).toList();
+  }
+
+  public List<Node> stopped() {
+    return nodes.stream().filter(node -> !pids.containsKey(node)).toList();
+  }
+
+  public static String bootstrap(List<Node> nodes) {
+    return nodes.stream().map(Node::kafka).collect(Collectors.joining(","));
+  }
+
+  public AdminClient admin(List<Node> toAsk) {
+    return new AdminClient(toAsk.stream().map(Node::admin).toList(), secret, ADMIN_TIMEOUT);
+  }
+
+  /** Kills the nodes at one instant, and waits until they have let go of their files. */
+  public void kill(List<Node> victims) throws IOException, InterruptedException {
+    victims.stream()
+        .filter(pids::containsKey)
+        .flatMap(node -> ProcessHandle.of(Objects.requireNonNull(pids.remove(node))).stream())
+        .forEach(ProcessHandle::destroyForcibly);
+    victims.forEach(frozen::remove);
+    local("stop", "--kill", victims);
+  }
+
+  /** Also ends the nodes of a cluster whose creation failed. */
+  public void killAll() throws IOException, InterruptedException {
+    pids.values().forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+    pids.clear();
+    local("down");
+  }
+
+  public void freeze(List<Node> victims) throws IOException, InterruptedException {
+    signal("STOP", victims);
+    frozen.addAll(victims);
+  }
+
+  public void thaw() throws IOException, InterruptedException {
+    signal("CONT", List.copyOf(frozen));
+    frozen.clear();
+  }
+
+  /** Starts stopped nodes, and does not wait until they serve. */
+  public void start(List<Node> stopped) throws IOException, InterruptedException {
+    if (!stopped.isEmpty()) {
+      remember(local("start", "--no-wait", "--json", stopped), stopped);
+    }
+  }
+
+  public boolean isAlive(Node node) {
+    Long pid = pids.get(node);
+    return pid != null && ProcessHandle.of(pid).isPresent();
+  }
+
+  /** Fails if a node has stopped by itself. */
+  public void requireNoCrash() throws IOException {
+    for (Node node : nodes) {
+      if (pids.containsKey(node) && !isAlive(node)) {
+        throw new Broken("node " + node + " stopped by itself: " + lastWords(node));
+      }
+    }
+  }
+
+  /** The latest complaint in the node's log. */
+  public String lastWords(Node node) throws IOException {
+    return Files.readAllLines(node.folder().resolve("node.log")).reversed().stream()
+        .takeWhile(line -> !line.startsWith("--- started"))
+        .filter(line -> line.matches("baton: .*|\\S.*(ERROR|Exception|Error).*"))
+        .findFirst()
+        .orElse("it logged no error");
+  }
+
+  /** The file whose presence makes the node's next fsync fail. That fsync removes it. */
+  public static Path fsyncTrap(Node node) {
+    return node.folder().resolve("fail-next-fsync");
+  }
+
+  private void up(String cluster, int size, List<String> options)
+      throws IOException, InterruptedException {
+    String listing =
+        local("up", "--cluster", cluster, "--nodes", size, "--own-addresses", "--json", options);
+    for (JsonNode row : new ObjectMapper().readTree(listing)) {
+      nodes.add(
+          new Node(
+              cluster,
+              row.get("id").asInt(),
+              Path.of(row.get("data").asText()),
+              row.get("kafka").asText(),
+              row.get("peer").asText(),
+              row.get("admin").asText()));
+    }
+    remember(listing, cluster(cluster));
+  }
+
+  /** A node that is already dead gets a pid that no process has, and so counts as crashed. */
+  private void remember(String listing, List<Node> started) throws IOException {
+    for (JsonNode row : new ObjectMapper().readTree(listing)) {
+      Node node = node(row.get("id").asInt());
+      if (started.contains(node)) {
+        pids.put(node, row.get("pid").asLong(Integer.MAX_VALUE));
+      }
+    }
+  }
+
+  private void signal(String name, List<Node> victims) throws IOException, InterruptedException {
+    List<Long> living = victims.stream().filter(this::isAlive).map(pids::get).toList();
+    if (!living.isEmpty()) {
+      Shell.run("sh", "-c", "kill -s \"$0\" \"$@\"", name, living);
+    }
+  }
+
+  private String local(String verb, Object... arguments) throws IOException, InterruptedException {
+    List<Object> words = new ArrayList<>(List.of(BATON, "local", verb, folder));
+    words.addAll(List.of(arguments));
+    return Shell.runWith(environment, words.toArray());
+  }
+
+  private Path compileFsyncShim() throws IOException, InterruptedException {
+    Path source = folder.resolveSibling("failing-fsync.c");
+    Path library = folder.resolveSibling("failing-fsync.so");
+    try (InputStream text = Realm.class.getResourceAsStream("failing-fsync.c")) {
+      Files.copy(Objects.requireNonNull(text), source);
+    }
+    Shell.run("gcc", "-shared", "-fPIC", "-Wall", "-Werror", "-o", library, source);
+    return library;
+  }
+}

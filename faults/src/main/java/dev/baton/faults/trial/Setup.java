@@ -1,0 +1,42 @@
+package dev.baton.faults.trial;
+
+import dev.baton.bench.Load;
+
+/** The realm and the load of a trial. */
+public record Setup(int oldNodes, int newNodes, Load load, Storage storage) {
+  public static final Setup SMALL = new Setup(3, 3, Load.small(), Storage.DEFAULT);
+
+  /** How the nodes keep their data. */
+  public enum Storage {
+    DEFAULT,
+    /**
+     * A checkpoint every few seconds, so that a short run has store files and reuses its journal.
+     */
+    BUSY,
+    /** As {@link #BUSY}, on disks that can be filled. */
+    FILLABLE
+  }
+
+  public Setup with(Storage storage) {
+    return new Setup(oldNodes, newNodes, load, storage);
+  }
+
+  public Setup with(Load load) {
+    return new Setup(oldNodes, newNodes, load, storage);
+  }
+
+  public Setup withNodes(int oldNodes, int newNodes) {
+    return new Setup(oldNodes, newNodes, load, storage);
+  }
+
+  @Override
+  public String toString() {
+    return "%d + %d nodes, %s storage, %d partitions, %d messages a second"
+        .formatted(
+            oldNodes,
+            newNodes,
+            storage,
+            load.topics().partitions(),
+            load.producers().messagesPerSecond());
+  }
+}

@@ -1,0 +1,206 @@
+package dev.baton.faults.trial;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import ch.qos.logback.classic.LoggerContext;
+import dev.baton.bench.Bench;
+import dev.baton.bench.BenchException;
+import dev.baton.bench.ClientLog;
+import dev.baton.bench.Limits;
+import dev.baton.bench.Report;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.faults.rig.Broken;
+import dev.baton.faults.rig.Disks;
+import dev.baton.faults.rig.EventLog;
+import dev.baton.faults.rig.Firewall;
+import dev.baton.faults.rig.Node;
+import dev.baton.faults.rig.Realm;
+import dev.baton.faults.trial.Setup.Storage;
+import dev.baton.server.AdminException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A fresh realm under the bench's load, for a script to break. It passes if no node stops by
+ * itself, the move ends and status comes clean without help, and the bench, reading everything
+ * back, finds no violation.
+ */
+public final class Trial {
+  private static final int BUSY_CHECKPOINT_BYTES = 1 << 20;
+
+  /** What happens to the realm once the load is warm. */
+  public interface Script {
+    void play(Trial trial) throws Exception;
+  }
+
+  /** The trial passed if there are no failures. The report is missing if the bench never ended. */
+  public record Verdict(List<String> failures, @Nullable Report report) {}
+
+  public final Setup setup;
+  public final Realm realm;
+  public final Firewall firewall = new Firewall();
+  public final Watch watch;
+  public final EventLog log;
+  public final RandomGenerator random;
+  final Damage damage = new Damage(this);
+
+  private final Path folder;
+  private final List<Node> mounted = new ArrayList<>();
+  private final List<String> failures = new ArrayList<>();
+  private @Nullable Bench bench;
+  private @Nullable Report report;
+  private String source = Realm.OLD;
+  private String target = Realm.NEW;
+
+  public Trial(Path folder, Setup setup, long seed, EventLog log)
+      throws IOException, InterruptedException {
+    this.folder = folder;
+    this.setup = setup;
+    this.log = log;
+    random = new SplittableRandom(seed);
+    realm = new Realm(folder.resolve("realm"));
+    watch = new Watch(realm, () -> bench != null && bench.progress().violations() > 0);
+  }
+
+  /** Always stops the nodes. Deletes the trial's folder, unless it failed. */
+  public Verdict run(Script script) throws IOException, InterruptedException {
+    try {
+      Bench load = begin();
+      script.play(this);
+      heal();
+      watch.awaitMoveEnd();
+      watch.awaitClean();
+      log.note("status is clean (" + watch.phases() + "); reading back");
+      judge(load.readBack(Realm.bootstrap(realm.nodes())));
+      realm.requireNoCrash();
+    } catch (Exception e) {
+      failures.add(e instanceof Broken ? String.valueOf(e.getMessage()) : e.toString());
+      log.note("broken: " + failures.getLast());
+      keepEvidence();
+    } finally {
+      end();
+    }
+    return new Verdict(List.copyOf(failures), report);
+  }
+
+  /** The cluster that the latest move leaves. */
+  public String source() {
+    return source;
+  }
+
+  public String target() {
+    return target;
+  }
+
+  /** Moves everything to a cluster. A rate of zero leaves the pace to Baton. */
+  public void moveTo(String cluster, int handoffsPerSecond, long copyBytesPerSecond)
+      throws IOException, InterruptedException {
+    if (!cluster.equals(target)) {
+      source = target;
+      target = cluster;
+    }
+    log.note(
+        "move to %s, at %d handoffs and %d bytes a second"
+            .formatted(target, handoffsPerSecond, copyBytesPerSecond));
+    var request = new MoveRequest(source, target, List.of(), handoffsPerSecond, copyBytesPerSecond);
+    watch.insist("the move", () -> realm.admin(realm.awake()).startMove(request));
+  }
+
+  public void strike(Fault fault, Aim aim) throws Exception {
+    List<Node> victims = aim.pick(this);
+    if (fault.damagesDisk()) {
+      victims = damage.withinBound(victims);
+    }
+    log.note("%s at %s %s (%s)".formatted(fault, aim, victims, watch.phases()));
+    fault.inject(this, victims);
+  }
+
+  /** Ends every cut and pause, and starts every stopped node. */
+  public void heal() throws IOException, InterruptedException {
+    firewall.clear();
+    realm.thaw();
+    realm.start(realm.stopped());
+    log.note("healed");
+  }
+
+  /** Copies a running node's disk, as a snapshot of its volume would. */
+  public void backUp(Node node) throws IOException, InterruptedException {
+    log.note("back up " + node);
+    realm.freeze(List.of(node));
+    Disks.backUp(node);
+    realm.thaw();
+  }
+
+  private Bench begin() throws IOException, InterruptedException {
+    realm.create(setup.oldNodes(), setup.newNodes());
+    if (setup.storage() != Storage.DEFAULT) {
+      realm.kill(realm.nodes());
+      for (Node node : realm.nodes()) {
+        String setting = "checkpoint.bytes=" + BUSY_CHECKPOINT_BYTES + "\n";
+        Files.writeString(node.folder().resolve("node.properties"), setting, APPEND);
+        if (setup.storage() == Storage.FILLABLE) {
+          Disks.mount(node);
+          mounted.add(node);
+        }
+      }
+      realm.start(realm.nodes());
+    }
+    watch.awaitClean();
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).reset(); // Closes the last trial's log.
+    ClientLog.writeTo(folder.resolve("clients.log"));
+    Bench load = Bench.start(setup.load(), Realm.bootstrap(realm.cluster(Realm.OLD)));
+    bench = load;
+    load.awaitWarm();
+    log.note("the load is warm: " + setup);
+    return load;
+  }
+
+  private void judge(Report found) throws IOException {
+    report = found;
+    failures.addAll(found.failures(Limits.NONE));
+    Files.writeString(folder.resolve("report.json"), found.toJson(Limits.NONE));
+  }
+
+  /** Saves each node's view, and lets the bench name the violations that it has seen. */
+  private void keepEvidence() throws IOException, InterruptedException {
+    for (Node node : realm.awake()) {
+      String view;
+      try {
+        var admin = realm.admin(List.of(node));
+        view = admin.status() + "\n" + admin.moveStatus();
+      } catch (AdminException e) {
+        view = e.toString();
+      }
+      Files.writeString(node.folder().resolve("status.txt"), view + "\n");
+    }
+    if (bench != null && report == null && bench.progress().violations() > 0) {
+      heal();
+      try {
+        judge(bench.finish());
+      } catch (BenchException e) {
+        failures.add(e.toString());
+      }
+    }
+  }
+
+  private void end() throws IOException, InterruptedException {
+    if (bench != null) {
+      bench.close();
+    }
+    firewall.clear();
+    realm.killAll();
+    for (Node node : mounted) {
+      Disks.unmount(node);
+    }
+    if (failures.isEmpty()) {
+      Disks.delete(folder);
+    }
+  }
+}
