@@ -34,7 +34,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Load load = preset == Preset.DEPOT ? Load.depot() : Load.small();
+    Load load = preset == Preset.DEPOT ? Load.depot() : Demo.smallLoad();
     Report report = Demo.run(load, keep, output.commentary());
     output.printEither(
         report.toJson(Limits.PLANNED), "\n" + report.toText(Limits.PLANNED).stripTrailing());

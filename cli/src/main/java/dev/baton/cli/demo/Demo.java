@@ -26,8 +26,16 @@ public final class Demo {
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STEADY_TIME = Duration.ofSeconds(3);
 
-  /** The move is spread over about this long, so that there is something to watch. */
-  private static final int HANDOFF_SECONDS = 4;
+  /** Nine cold JVMs share these, so the load and the move keep to what they can carry. */
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  private static final int MESSAGES_PER_CORE_SECOND = 50;
+  private static final int HANDOFFS_PER_CORE_SECOND = 3;
+
+  /**
+   * With cores to spare, the move still takes a few seconds, so that there is something to watch.
+   */
+  private static final int MIN_MOVE_SECONDS = 2;
 
   private final Load load;
   private final LocalRealm realm;
@@ -43,6 +51,20 @@ public final class Demo {
     this.load = load;
     this.realm = realm;
     this.out = out;
+  }
+
+  /** The bench's small load, slowed down on a machine with few cores. */
+  public static Load smallLoad() {
+    Load.Producers usual = Load.small().producers();
+    return Load.small()
+        .with(
+            new Load.Producers(
+                usual.count(),
+                Math.min(usual.messagesPerSecond(), CORES * MESSAGES_PER_CORE_SECOND),
+                usual.minValueBytes(),
+                usual.maxValueBytes(),
+                usual.compression(),
+                usual.lingerMs()));
   }
 
   /** Tells the story on {@code out}, and leaves nothing running however it ends. */
@@ -64,9 +86,10 @@ public final class Demo {
         Admin.connect(target.stream().map(LocalNode::admin).toList(), realm.folder().secretFile());
 
     announce(
-        "Starting stock Kafka clients that know only old: %d producers, %d groups, %d far behind"
+        "Starting stock Kafka clients on old: %d producers, %,d messages/s, %d groups, %d far behind"
             .formatted(
                 load.producers().count(),
+                load.producers().messagesPerSecond(),
                 load.groups().count() + load.groups().lagging(),
                 load.groups().lagging()));
     try (Bench bench = Bench.start(load, LocalNode.bootstrap(source))) {
@@ -91,7 +114,8 @@ public final class Demo {
   }
 
   private void move(Admin admin, Bench bench) throws AdminException, InterruptedException {
-    int handoffsPerSecond = Math.max(25, load.topics().partitions() / HANDOFF_SECONDS);
+    int handoffsPerSecond =
+        Math.min(CORES * HANDOFFS_PER_CORE_SECOND, load.topics().partitions() / MIN_MOVE_SECONDS);
     admin.insist(
         client -> client.startMove(new MoveRequest("old", "new", List.of(), handoffsPerSecond, 0)));
     try (ProgressDisplay display = new ProgressDisplay(out)) {
