@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Paces a polling loop, and ends it when its time is up. */
 public final class Deadline {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final long startNs = System.nanoTime();
   private final @Nullable Duration limit;
