@@ -118,9 +118,8 @@ final class Copier {
       nextPacedReadMs =
           Math.max(nextPacedReadMs, earliestMs) + bytes * 1000.0 / pacedBytesPerSecond.getAsLong();
     }
-    // The journal answers late while the store is behind, which keeps the copy from outrunning it.
-    host.journal()
-        .whenDurable(
+    host.store()
+        .whenRoom(
             () -> {
               reading--;
               if (batches.isEmpty()) {

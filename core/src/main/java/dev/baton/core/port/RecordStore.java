@@ -48,5 +48,11 @@ public interface RecordStore {
   /** Runs the action once every batch added so far is fsynced. Close calls share one flush. */
   void flush(Runnable done);
 
+  /**
+   * Runs the action once the store has written enough to take a few megabytes more. A bulk copy
+   * waits here, well before the store is so far behind that it holds up the journal.
+   */
+  void whenRoom(Runnable action);
+
   void onDamage(Consumer<PartitionId> listener);
 }

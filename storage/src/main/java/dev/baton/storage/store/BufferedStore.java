@@ -188,6 +188,11 @@ public final class BufferedStore implements RecordStore {
   }
 
   @Override
+  public void whenRoom(Runnable action) {
+    writeBehind.whenRoom(action);
+  }
+
+  @Override
   public void onDamage(Consumer<PartitionId> listener) {
     damageListener = listener;
   }

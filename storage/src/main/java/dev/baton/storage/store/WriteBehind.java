@@ -9,8 +9,10 @@ import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -40,6 +42,7 @@ final class WriteBehind {
   /** The only field that the writing thread changes. The rest belong to the protocol loop. */
   private final AtomicLong bytesLeftInPass = new AtomicLong();
 
+  private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
   private Runnable onRoom = () -> {};
   private List<Removal> removals = new ArrayList<>();
   private boolean started;
@@ -78,7 +81,12 @@ final class WriteBehind {
   }
 
   boolean isOverBudget() {
-    return buffer.openBytes() + bytesLeftInPass.get() > budgetBytes;
+    return unwrittenBytes() > budgetBytes;
+  }
+
+  void whenRoom(Runnable action) {
+    awaitingRoom.add(action);
+    workers.onLoop(this::shareRoom);
   }
 
   void added() {
@@ -93,6 +101,24 @@ final class WriteBehind {
 
   void flush(Runnable done) {
     flushes.request(done);
+  }
+
+  private long unwrittenBytes() {
+    return buffer.openBytes() + bytesLeftInPass.get();
+  }
+
+  /**
+   * The mark for bulk copies lies above the one that starts a write, so they never wait in vain.
+   */
+  private void shareRoom() {
+    while (!awaitingRoom.isEmpty() && unwrittenBytes() <= budgetBytes * 5 / 8) {
+      awaitingRoom.remove().run();
+    }
+  }
+
+  private void madeRoom() {
+    onRoom.run();
+    shareRoom();
   }
 
   private boolean isWriteDue() {
@@ -135,7 +161,7 @@ final class WriteBehind {
     long left = bytesLeftInPass.addAndGet(-bytes);
     long stepBytes = budgetBytes / ROOM_STEPS + 1;
     if (left / stepBytes != (left + bytes) / stepBytes) {
-      workers.onLoop(onRoom);
+      workers.onLoop(this::madeRoom);
     }
   }
 
@@ -153,7 +179,7 @@ final class WriteBehind {
     finishWriting();
     passIfDue();
     tidyIfDue();
-    onRoom.run();
+    madeRoom();
   }
 
   private void finishWriting() {
