@@ -12,6 +12,10 @@ import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.List;
+import java.util.Optional;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.client.Errands;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +44,22 @@ class ScenariosTest {
     assertThat(scenario.route(partition).getLeaderEpoch()).isEqualTo(epoch);
     scenario.recover();
     assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @Test
+  void aLeaderThatSleptThroughItsDeposalConfirmsNoEndOffset() {
+    scenario.write(partition, 1);
+    Machine sleeper = scenario.leader(partition);
+    sleeper.pause();
+    scenario.realm().wires().cut(List.of(sleeper), scenario.realm().allBut(List.of(sleeper)));
+    scenario.write(partition, 1);
+
+    sleeper.resume();
+    var errands = new Errands(scenario.clients());
+    Optional<Reply> answer = scenario.ask(sleeper.process(), (via, next) -> errands.barrier(via, partition, next));
+
+    assertThat(answer).map(Reply::getStatus).contains(Status.NO_LEADER);
+    scenario.recover();
   }
 
   @Test

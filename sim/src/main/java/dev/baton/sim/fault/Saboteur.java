@@ -51,6 +51,7 @@ final class Saboteur {
       case STALL -> stall(target);
       case RESET_CONNECTION -> resetConnections(target);
       case PAUSE -> forAWhile(target::pause, target::resume);
+      case WAKE_CUT_OFF -> wakeCutOff(target);
       case CLOCK_JUMP ->
           target.skewWallClock((dice.nextBoolean() ? 1L : -1L) * dice.spread(1, MAX_CLOCK_SKEW_MS));
       case SLOW_DISK ->
@@ -121,6 +122,18 @@ final class Saboteur {
         });
   }
 
+  /** The node sleeps through its own deposal, and on waking hears only from clients. */
+  private void wakeCutOff(Machine target) {
+    int pauseMs = dice.between(700, 3_000);
+    target.pause();
+    after(pauseMs, target::resume);
+    after(pauseMs + dice.spread(10, 1_000), isolate(target)::mend);
+  }
+
+  private Wires.Mend isolate(Machine target) {
+    return wires.cut(List.of(target), realm.allBut(List.of(target)));
+  }
+
   /** Long enough for the node to be replaced, and to come back to find that it has been. */
   private void longOutage(Machine target) {
     int durationMs = dice.between(3_000, 7_000);
@@ -128,7 +141,7 @@ final class Saboteur {
       target.powerOff();
       after(durationMs, target::start);
     } else {
-      after(durationMs, wires.cut(List.of(target), realm.allBut(List.of(target)))::mend);
+      after(durationMs, isolate(target)::mend);
     }
   }
 

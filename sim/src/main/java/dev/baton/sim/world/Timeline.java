@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 /** Simulated time. Events run one at a time, by their time and then in the order of scheduling. */
 public final class Timeline {
   /** Far more than a busy realm needs, so reaching it means a loop or a storm of messages. */
-  private static final int MAX_EVENTS_PER_SECOND = 2_000_000;
+  private static final int MAX_STEPS_PER_SECOND = 500_000;
 
   private record Event(long atMicros, long order, Runnable action) implements Comparable<Event> {
     @Override
@@ -20,7 +20,7 @@ public final class Timeline {
   private long nowMicros;
   private long scheduled;
   private long second;
-  private int eventsThisSecond;
+  private int stepsThisSecond;
 
   public long nowMicros() {
     return nowMicros;
@@ -62,14 +62,19 @@ public final class Timeline {
     return true;
   }
 
+  /** Steps inside an event count too, so that a loop which never returns is noticed. */
+  void countStep() {
+    if (++stepsThisSecond > MAX_STEPS_PER_SECOND) {
+      throw new Violation("NoLivelock", MAX_STEPS_PER_SECOND + " steps in one simulated second");
+    }
+  }
+
   private void advanceTo(long micros) {
     nowMicros = micros;
     if (micros / 1_000_000 != second) {
       second = micros / 1_000_000;
-      eventsThisSecond = 0;
+      stepsThisSecond = 0;
     }
-    if (++eventsThisSecond > MAX_EVENTS_PER_SECOND) {
-      throw new Violation("NoLivelock", MAX_EVENTS_PER_SECOND + " events in one simulated second");
-    }
+    countStep();
   }
 }

@@ -80,6 +80,7 @@ public final class Trace {
   }
 
   public void note(int node, @Nullable PartitionId partition, Supplier<String> text) {
+    timeline.countStep();
     mix(node + (partition == null ? 0 : partition.packed() * 31));
     if (log != null && log.showsNode(node) && log.showsPartition(partition)) {
       print(log, "n" + node, (partition == null ? "" : partition + " ") + text.get());
