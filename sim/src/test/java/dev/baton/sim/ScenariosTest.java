@@ -8,14 +8,14 @@ import dev.baton.core.api.Operator;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.client.Errands;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.List;
 import java.util.Optional;
-import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Status;
-import dev.baton.sim.client.Errands;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +56,8 @@ class ScenariosTest {
 
     sleeper.resume();
     var errands = new Errands(scenario.clients());
-    Optional<Reply> answer = scenario.ask(sleeper.process(), (via, next) -> errands.barrier(via, partition, next));
+    Optional<Reply> answer =
+        scenario.ask(sleeper.process(), (via, next) -> errands.barrier(via, partition, next));
 
     assertThat(answer).map(Reply::getStatus).contains(Status.NO_LEADER);
     scenario.recover();
