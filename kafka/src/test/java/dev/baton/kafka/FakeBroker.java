@@ -32,6 +32,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean hasReplicas = true;
   int dependentClients = -1;
   int calls;
+  Request lastRequest;
   int endOffsetLookups;
 
   /** Answers every call, unless it is OK. */
@@ -108,6 +109,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     realm.checkLoop();
     calls++;
+    lastRequest = request;
     Reply reply =
         callStatus == Status.OK ? realm.apply(partition, request) : Replies.of(callStatus);
     if (heldReplies == null) {

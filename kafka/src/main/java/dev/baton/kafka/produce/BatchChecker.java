@@ -25,6 +25,9 @@ final class BatchChecker {
   /** Each record of a compressed batch is expanded into an array of its own. */
   private static final int RECORD_BYTES = Limits.REQUEST_BYTES;
 
+  /** A batch as a log entry's body, and its size as it was sent. */
+  record Checked(Records records, int sentBytes) {}
+
   private static final FastThreadLocal<BufferSupplier> BUFFERS =
       new FastThreadLocal<>() {
         @Override
@@ -34,18 +37,24 @@ final class BatchChecker {
       };
 
   private final short version;
+  private final ScheduleSplitter splitter = new ScheduleSplitter();
   private long decompressedBytes;
 
   BatchChecker(short version) {
     this.version = version;
   }
 
+  /** What taking scheduled records out of their batches has added to the request. */
+  int splitBytes() {
+    return splitter.madeBytes();
+  }
+
   /**
-   * Gives the partition's one batch as a log entry's body, with its bytes copied unchanged.
+   * Checks the partition's one batch. Its bytes stay unchanged, unless it has scheduled records.
    *
    * @throws ApiException the one that Kafka has for the fault
    */
-  Records check(@Nullable BaseRecords sent) {
+  Checked check(@Nullable BaseRecords sent) {
     if (!(sent instanceof MemoryRecords records)) {
       throw new InvalidRecordException("A partition must have exactly one record batch");
     }
@@ -53,7 +62,7 @@ final class BatchChecker {
       ProduceRequest.validateRecords(version, records);
       byte[] payload = new byte[records.firstBatchSize()];
       records.buffer().get(payload);
-      return check(payload);
+      return new Checked(check(payload), payload.length);
     } catch (ApiException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -65,14 +74,19 @@ final class BatchChecker {
   private Records check(byte[] bytes) {
     RecordBatch batch = MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).firstBatch();
     batch.ensureValid();
-    int count = checkHeader(batch);
-    ByteString payload = UnsafeByteOperations.unsafeWrap(bytes);
-    var records =
-        Records.newBuilder()
-            .setCount(count)
-            .setMaxTimestamp(checkRecords(batch))
-            .setPayload(payload)
-            .setChecksum(Digests.checksum(payload));
+    var records = Records.newBuilder().setCount(checkHeader(batch));
+    Contents contents = checkRecords(batch);
+    if (contents.hasScheduled()) {
+      try (var each = batch.streamingIterator(BUFFERS.get(), RECORD_BYTES)) {
+        splitter.split(batch, each, records);
+      }
+    } else {
+      ByteString payload = UnsafeByteOperations.unsafeWrap(bytes);
+      records
+          .setMaxTimestamp(contents.maxTimestamp())
+          .setPayload(payload)
+          .setChecksum(Digests.checksum(payload));
+    }
     if (batch.hasProducerId()) {
       records
           .setProducerId(batch.producerId())
@@ -104,8 +118,11 @@ final class BatchChecker {
     return count;
   }
 
-  /** Gives the highest timestamp. Some clients leave the header's own unset. */
-  private long checkRecords(RecordBatch batch) {
+  /** Some clients leave the highest timestamp in the batch's header unset. */
+  private record Contents(long maxTimestamp, boolean hasScheduled) {}
+
+  private Contents checkRecords(RecordBatch batch) {
+    boolean hasScheduled = false;
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     // Unlike skipKeyValueIterator, this checks each record's fields against its stated size.
     try (var records = batch.streamingIterator(BUFFERS.get(), RECORD_BYTES)) {
@@ -120,8 +137,9 @@ final class BatchChecker {
         }
         decompressedBytes += record.sizeInBytes();
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+        hasScheduled |= ScheduleSplitter.isScheduled(record);
       }
     }
-    return maxTimestamp;
+    return new Contents(maxTimestamp, hasScheduled);
   }
 }

@@ -58,14 +58,15 @@ public final class ProduceApi {
         topicAnswer.partitionResponses().add(answer);
         try {
           checkOptions(request);
-          Records records = checker.check(partition.records());
-          Request write = Requests.write(Entry.newBuilder().setRecords(records));
-          production.writes.add(new Write(topicAnswer, answer, write));
+          BatchChecker.Checked batch = checker.check(partition.records());
+          Request write = Requests.write(Entry.newBuilder().setRecords(batch.records()));
+          production.writes.add(new Write(topicAnswer, answer, write, batch.sentBytes()));
         } catch (ApiException e) {
           production.fail(answer, Errors.forException(e), e.getMessage());
         }
       }
     }
+    exchange.addBytes(checker.splitBytes());
     return production;
   }
 
@@ -91,7 +92,7 @@ public final class ProduceApi {
   }
 
   private record Write(
-      TopicProduceResponse topic, PartitionProduceResponse answer, Request request) {
+      TopicProduceResponse topic, PartitionProduceResponse answer, Request request, int sentBytes) {
     Records records() {
       return request.getWrite().getRecords();
     }
@@ -136,7 +137,7 @@ public final class ProduceApi {
         fail(write.answer, Directory.missing(confirmed, topic, write.topic.topicId()), null);
         return;
       }
-      int bytes = write.records().getPayload().size();
+      int bytes = write.sentBytes;
       long maxBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
       if (bytes > maxBytes) {
         String cause = "The batch has " + bytes + " bytes, and max.message.bytes is " + maxBytes;

@@ -33,6 +33,12 @@ final class Allowance {
     return true;
   }
 
+  /** A request has grown since it was granted, which holds later ones back. */
+  void overdraw(int moreBytes) {
+    nodeBytes.addAndGet(moreBytes);
+    bytes += moreBytes;
+  }
+
   void release(int requestBytes) {
     nodeBytes.addAndGet(-requestBytes);
     requests--;

@@ -252,6 +252,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       drop(malformed.toString());
       return;
     }
+    if (exchange.requestBytes > size) {
+      allowance.overdraw(exchange.requestBytes - size);
+    }
     allowance.expectAnswer(exchange.header().apiKey());
     inFlight.add(exchange);
     requestsStarted++;

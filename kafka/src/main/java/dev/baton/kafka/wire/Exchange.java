@@ -17,7 +17,7 @@ public final class Exchange {
 
   private final Client client;
   private final RequestHeader header;
-  final int requestBytes;
+  int requestBytes;
   Runnable work = () -> {};
   private CatalogCheck catalogCheck = CatalogCheck.NOT_ASKED;
   private @Nullable ApiMessage response;
@@ -41,6 +41,11 @@ public final class Exchange {
 
   public short version() {
     return header.apiVersion();
+  }
+
+  /** Counts what preparing the request has made against the limits. Only while it is prepared. */
+  public void addBytes(int bytes) {
+    requestBytes += bytes;
   }
 
   /** The response is encoded on the client's loop, so nothing in it may change afterwards. */

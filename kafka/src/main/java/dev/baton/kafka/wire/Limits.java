@@ -8,6 +8,9 @@ public final class Limits {
   /** What the record batches of one request may expand to. */
   public static final int DECOMPRESSED_BYTES = 128 << 20;
 
+  /** What a request's batches may grow to when their scheduled records are taken out. */
+  public static final int SPLIT_BYTES = 32 << 20;
+
   public static final int CONNECTION_REQUESTS_IN_FLIGHT = 256;
   public static final int CONNECTION_BYTES_IN_FLIGHT = 32 << 20;
   public static final int NODE_BYTES_IN_FLIGHT = 128 << 20;

@@ -1,0 +1,146 @@
+package dev.baton.kafka.produce;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.model.Digests;
+import dev.baton.core.proto.Records;
+import dev.baton.kafka.wire.Limits;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the scheduled records out of one Produce request's batches. */
+final class ScheduleSplitter {
+  private static final String HEADER = "baton-deliver-at";
+  private static final Duration HORIZON = Duration.ofDays(366);
+
+  /** Eighteen digits always fit a long. */
+  private static final Pattern MILLISECONDS = Pattern.compile("[0-9]{1,18}");
+
+  private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
+  private static final int SHOWN_BYTES = 40;
+
+  /** Alone in a batch, a smaller record gains too little to pay for starting a codec. */
+  private static final int MIN_COMPRESSED_BYTES = 1 << 10;
+
+  private int madeBytes;
+
+  static boolean isScheduled(Record record) {
+    for (Header header : record.headers()) {
+      if (header.key().equals(HEADER)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The size of all the batches that were built. */
+  int madeBytes() {
+    return madeBytes;
+  }
+
+  /** Gives each scheduled record a batch of its own, and the others one batch between them. */
+  void split(RecordBatch batch, Iterator<Record> records, Records.Builder entry) {
+    Compression codec = Compression.of(batch.compressionType()).build();
+    long latestMs = System.currentTimeMillis() + HORIZON.toMillis();
+    entry.setMaxTimestamp(RecordBatch.NO_TIMESTAMP);
+    try (MemoryRecordsBuilder others = builder(codec, batch.sizeInBytes())) {
+      while (records.hasNext()) {
+        Record record = records.next();
+        if (isScheduled(record)) {
+          entry
+              .addScheduledBuilder()
+              .setDueMs(dueMs(record, latestMs))
+              .setTimestamp(record.timestamp())
+              .setPayload(alone(record, codec));
+        } else {
+          append(others, record);
+          entry.setMaxTimestamp(Math.max(entry.getMaxTimestamp(), record.timestamp()));
+        }
+      }
+      ByteString payload = bytesOf(others);
+      entry.setPayload(payload).setChecksum(Digests.checksum(payload));
+    }
+  }
+
+  private ByteString alone(Record record, Compression codec) {
+    int size = record.sizeInBytes();
+    try (var batch = builder(size < MIN_COMPRESSED_BYTES ? Compression.NONE : codec, size)) {
+      append(batch, record);
+      return bytesOf(batch);
+    }
+  }
+
+  /** The buffer grows if the guess is too small. */
+  private static MemoryRecordsBuilder builder(Compression codec, int guessedBytes) {
+    var buffer = ByteBuffer.allocate(guessedBytes + 128);
+    return MemoryRecords.builder(buffer, codec, TimestampType.CREATE_TIME, 0);
+  }
+
+  private static void append(MemoryRecordsBuilder batch, Record record) {
+    if (record.timestamp() < RecordBatch.NO_TIMESTAMP) {
+      throw new InvalidRecordException("A record has the timestamp " + record.timestamp());
+    }
+    batch.append(record.timestamp(), record.key(), record.value(), record.headers());
+  }
+
+  private ByteString bytesOf(MemoryRecordsBuilder batch) {
+    ByteBuffer bytes = batch.build().buffer();
+    if (bytes.remaining() > Limits.SPLIT_BYTES - madeBytes) {
+      throw new RecordTooLargeException(
+          "With each scheduled record in a batch of its own, the request has over "
+              + Limits.SPLIT_BYTES
+              + " bytes");
+    }
+    madeBytes += bytes.remaining();
+    return ByteString.copyFrom(bytes);
+  }
+
+  private static long dueMs(Record record, long latestMs) {
+    long dueMs = -1;
+    for (Header header : record.headers()) {
+      if (!header.key().equals(HEADER)) {
+        continue;
+      }
+      String text = shown(header.value());
+      if (dueMs >= 0) {
+        throw refusal(text, "is the second on its record, after \"" + dueMs + "\"");
+      }
+      if (!MILLISECONDS.matcher(text).matches()) {
+        throw refusal(text, "must be a time in epoch milliseconds, as decimal digits");
+      }
+      dueMs = Long.parseLong(text);
+      if (dueMs > latestMs) {
+        throw refusal(text, "is more than " + HORIZON.toDays() + " days ahead");
+      }
+    }
+    return dueMs;
+  }
+
+  /**
+   * A value as short, printable text. One that is a time is unchanged, and no other becomes one.
+   */
+  private static String shown(byte @Nullable [] value) {
+    if (value == null) {
+      return "";
+    }
+    String start = new String(value, 0, Math.min(value.length, SHOWN_BYTES), US_ASCII);
+    return UNPRINTABLE.matcher(start).replaceAll("?") + (value.length > SHOWN_BYTES ? "..." : "");
+  }
+
+  private static InvalidRecordException refusal(String value, String fault) {
+    return new InvalidRecordException("The header " + HEADER + "=\"" + value + "\" " + fault);
+  }
+}
