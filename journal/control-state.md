@@ -1,0 +1,30 @@
+# What control keeps, and what it does not
+
+## The problem
+
+The plan was for each control partition to record every partition's seats, the move, a copy of the catalog and a reserve of
+producer ids. Each is a second copy of something, which must be kept in step across a link that can be cut.
+
+## Choices
+
+| Planned | Built | Why |
+|---|---|---|
+| Seats in control | The controller reads the routes | A partition's log already says who keeps it. A `Plan` names the placement version that it was made for, so an old route can only get it refused |
+| The move in both control partitions | The move in the catalog | One record gives one move at a time, so two operators cannot conflict. Every node shadows it, so both clusters have it on disk |
+| A copy of the catalog in control | Every node is a shadow of the catalog | Shadows exist already, and the relay sends it across the link once |
+| Producer id blocks from the catalog, with a reserve | An id is the cluster's number, a block from its own control, and a counter | No allocator to wait for, and nothing to run out during a cut |
+| A message that dismisses a former member | A node drops a replica when a route at least as late as its own does not name it | A route is folded from committed entries, and reaches a node that was down for the release |
+
+Floors stay in control, as they must be read through a quorum.
+
+## The catch
+
+Retirement is judged from routes, which may be old. A partition that shows as being on the new cluster might be about to seal
+for a cancelled move back. So each partition records the latest move's id and refuses earlier plans, and retirement needs that
+id in every route.
+
+## Wrong guesses
+
+- Repair alone seemed enough. After one restart and one freeze, a single node led all 40 partitions of a test, and a node that
+  had been replaced came back to no seats at all. The balancer was added for that.
+- A retired cluster's move could be left paused, with nobody able to resume it. Retirement now ends the pause.

@@ -1,0 +1,25 @@
+# Deduplicate in the fold, and park what overtakes
+
+## The problem
+
+Brokers that judge a batch before appending it need a second, speculative producer table, and have lost data through it:
+acknowledging a retry whose original was later truncated, or giving a fatal sequence error from a deposed leader's old state.
+
+Separately, a client that turns to the new leader can overtake its own batches that are still being forwarded. Told "out of
+order", the Java client starts a new epoch and stores a batch twice, and librdkafka does the same or dies.
+
+## Options
+
+| | Cost | Risk |
+|---|---|---|
+| Judge before the append | A second table, rebuilt at each election. Retries wait on their originals, and errors on a read barrier | Each is a path that can be wrong |
+| Append every batch, and judge in the fold | A duplicate is journalled before it is recognised | None: every verdict has committed |
+
+For the gap, answering "not the leader" is safe, but costs franz-go up to 5 s and makes kafkajs drop acknowledged records.
+
+## Choice
+
+Judge in the fold. A retry storm writes up to five batches a producer to the journal twice, and never to the store.
+
+A batch that the fold finds ahead of its sequence is parked for 500 ms, and appended again when its predecessor is in. After
+that it gets a retriable code, and only a gap that has lasted 10 s is called out of order.
