@@ -67,9 +67,13 @@ final class Exchange {
     return response;
   }
 
-  /** Hands the request back to the client's node, since this term cannot vouch for an answer. */
+  /**
+   * Gives the request up, since this term cannot vouch for an answer. A commit is handed back only
+   * before any of it has been sent to a partition, and so goes straight to the next coordinator.
+   */
   void handBack() {
-    done.accept(Replies.of(Status.OUTCOME_UNKNOWN));
+    boolean untouched = call.key() == ApiKeys.OFFSET_COMMIT;
+    done.accept(Replies.of(untouched ? Status.NO_LEADER : Status.OUTCOME_UNKNOWN));
   }
 
   /** Has the client try again, since something that the answer depends on is unavailable. */

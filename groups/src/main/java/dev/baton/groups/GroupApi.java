@@ -207,7 +207,7 @@ public final class GroupApi {
         .setNode(broker.self().getId())
         .setConnection(client.connectionId())
         .setConnectedAtMs(client.connectedAtMs())
-        .setReceivedAtMs(broker.scheduler().wallClockMs())
+        .setReceivedAtMs(broker.scheduler().nowMs())
         .setClientId(Objects.requireNonNullElse(header.clientId(), ""))
         .setClientHost(client.host())
         .build();

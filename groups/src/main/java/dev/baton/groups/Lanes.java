@@ -5,6 +5,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import java.util.ArrayDeque;
@@ -13,8 +14,11 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -75,36 +79,45 @@ final class Lanes {
         finish(job, job.call().failure(Errors.NOT_COORDINATOR));
         return;
       }
+      attempt(job, Long.MAX_VALUE);
+    }
+
+    private void attempt(Job job, long giveUpMs) {
       ByteString bytes = job.call().encode();
       if (bytes.size() > MAX_REQUEST_BYTES) {
         finish(job, job.call().failure(Errors.MESSAGE_TOO_LARGE));
       } else {
-        attempt(job, Request.newBuilder().setGroup(bytes).build(), Long.MAX_VALUE);
+        Request request = Request.newBuilder().setGroup(bytes).build();
+        broker.call(key.shard(), request, reply -> answered(job, reply, giveUpMs));
       }
     }
 
-    private void attempt(Job job, Request request, long giveUpMs) {
-      broker.call(
-          key.shard(),
-          request,
-          reply -> {
-            ClientCall call = job.call();
-            Scheduler scheduler = broker.scheduler();
-            if (Replies.isOk(reply)) {
-              finish(
-                  job,
-                  shedsByCommit(call)
-                      ? call.failure(Errors.NOT_COORDINATOR)
-                      : call.decodeResponse(reply.getGroup()));
-            } else if (reply.getStatus() == Status.OUTCOME_UNKNOWN
-                && isRepeatable(call)
-                && scheduler.nowMs() < giveUpMs) {
-              long limitMs = Math.min(giveUpMs, scheduler.nowMs() + REPEAT_FOR_MS);
-              scheduler.after(REPEAT_PAUSE_MS, () -> attempt(job, request, limitMs));
-            } else {
-              finish(job, call.failure(tryAgain(call.key())));
-            }
-          });
+    private void answered(Job job, Reply reply, long giveUpMs) {
+      ClientCall call = job.call();
+      if (Replies.isOk(reply)) {
+        ApiMessage response = call.decodeResponse(reply.getGroup());
+        FencedCommits fenced = FencedCommits.of(call.request(), response);
+        if (fenced == null) {
+          finish(job, shedsByCommit(call) ? call.failure(Errors.NOT_COORDINATOR) : response);
+        } else {
+          Consumer<ApiMessage> done = part -> job.done().accept(fenced.complete(part));
+          repeat(new Job(call.with(fenced.request()), done), giveUpMs);
+        }
+      } else if (reply.getStatus() == Status.OUTCOME_UNKNOWN && isRepeatable(call)) {
+        repeat(job, giveUpMs);
+      } else {
+        finish(job, call.failure(tryAgain(call.key())));
+      }
+    }
+
+    private void repeat(Job job, long giveUpMs) {
+      Scheduler scheduler = broker.scheduler();
+      if (scheduler.nowMs() < giveUpMs) {
+        long limitMs = Math.min(giveUpMs, scheduler.nowMs() + REPEAT_FOR_MS);
+        scheduler.after(REPEAT_PAUSE_MS, () -> attempt(job, limitMs));
+      } else {
+        finish(job, job.call().failure(tryAgain(job.call().key())));
+      }
     }
 
     private void finish(Job job, ApiMessage response) {
@@ -155,12 +168,19 @@ final class Lanes {
   }
 
   /**
-   * A KIP-848 heartbeat holds only what has changed, so repeating one that took effect would fence
-   * its member. After an error the client sends a full one by itself.
+   * Whether a request that may have taken effect can be sent again. A commit or a deletion cannot:
+   * the second would undo whatever was acknowledged in between. A KIP-848 heartbeat holds only what
+   * has changed, so its repeat would fence the member. In each case the client knows what to do.
    */
   private static boolean isRepeatable(ClientCall call) {
-    return !(call.request() instanceof ConsumerGroupHeartbeatRequestData beat)
-        || beat.memberEpoch() <= 0;
+    return switch (call.request()) {
+      case OffsetCommitRequestData _, OffsetDeleteRequestData _, DeleteGroupsRequestData _ -> false;
+      case ConsumerGroupHeartbeatRequestData beat -> beat.memberEpoch() <= 0;
+      // Named by its instance id alone, the member that leaves could be a later one.
+      case LeaveGroupRequestData leave ->
+          leave.members().stream().noneMatch(member -> member.memberId().isEmpty());
+      default -> true;
+    };
   }
 
   /** The code after which every client repeats this kind of request. */

@@ -104,7 +104,7 @@ final class OffsetWriter {
         kafka.read(groups -> groups.deleteOffsets(exchange.context(), request)).response();
     List<Integer> committedTopics = ledger.of(request.groupId()).getTopicsList();
     var batch = new Batch(exchange, request.groupId());
-    batch.needsProof = true;
+    batch.isDeletion = true;
     for (var asked : response.topics()) {
       Topic topic = broker.catalog().topic(asked.name());
       for (var result : asked.partitions()) {
@@ -134,7 +134,7 @@ final class OffsetWriter {
     private final Set<Integer> topics = new LinkedHashSet<>();
     private boolean superseded;
     private boolean fenced;
-    private boolean needsProof;
+    private boolean isDeletion;
 
     Batch(Exchange exchange, String group) {
       this.exchange = exchange;
@@ -171,7 +171,10 @@ final class OffsetWriter {
               status -> {
                 switch (status) {
                   case OK -> {}
-                  case FENCED -> fenced = true;
+                  case FENCED -> {
+                    fenced = true;
+                    error.accept(FencedCommits.MARK.code());
+                  }
                   case SUPERSEDED -> superseded = true;
                   case REWIND -> error.accept(REWIND_REFUSED.code());
                   default -> {
@@ -191,12 +194,12 @@ final class OffsetWriter {
     private void answer(ApiMessage response) {
       if (superseded) {
         answerSuperseded(response);
+      } else if (!isDeletion) {
+        exchange.answer(response);
       } else if (fenced) {
         exchange.handBack();
-      } else if (needsProof) {
-        log.answerProven(exchange, response);
       } else {
-        exchange.answer(response);
+        log.answerProven(exchange, response);
       }
     }
 

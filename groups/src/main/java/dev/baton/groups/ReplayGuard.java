@@ -43,7 +43,7 @@ final class ReplayGuard {
     }
   }
 
-  private record Last(Sender sender, long guardedUntilMs) {}
+  private record Last(Sender sender, long admittedMs, long guardedUntilMs) {}
 
   private final Scheduler scheduler;
   private final int node;
@@ -66,7 +66,7 @@ final class ReplayGuard {
       Origin previous = last.sender().origin();
       guardedUntilMs = last.guardedUntilMs();
       if (previous.getConnection() != sender.origin().getConnection()) {
-        if (isAbandoned(sender.origin(), previous)) {
+        if (isAbandoned(sender.origin(), last)) {
           return Verdict.ABANDONED_CONNECTION;
         }
         // An admin's resets must apply, and no admin is shed from a node that forwarded for it.
@@ -75,7 +75,7 @@ final class ReplayGuard {
         }
       }
     }
-    partitions.put(partition, new Last(sender, guardedUntilMs));
+    partitions.put(partition, new Last(sender, nowMs, guardedUntilMs));
     return nowMs < guardedUntilMs ? Verdict.STORE_UNLESS_LOWER : Verdict.STORE;
   }
 
@@ -84,7 +84,8 @@ final class ReplayGuard {
     var partitions = groups.get(group);
     Last last = partitions == null ? null : partitions.get(partition);
     if (partitions != null && last != null && last.sender().member()) {
-      partitions.put(partition, new Last(last.sender(), scheduler.nowMs() + GUARD_MS));
+      long untilMs = scheduler.nowMs() + GUARD_MS;
+      partitions.put(partition, new Last(last.sender(), last.admittedMs(), untilMs));
     }
   }
 
@@ -96,12 +97,15 @@ final class ReplayGuard {
    * Age alone does not prove it: clocks differ, and some clients come back to a long-lived
    * connection when its node becomes their coordinator. So a connection to this node is judged only
    * against another to this node, by which commit came in first, and is never shut out for good.
+   * That order is by the monotonic clock, which an earlier run of this node may have had far ahead.
    */
-  private boolean isAbandoned(Origin origin, Origin previous) {
+  private boolean isAbandoned(Origin origin, Last last) {
+    Origin previous = last.sender().origin();
     if (origin.getConnectedAtMs() >= previous.getConnectedAtMs()) {
       return false;
     }
+    long previousMs = Math.min(previous.getReceivedAtMs(), last.admittedMs());
     return origin.getNode() != node
-        || (previous.getNode() == node && origin.getReceivedAtMs() <= previous.getReceivedAtMs());
+        || (previous.getNode() == node && origin.getReceivedAtMs() <= previousMs);
   }
 }

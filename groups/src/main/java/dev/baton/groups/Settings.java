@@ -16,6 +16,7 @@ final class Settings {
                   GroupCoordinatorConfig.GROUP_INITIAL_REBALANCE_DELAY_MS_CONFIG, 200,
                   GroupCoordinatorConfig.CONSUMER_GROUP_HEARTBEAT_INTERVAL_MS_CONFIG, 3_000,
                   GroupCoordinatorConfig.CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG, 3_000,
+                  GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG, 0,
                   GroupCoordinatorConfig.GROUP_MAX_SIZE_CONFIG, 10_000,
                   GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SIZE_CONFIG, 10_000),
               false));

@@ -12,6 +12,7 @@ final class FakeClock implements Scheduler {
       new TreeMap<>(Comparator.comparingLong(Slot::atMs).thenComparingLong(Slot::order));
   private long nowMs;
   private long order;
+  long wallClockStartMs = 1_800_000_000_000L;
 
   @Override
   public long nowMs() {
@@ -20,7 +21,7 @@ final class FakeClock implements Scheduler {
 
   @Override
   public long wallClockMs() {
-    return 1_800_000_000_000L + nowMs;
+    return wallClockStartMs + nowMs;
   }
 
   @Override

@@ -30,6 +30,9 @@ final class FakeNode implements Broker {
   /** Whether the catalog here changes only when it is confirmed. */
   boolean lagging;
 
+  /** Whether a coordinator's next reply is lost, which this node finds out 100 ms later. */
+  boolean losesNextReply;
+
   boolean vacating;
   int dataCalls;
 
@@ -87,6 +90,9 @@ final class FakeNode implements Broker {
               reply -> {
                 if (reply.getStatus() == Status.NO_LEADER) {
                   scheduler().after(1, () -> call(partition, request, done));
+                } else if (losesNextReply) {
+                  losesNextReply = false;
+                  scheduler().after(100, () -> done.accept(Replies.of(Status.OUTCOME_UNKNOWN)));
                 } else {
                   done.accept(reply);
                 }

@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,60 @@ final class HandoffTest extends RealmFixture {
     assertThat(new Connection(realm.three).committed()).isEqualTo(1);
     assertThat(client.await(inFlight)).isEqualTo(Errors.NONE);
     assertThat(client.committed()).isEqualTo(2);
+  }
+
+  @Test
+  void aCommitWhoseAnswerIsLostIsNotStampedAgain() {
+    realm.one.losesNextReply = true;
+    var lost = client.sendCommit(Member.NONE, 344);
+    var later = new Connection(realm.two);
+    assertThat(later.committed()).isEqualTo(344);
+    assertThat(later.commit(Member.NONE, 348)).isEqualTo(Errors.NONE);
+    shard.handOff(realm.three);
+
+    assertThat(client.await(lost)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(later.committed()).isEqualTo(348);
+  }
+
+  @Test
+  void aDeletionWhoseAnswerIsLostSparesTheNextGroupOfThatName() {
+    client.commit(Member.NONE, 1);
+    realm.one.losesNextReply = true;
+    var later = new Connection(realm.two);
+    realm.clock.after(50, () -> assertThat(later.sendCommit(Member.NONE, 2)).isNotNull());
+
+    assertThat(client.deleteGroup()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(later.committed()).isEqualTo(2);
+  }
+
+  @Test
+  void onlyTheFencedPartOfACommitGoesToTheNextCoordinator() {
+    realm.topic(TOPIC, 2);
+    client.commit(Member.NONE, 1);
+    var both = Connection.commitRequest(Member.NONE, 0, 5);
+    var topic = both.topics().getFirst();
+    var first = topic.partitions().getFirst();
+    topic.setPartitions(List.of(first, first.duplicate().setPartitionIndex(1)));
+    realm.one.dataDelayMs = 100;
+    var inFlight = client.send(both, 9, OffsetCommitResponseData.class);
+    shard.handOff(realm.three);
+    var later = new Connection(realm.three);
+    assertThat(later.committed(1)).isEqualTo(-1);
+    // Partition 0 stores the first try, and then a later commit, before the repeat is sent.
+    realm.clock.after(102, () -> assertThat(later.sendCommit(Member.NONE, 9)).isNotNull());
+
+    assertThat(client.await(inFlight).topics().getFirst().partitions())
+        .allMatch(result -> result.errorCode() == 0);
+    assertThat(List.of(later.committed(0), later.committed(1))).containsExactly(9L, 5L);
+  }
+
+  @Test
+  void aWallClockThatStepsBackLocksNobodyOut() {
+    assertThat(client.commit(Member.NONE, 1)).isEqualTo(Errors.NONE);
+    realm.clock.wallClockStartMs -= 480_000;
+
+    assertThat(new Connection(realm.one).commit(Member.NONE, 2)).isEqualTo(Errors.NONE);
+    assertThat(new Connection(realm.two).commit(Member.NONE, 3)).isEqualTo(Errors.NONE);
   }
 
   @Test
