@@ -7,9 +7,13 @@ import java.util.stream.Collectors;
 
 /** Silently drops traffic between nodes. Clients and operators still reach every node. */
 public final class Firewall {
-  private static final String TABLE = "ip baton_faults";
-
+  private final String table;
   private boolean hasRules;
+
+  /** Its rules live in an nftables table of this name, and nowhere else. */
+  public Firewall(String name) {
+    table = "ip " + name;
+  }
 
   public void cut(List<Node> side, List<Node> otherSide) throws IOException, InterruptedException {
     drop(between(side, otherSide));
@@ -32,7 +36,7 @@ public final class Firewall {
 
   public void clear() throws IOException, InterruptedException {
     if (hasRules) {
-      Shell.run("nft", "delete table " + TABLE);
+      Shell.run("nft", "delete table " + table);
       hasRules = false;
     }
   }
@@ -42,9 +46,9 @@ public final class Firewall {
         "nft",
         String.join(
             "; ",
-            "add table " + TABLE,
-            "add chain " + TABLE + " cuts { type filter hook input priority 0; }",
-            "add rule " + TABLE + " cuts " + match + " drop"));
+            "add table " + table,
+            "add chain " + table + " cuts { type filter hook input priority 0; }",
+            "add rule " + table + " cuts " + match + " drop"));
     hasRules = true;
   }
 

@@ -44,16 +44,6 @@ public final class RandomFaults {
           Fault.FLIP_JOURNAL,
           Fault.FLIP_STORE);
 
-  private static final List<Aim> FEW_NODES =
-      List.of(
-          Aim.ANY_NODE,
-          Aim.SOURCE_LEADER,
-          Aim.TARGET_LEADER,
-          Aim.BOTH_LEADERS,
-          Aim.SOURCE_CONTROLLER,
-          Aim.TARGET_CONTROLLER,
-          Aim.COORDINATOR);
-
   private final Trial trial;
 
   private RandomFaults(Trial trial) {
@@ -61,7 +51,7 @@ public final class RandomFaults {
   }
 
   /** Round N of a seed is round 1 of that seed plus N - 1. */
-  public static void run(Session session, Duration total, Duration round, long firstSeed, Load load)
+  public static void run(Session session, Duration total, Duration round, long firstSeed)
       throws IOException, InterruptedException {
     long rounds = Math.ceilDiv(total.toMillis(), round.toMillis());
     Duration each = total.dividedBy(rounds);
@@ -69,14 +59,15 @@ public final class RandomFaults {
       long seed = firstSeed + done;
       var dice = new SplittableRandom(seed);
       Storage storage = Storage.values()[Math.floorMod(seed, Storage.values().length)];
-      var setup = new Setup(dice.nextInt(3, 5), dice.nextInt(3, 6), load.withSeed(seed), storage);
+      var setup =
+          new Setup(dice.nextInt(3, 5), dice.nextInt(3, 6), Load.small().withSeed(seed), storage);
       session.run("seed-" + seed, setup, seed, trial -> new RandomFaults(trial).play(each));
     }
   }
 
   private void play(Duration time) throws Exception {
     long endNanos = System.nanoTime() + time.toNanos();
-    startMove(Realm.NEW);
+    moveFrom(Realm.OLD);
     while (System.nanoTime() < endNanos) {
       pause(4_000);
       if (chance(25)) {
@@ -90,7 +81,7 @@ public final class RandomFaults {
       }
       trial.watch.awaitAvailable();
       if (chance(10)) {
-        trial.backUp(oneOf(trial.realm.nodes()));
+        trial.backUp(List.of(oneOf(trial.realm.nodes())));
       }
       steerMove();
     }
@@ -99,7 +90,7 @@ public final class RandomFaults {
   private void breakDisk() throws Exception {
     Fault fault = oneOf(DISK_FAULTS);
     boolean possible = fault != Fault.FILL_DISK || trial.setup.storage() == Storage.FILLABLE;
-    trial.strike(possible ? fault : Fault.FAIL_FSYNC, oneOf(FEW_NODES));
+    trial.strike.now(possible ? fault : Fault.FAIL_FSYNC, oneOf(Aim.ROLES));
     pause(8_000);
   }
 
@@ -108,20 +99,20 @@ public final class RandomFaults {
     if (chance(25)) {
       boolean needsOthers = fault != Fault.KILL && fault != Fault.FREEZE;
       List<Aim> clusters = List.of(Aim.SOURCE_CLUSTER, Aim.TARGET_CLUSTER, Aim.BOTH_CLUSTERS);
-      trial.strike(fault, oneOf(needsOthers ? clusters.subList(0, 2) : clusters));
+      trial.strike.now(fault, oneOf(needsOthers ? clusters.subList(0, 2) : clusters));
     } else {
-      trial.strike(fault, oneOf(FEW_NODES));
+      trial.strike.now(fault, oneOf(Aim.ROLES));
     }
     pause(chance(15) ? 20_000 : 5_000);
     while (chance(25)) {
-      trial.strike(oneOf(OUTAGES), Aim.ANY_NODE);
+      trial.strike.now(oneOf(OUTAGES), Aim.ANY_NODE);
       pause(3_000);
     }
   }
 
   private void strikeDuringRecovery() throws Exception {
     pause(2_500);
-    trial.strike(oneOf(OUTAGES), Aim.ANY_NODE);
+    trial.strike.now(oneOf(OUTAGES), Aim.ANY_NODE);
     pause(3_000);
     trial.heal();
   }
@@ -132,21 +123,19 @@ public final class RandomFaults {
     boolean finished =
         trial.watch.ask(trial.watch::move).filter(m -> m.released() == m.total()).isPresent();
     if (finished || chance(15)) {
-      startMove(trial.source());
+      moveFrom(trial.target());
     } else if (chance(5)) {
       trial.log.note("cancel the move (" + trial.watch.phases() + ")");
       trial.watch.insist("the cancel", () -> realm.admin(realm.awake()).cancelMove());
       causeOutage();
       trial.heal();
       trial.watch.awaitMoveEnd();
-      startMove(oneOf(List.of(Realm.OLD, Realm.NEW)));
+      moveFrom(oneOf(List.of(Realm.OLD, Realm.NEW)));
     }
   }
 
-  private void startMove(String to) throws IOException, InterruptedException {
-    int partitions = trial.setup.load().topics().partitions();
-    int handoffsPerSecond = Math.ceilDiv(partitions, 50) * oneOf(List.of(0, 2, 4, 10));
-    trial.moveTo(to, handoffsPerSecond, oneOf(List.of(0L, 2L << 20, 8L << 20)));
+  private void moveFrom(String cluster) throws IOException, InterruptedException {
+    trial.moveFrom(cluster, oneOf(List.of(0, 2, 4, 10)), oneOf(List.of(0L, 2L << 20, 8L << 20)));
   }
 
   private void pause(int maxMs) throws IOException, InterruptedException {

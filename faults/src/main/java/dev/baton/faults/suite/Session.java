@@ -32,9 +32,9 @@ public final class Session {
     Verdict verdict = new Trial(folder.resolve(name), setup, seed, log).run(script);
     Report report = verdict.report();
     if (report != null && verdict.failures().isEmpty()) {
-      passed++;
-      conclude(
-          "PASS %s: %d acknowledged, %d failed, %d read back, worst wait %.0f ms"
+      count(
+          true,
+          "%s: %d acknowledged, %d failed, %d read back, worst wait %.0f ms"
               .formatted(
                   name,
                   report.traffic().acknowledged(),
@@ -42,12 +42,19 @@ public final class Session {
                   report.traffic().readBack(),
                   report.worstWait().maxMs()));
     } else {
-      failed++;
-      conclude(
-          "FAIL %s: %s (kept in %s)"
-              .formatted(name, String.join("; ", verdict.failures()), folder.resolve(name)));
+      String failures = String.join("; ", verdict.failures());
+      count(false, "%s: %s (kept in %s)".formatted(name, failures, folder.resolve(name)));
     }
     return verdict;
+  }
+
+  public void count(boolean hasPassed, String line) {
+    if (hasPassed) {
+      passed++;
+    } else {
+      failed++;
+    }
+    conclude((hasPassed ? "PASS " : "FAIL ") + line);
   }
 
   /** Logs a line now, and again in the summary. */

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The faults of disks. Each leaves its victims stopped. */
 final class Damage {
@@ -23,19 +25,22 @@ final class Damage {
   /** By cluster, the node whose store may hold damage that status cannot show until it is read. */
   private final Map<String, Node> suspects = new HashMap<>();
 
+  /** The faults that can miss, and have yet to hit. */
+  private final Set<Fault> unfelt = EnumSet.of(Fault.FAIL_FSYNC, Fault.FILL_DISK, Fault.FLIP_STORE);
+
   Damage(Trial trial) {
     this.trial = trial;
   }
 
-  /**
-   * Waits until nothing is degraded, and returns at most one node of each cluster, so that no leg
-   * has more than one damaged member.
-   */
-  List<Node> withinBound(List<Node> victims) throws IOException, InterruptedException {
-    trial.watch.awaitClean();
+  /** At most one node of each cluster, so that no leg has more than one damaged member. */
+  List<Node> withinBound(List<Node> victims) {
     Map<String, Node> chosen = new HashMap<>();
     victims.forEach(n -> chosen.putIfAbsent(n.cluster(), suspects.getOrDefault(n.cluster(), n)));
     return List.copyOf(chosen.values());
+  }
+
+  boolean wasFelt(Fault fault) {
+    return !unfelt.contains(fault);
   }
 
   void wipe(List<Node> victims) throws IOException, InterruptedException {
@@ -52,7 +57,7 @@ final class Damage {
   void restore(List<Node> victims) throws IOException, InterruptedException {
     for (Node node : victims) {
       if (!Files.exists(Disks.backup(node))) {
-        trial.backUp(node);
+        trial.backUp(List.of(node));
         trial.watch.sleep(Duration.ofSeconds(3));
         trial.watch.awaitClean();
       }
@@ -72,7 +77,8 @@ final class Damage {
         Disks.flipBit(file, trial.random);
       }
       trial.log.note("flipped a bit in each of %d files of %s".formatted(files.size(), node));
-      if (kind == FileKind.STORE) {
+      if (kind == FileKind.STORE && !files.isEmpty()) {
+        unfelt.remove(Fault.FLIP_STORE);
         suspects.put(node.cluster(), node);
       }
     }
@@ -95,8 +101,13 @@ final class Damage {
       Files.createFile(Realm.fsyncTrap(node));
     }
     for (Node node : victims) {
-      if (!halts(node) && !Files.deleteIfExists(Realm.fsyncTrap(node)) && !halts(node)) {
-        throw new Broken("node " + node + " runs on after a failed fsync");
+      halts(node);
+      boolean sprung = !Files.deleteIfExists(Realm.fsyncTrap(node));
+      if (sprung) {
+        unfelt.remove(Fault.FAIL_FSYNC);
+        if (trial.realm.isAlive(node) && !halts(node)) {
+          throw new Broken("node " + node + " runs on after a failed fsync");
+        }
       }
     }
     trial.realm.kill(victims);
@@ -105,7 +116,9 @@ final class Damage {
   void fill(List<Node> victims) throws Exception {
     for (Node node : victims) {
       try (var _ = Disks.fill(node)) {
-        halts(node);
+        if (halts(node)) {
+          unfelt.remove(Fault.FILL_DISK);
+        }
         trial.realm.kill(List.of(node));
       }
     }

@@ -1,6 +1,7 @@
 package dev.baton.faults.trial;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.stream.Collectors.joining;
 
 import ch.qos.logback.classic.LoggerContext;
 import dev.baton.bench.Bench;
@@ -45,25 +46,28 @@ public final class Trial {
 
   public final Setup setup;
   public final Realm realm;
-  public final Firewall firewall = new Firewall();
+  public final Firewall firewall = new Firewall("baton_faults");
   public final Watch watch;
   public final EventLog log;
   public final RandomGenerator random;
+  public final Striker strike;
   final Damage damage = new Damage(this);
 
   private final Path folder;
+  private final Scout scout = new Scout(this);
   private final List<Node> mounted = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private @Nullable Bench bench;
   private @Nullable Report report;
   private String source = Realm.OLD;
-  private String target = Realm.NEW;
+  private boolean hasMoved;
 
   public Trial(Path folder, Setup setup, long seed, EventLog log)
       throws IOException, InterruptedException {
     this.folder = folder;
     this.setup = setup;
     this.log = log;
+    strike = new Striker(this, scout);
     random = new SplittableRandom(seed);
     realm = new Realm(folder.resolve("realm"));
     watch = new Watch(realm, () -> bench != null && bench.progress().violations() > 0);
@@ -75,8 +79,7 @@ public final class Trial {
       Bench load = begin();
       script.play(this);
       heal();
-      watch.awaitMoveEnd();
-      watch.awaitClean();
+      settle();
       log.note("status is clean (" + watch.phases() + "); reading back");
       judge(load.readBack(Realm.bootstrap(realm.nodes())));
       realm.requireNoCrash();
@@ -96,30 +99,39 @@ public final class Trial {
   }
 
   public String target() {
-    return target;
+    return source.equals(Realm.OLD) ? Realm.NEW : Realm.OLD;
   }
 
-  /** Moves everything to a cluster. A rate of zero leaves the pace to Baton. */
-  public void moveTo(String cluster, int handoffsPerSecond, long copyBytesPerSecond)
+  /** Moves everything off a cluster. A rate of zero leaves the pace to Baton. */
+  public void moveFrom(String cluster, int handoffsPerSecond, long copyBytesPerSecond)
       throws IOException, InterruptedException {
-    if (!cluster.equals(target)) {
-      source = target;
-      target = cluster;
-    }
+    source = cluster;
+    hasMoved = true;
     log.note(
         "move to %s, at %d handoffs and %d bytes a second"
-            .formatted(target, handoffsPerSecond, copyBytesPerSecond));
-    var request = new MoveRequest(source, target, List.of(), handoffsPerSecond, copyBytesPerSecond);
+            .formatted(target(), handoffsPerSecond, copyBytesPerSecond));
+    var request =
+        new MoveRequest(source, target(), List.of(), handoffsPerSecond, copyBytesPerSecond);
     watch.insist("the move", () -> realm.admin(realm.awake()).startMove(request));
   }
 
-  public void strike(Fault fault, Aim aim) throws Exception {
-    List<Node> victims = aim.pick(this);
-    if (fault.damagesDisk()) {
-      victims = damage.withinBound(victims);
+  /** Lifts the limits of the latest move. */
+  public void hurry() throws IOException, InterruptedException {
+    moveFrom(source, 0, 0);
+  }
+
+  /** Waits for the move's end and a clean status. Returns the cluster that has the partitions. */
+  public String settle() throws IOException, InterruptedException {
+    watch.awaitMoveEnd();
+    watch.awaitClean();
+    return hasMoved ? target() : source;
+  }
+
+  /** Fails if every try of a fault met an idle node or an empty store, and so tested nothing. */
+  public void requireFelt(Fault fault) {
+    if (!damage.wasFelt(fault)) {
+      throw new Broken(fault + " never took effect");
     }
-    log.note("%s at %s %s (%s)".formatted(fault, aim, victims, watch.phases()));
-    fault.inject(this, victims);
   }
 
   /** Ends every cut and pause, and starts every stopped node. */
@@ -130,15 +142,17 @@ public final class Trial {
     log.note("healed");
   }
 
-  /** Copies a running node's disk, as a snapshot of its volume would. */
-  public void backUp(Node node) throws IOException, InterruptedException {
-    log.note("back up " + node);
-    realm.freeze(List.of(node));
-    Disks.backUp(node);
-    realm.thaw();
+  /** Copies the disks of running nodes, as snapshots of their volumes would. */
+  public void backUp(List<Node> nodes) throws IOException, InterruptedException {
+    log.note("back up " + nodes);
+    for (Node node : nodes) {
+      realm.freeze(List.of(node));
+      Disks.backUp(node);
+      realm.thaw();
+    }
   }
 
-  private Bench begin() throws IOException, InterruptedException {
+  private Bench begin() throws Exception {
     realm.create(setup.oldNodes(), setup.newNodes());
     if (setup.storage() != Storage.DEFAULT) {
       realm.kill(realm.nodes());
@@ -158,6 +172,7 @@ public final class Trial {
     Bench load = Bench.start(setup.load(), Realm.bootstrap(realm.cluster(Realm.OLD)));
     bench = load;
     load.awaitWarm();
+    scout.findGroups();
     log.note("the load is warm: " + setup);
     return load;
   }
@@ -175,6 +190,7 @@ public final class Trial {
       try {
         var admin = realm.admin(List.of(node));
         view = admin.status() + "\n" + admin.moveStatus();
+        view += admin.partitions().stream().map(each -> "\n" + each).collect(joining());
       } catch (AdminException e) {
         view = e.toString();
       }

@@ -1,6 +1,7 @@
 package dev.baton.faults.trial;
 
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.faults.rig.Broken;
 import dev.baton.faults.rig.Node;
@@ -107,12 +108,12 @@ public final class Watch {
     await("the move ends", () -> move().map(Watch::stepsLeft).orElse(Gap.NONE));
   }
 
-  public RealmStatus status() throws AdminException {
-    return realm.admin(realm.awake()).status();
-  }
-
   public Optional<MoveStatus> move() throws AdminException {
     return realm.admin(realm.awake()).moveStatus();
+  }
+
+  public List<PartitionStatus> partitions() throws AdminException {
+    return realm.admin(realm.awake()).partitions();
   }
 
   /** The latest move's counts, for the log. */

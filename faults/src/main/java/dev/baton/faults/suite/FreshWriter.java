@@ -1,0 +1,113 @@
+package dev.baton.faults.suite;
+
+import dev.baton.faults.rig.Broken;
+import dev.baton.faults.rig.Node;
+import dev.baton.faults.rig.Realm;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
+
+/**
+ * Writes to a topic of its own, over a new connection each time. A stock client cannot tell when a
+ * silent node's partitions take writes again, because it first waits out its request timeout.
+ */
+final class FreshWriter {
+  private static final String TOPIC = "fresh-writes";
+  private static final int PARTITIONS = 30;
+  private static final short VERSION = 12;
+  private static final int TIMEOUT_MS = 5_000;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private final Realm realm;
+
+  FreshWriter(Realm realm) throws ExecutionException, InterruptedException {
+    this.realm = realm;
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", Realm.bootstrap(realm.nodes())))) {
+      admin.createTopics(List.of(new NewTopic(TOPIC, PARTITIONS, (short) 3))).all().get();
+    }
+  }
+
+  /** Each partition's leader, as a node tells clients. */
+  Map<Integer, Integer> leaders(Node toAsk) throws IOException {
+    var request = new MetadataRequest.Builder(List.of(TOPIC), false).build(VERSION);
+    return ((MetadataResponse) send(toAsk, request))
+        .topicMetadata().stream()
+            .flatMap(topic -> topic.partitionMetadata().stream())
+            .collect(Collectors.toMap(each -> each.partition(), each -> each.leaderId.orElse(-1)));
+  }
+
+  /** Returns once each of the partitions has taken a write on a node other than the silent one. */
+  void writeAround(Node silent, Set<Integer> partitions, Node toAsk)
+      throws IOException, InterruptedException {
+    long endNanos = System.nanoTime() + PATIENCE.toNanos();
+    Map<Integer, Integer> waiting = new HashMap<>();
+    partitions.forEach(partition -> waiting.put(partition, silent.id()));
+    while (!waiting.isEmpty()) {
+      if (System.nanoTime() > endNanos) {
+        throw new Broken("these partitions, with their leaders, take no writes: " + waiting);
+      }
+      Thread.sleep(10);
+      for (var route : leaders(toAsk).entrySet()) {
+        int leader = route.getValue();
+        if (waiting.replace(route.getKey(), leader) != null
+            && leader > 0
+            && leader != silent.id()
+            && write(realm.node(leader), route.getKey())) {
+          waiting.remove(route.getKey());
+        }
+      }
+    }
+  }
+
+  static boolean write(Node leader, int partition) throws IOException {
+    var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[100]));
+    var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(TIMEOUT_MS);
+    data.topicData()
+        .add(
+            new TopicProduceData()
+                .setName(TOPIC)
+                .setPartitionData(
+                    List.of(new PartitionProduceData().setIndex(partition).setRecords(records))));
+    AbstractResponse response = send(leader, new ProduceRequest(data, VERSION));
+    return response.errorCounts().keySet().equals(Set.of(Errors.NONE));
+  }
+
+  private static AbstractResponse send(Node node, AbstractRequest request) throws IOException {
+    var header = new RequestHeader(request.apiKey(), request.version(), "fresh-writer", 1);
+    byte[] bytes = Utils.toArray(request.serializeWithHeader(header));
+    try (var socket = new Socket(Utils.getHost(node.kafka()), Utils.getPort(node.kafka()))) {
+      socket.setSoTimeout(TIMEOUT_MS);
+      socket.setTcpNoDelay(true);
+      var out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(bytes.length);
+      out.write(bytes);
+      var in = new DataInputStream(socket.getInputStream());
+      return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header);
+    }
+  }
+}
