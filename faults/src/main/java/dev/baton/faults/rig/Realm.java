@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -77,19 +78,19 @@ public final class Realm {
   }
 
   /** Kills the nodes at one instant, and waits until they have let go of their files. */
-  public void kill(List<Node> victims) throws IOException, InterruptedException {
-    victims.stream()
-        .filter(pids::containsKey)
-        .flatMap(node -> ProcessHandle.of(Objects.requireNonNull(pids.remove(node))).stream())
-        .forEach(ProcessHandle::destroyForcibly);
+  public void kill(List<Node> victims) throws InterruptedException {
+    List<ProcessHandle> processes = victims.stream().flatMap(n -> process(n).stream()).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    while (processes.stream().anyMatch(ProcessHandle::isAlive)) {
+      Thread.sleep(5);
+    }
+    victims.forEach(pids::remove);
     victims.forEach(frozen::remove);
-    local("stop", "--kill", victims);
   }
 
   /** Also ends the nodes of a cluster whose creation failed. */
   public void killAll() throws IOException, InterruptedException {
-    pids.values().forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
-    pids.clear();
+    kill(nodes);
     local("down");
   }
 
@@ -111,8 +112,7 @@ public final class Realm {
   }
 
   public boolean isAlive(Node node) {
-    Long pid = pids.get(node);
-    return pid != null && ProcessHandle.of(pid).isPresent();
+    return process(node).isPresent();
   }
 
   /** Fails if a node has stopped by itself. */
@@ -163,6 +163,10 @@ public final class Realm {
         pids.put(node, row.get("pid").asLong(Integer.MAX_VALUE));
       }
     }
+  }
+
+  private Optional<ProcessHandle> process(Node node) {
+    return Optional.ofNullable(pids.get(node)).flatMap(ProcessHandle::of);
   }
 
   private void signal(String name, List<Node> victims) throws IOException, InterruptedException {

@@ -1,0 +1,24 @@
+package dev.baton.faults.suite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.bench.Report.Second;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WaitsTest {
+  @Test
+  void aWindowIsChargedForWhatWasDueInItOrTheSecondBefore() {
+    List<Second> timeline =
+        List.of(
+            new Second(0, 9_000, 0),
+            new Second(1, 700, 0),
+            new Second(2, 20, 0),
+            new Second(3, 10, 800),
+            new Second(4, 9_000, 9_000));
+    var window = new Waits.Window("kill", 52_100, 53_900, true, "");
+
+    assertThat(window.worstMs(50_000, timeline, Second::ackMs)).isEqualTo(700);
+    assertThat(window.worstMs(50_000, timeline, Second::deliveryMs)).isEqualTo(800);
+  }
+}
