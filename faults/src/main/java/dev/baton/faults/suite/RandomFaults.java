@@ -44,6 +44,8 @@ public final class RandomFaults {
           Fault.FLIP_JOURNAL,
           Fault.FLIP_STORE);
 
+  private static final List<Storage> STORAGES = List.of(Storage.values());
+
   private final Trial trial;
 
   private RandomFaults(Trial trial) {
@@ -58,7 +60,7 @@ public final class RandomFaults {
     for (long done = 0; done < rounds && session.failed() < MAX_FAILED_ROUNDS; done++) {
       long seed = firstSeed + done;
       var dice = new SplittableRandom(seed);
-      Storage storage = Storage.values()[Math.floorMod(seed, Storage.values().length)];
+      Storage storage = STORAGES.get(Math.floorMod(seed, STORAGES.size()));
       var setup =
           new Setup(dice.nextInt(3, 5), dice.nextInt(3, 6), Load.small().withSeed(seed), storage);
       session.run("seed-" + seed, setup, seed, trial -> new RandomFaults(trial).play(each));
