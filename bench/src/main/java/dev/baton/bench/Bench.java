@@ -1,52 +1,38 @@
 package dev.baton.bench;
 
-import dev.baton.bench.client.Auditor;
-import dev.baton.bench.client.Countdown;
-import dev.baton.bench.client.Group;
-import dev.baton.bench.client.Recorder;
-import dev.baton.bench.client.Replay;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.common.KafkaException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A running load: {@link #start}, {@link #awaitWarm}, {@link #finish}, and then {@link #readBack}
- * as often as wanted. {@link #progress} and {@link #close} may be called from any thread at any
- * time.
+ * as often as wanted. {@link #progress}, {@link #storm} and {@link #close} may be called from any
+ * thread at any time. Light clients run in worker processes, which this starts and ends.
  */
 public final class Bench implements AutoCloseable {
   /** Twice a stock client's request timeout, which it must wait out on a silent node. */
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
 
-  private static final Duration AUDIT_INTERVAL = Duration.ofSeconds(1);
+  private interface Step {
+    void run(Part part) throws InterruptedException;
+  }
 
-  private final Plan plan;
-  private final Duration patience;
-  private final Recorder recorder;
-  private final List<Group> groups;
-  private final Clients clients;
-  private final Auditor auditor;
+  private final Load load;
+  private final List<Part> parts = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> warm = new CompletableFuture<>();
-  private volatile @Nullable Thread supervisor;
-  private volatile boolean closed;
-  private @Nullable Long stoppedAtNanos;
-  private int readBacks;
+  private final Thread warmingUp =
+      Thread.ofPlatform().daemon().name("bench-warm-up").unstarted(this::warmUp);
 
-  private Bench(Load load, Admin admin, Duration patience) {
-    this.plan = Plan.fresh(load);
-    this.patience = patience;
-    recorder = new Recorder(plan.topicNames(), load.topics().partitions());
-    groups = plan.groups(recorder.topics);
-    clients = new Clients(recorder);
-    auditor = new Auditor(admin, groups, recorder);
+  private Bench(Load load) {
+    this.load = load;
   }
 
   /** Creates fresh topics and starts the clients. */
@@ -60,19 +46,24 @@ public final class Bench implements AutoCloseable {
    * @param patience how long starting, draining or reading back may go without progress
    */
   public static Bench start(Load load, String bootstrap, Duration patience) {
-    ClientLog.dropUnlessWritten();
-    ClientFactory factory = new ClientFactory(load, bootstrap);
-    Bench bench = null;
+    return start(load, Share.WHOLE, bootstrap, patience);
+  }
+
+  /** Runs one host's share of the load. */
+  static Bench start(Load load, Share share, String bootstrap, Duration patience) {
+    Bench bench = new Bench(load);
+    String run = Plan.fresh(load).run();
     try {
-      Admin admin = factory.admin();
-      bench = new Bench(load, admin, patience);
-      bench.createTopics(admin);
-      bench.startClients(factory);
-      return bench;
-    } catch (KafkaException | ExecutionException | InterruptedException e) {
-      if (bench != null) {
-        bench.close();
+      for (Share each : share.amongProcesses(load)) {
+        each.of(load); // Refuses a load that cannot be split, before any process is started.
+        Part.Job job = new Part.Job(run, load, each, bootstrap, patience);
+        bench.parts.add(load.light() == null ? new LocalPart(job) : new WorkerPart(job));
       }
+      bench.inEveryPart(Part::start);
+      bench.warmingUp.start();
+      return bench;
+    } catch (RuntimeException | InterruptedException e) {
+      bench.close();
       if (e instanceof InterruptedException) {
         Thread.currentThread().interrupt();
       }
@@ -95,26 +86,20 @@ public final class Bench implements AutoCloseable {
   }
 
   public Progress progress() {
-    return new Tally(plan, recorder).progress(groups);
+    return parts.stream().map(Part::progress).reduce(Progress::plus).orElseThrow();
+  }
+
+  /** Starts a retry storm, in which every light producer is cut off within two seconds. */
+  public void storm() throws InterruptedException {
+    if (load.light() == null) {
+      throw new BenchException("only light producers can make a storm");
+    }
+    inEveryPart(Part::storm);
   }
 
   /** Stops producing, lets every group reach the end, closes the clients and checks the record. */
-  public synchronized Report finish() throws InterruptedException {
-    if (stoppedAtNanos == null) {
-      long stopAtNanos = recorder.clock.nowNanos();
-      stoppedAtNanos = stopAtNanos;
-      stopSupervisor();
-      clients.stopProducers(stopAtNanos, patience);
-      audit(auditor, "after the last send");
-      clients.catchUp();
-      new Countdown(() -> closed ? 0 : groups.stream().mapToLong(Group::lag).sum(), patience)
-          .await();
-      clients.stopMembers(patience);
-      groups.forEach(group -> recorder.finished(group, stopAtNanos));
-      audit(auditor, "after the last commit");
-      auditor.close();
-    }
-    return report(stoppedAtNanos);
+  public Report finish() throws InterruptedException {
+    return results(null).report();
   }
 
   /**
@@ -123,103 +108,64 @@ public final class Bench implements AutoCloseable {
    *
    * @return the run's report, with whatever the reading back has added to it
    */
-  public synchronized Report readBack(String bootstrap) throws InterruptedException {
-    finish();
-    ClientFactory factory = new ClientFactory(plan.load(), bootstrap);
-    try (Auditor fresh = new Auditor(factory.admin(), groups, recorder)) {
-      audit(fresh, "on " + bootstrap);
-      Consumer<byte[], byte[]> consumer = factory.loneReader();
-      try {
-        new Replay("read-back " + ++readBacks, consumer, recorder).run(patience, () -> closed);
-      } finally {
-        consumer.close(CloseOptions.timeout(Duration.ZERO));
-      }
-    } catch (KafkaException e) {
-      throw BenchException.of("cannot read back from " + bootstrap, e);
-    }
-    return finish();
+  public Report readBack(String bootstrap) throws InterruptedException {
+    return results(bootstrap).report();
   }
 
   /** Stops every client at once, without draining. The topics stay. */
   @Override
   public void close() {
-    closed = true;
-    stopSupervisor();
-    auditor.close();
-    clients.abort();
+    warmingUp.interrupt();
+    parts.forEach(Part::close);
   }
 
-  private void createTopics(Admin admin) throws ExecutionException, InterruptedException {
-    short replicas = (short) plan.load().topics().replicas();
-    List<NewTopic> topics =
-        recorder.topics.stream()
-            .map(topic -> new NewTopic(topic.name(), topic.partitions().size(), replicas))
-            .toList();
-    var options =
-        new CreateTopicsOptions().timeoutMs(Math.clamp(patience.toMillis(), 1, Integer.MAX_VALUE));
-    admin.createTopics(topics, options).all().get();
-  }
-
-  private void startClients(ClientFactory factory) throws InterruptedException {
-    // A client that asks about a topic before its broker has heard of it might create it anew.
-    if (!auditor.auditEnds(patience)) {
-      throw new KafkaException("the new partitions have no leaders" + lastError());
+  /** No part reads back until all have finished, so that none disturbs another's waits. */
+  synchronized Results results(@Nullable String readBackFrom) throws InterruptedException {
+    warmingUp.interrupt();
+    Map<Part, Results> results = new ConcurrentHashMap<>();
+    inEveryPart(part -> results.put(part, part.finish()));
+    if (readBackFrom != null) {
+      inEveryPart(part -> results.put(part, part.readBack(readBackFrom)));
     }
-    groups.forEach(group -> clients.startGroup(group, factory));
-    plan.schedules(recorder.topics).forEach(schedule -> clients.startProducer(schedule, factory));
-    supervisor = recorder.startThread("bench-supervisor", this::supervise);
+    return Results.merge(List.copyOf(results.values()));
   }
 
-  /** Ends the warm-up, and audits until the load stops. */
-  private void supervise() {
+  private void warmUp() {
     try {
-      if (!new Countdown(() -> clients.unsettledGroups().size(), patience).await()) {
-        String unsettled =
-            "these groups did not settle: " + clients.unsettledGroups() + lastError();
-        warm.completeExceptionally(new BenchException(unsettled));
-        return;
-      }
-      long warmAtNanos = recorder.clock.nowNanos() + plan.load().warmUp().toNanos();
-      while (true) {
-        auditor.audit();
-        long leftNanos = warmAtNanos - recorder.clock.nowNanos();
-        if (leftNanos <= 0 && !warm.isDone()) {
-          recorder.clock.startTiming();
-          warm.complete(true);
-        }
-        boolean last = leftNanos > 0 && leftNanos < AUDIT_INTERVAL.toNanos();
-        Thread.sleep(last ? Duration.ofNanos(leftNanos) : AUDIT_INTERVAL);
-      }
+      inEveryPart(Part::settle);
+      Thread.sleep(load.warmUp());
+      inEveryPart(Part::startTiming);
+      warm.complete(true);
     } catch (InterruptedException _) {
-      // The load has stopped.
-    } finally {
       warm.completeExceptionally(new BenchException("the load stopped first"));
+    } catch (RuntimeException e) {
+      warm.completeExceptionally(e);
     }
   }
 
-  private void stopSupervisor() {
-    Thread running = supervisor;
-    if (running != null) {
-      running.interrupt();
+  /** Takes a step in all parts at once, and throws the first failure without awaiting the rest. */
+  private void inEveryPart(Step step) throws InterruptedException {
+    ExecutorService threads =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("bench").factory());
+    try {
+      var steps = new ExecutorCompletionService<Part>(threads);
+      for (Part part : parts) {
+        var _ =
+            steps.submit(
+                () -> {
+                  step.run(part);
+                  return part;
+                });
+      }
+      for (int done = 0; done < parts.size(); done++) {
+        steps.take().get();
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : BenchException.of("the bench failed", e);
+    } finally {
+      threads.shutdownNow();
     }
-  }
-
-  private void audit(Auditor by, String when) throws InterruptedException {
-    if (!closed && !by.auditAll(patience)) {
-      recorder.violations.add(
-          Recorder.UNCHECKED, "could not read all end offsets and commits " + when);
-    }
-  }
-
-  private Report report(long stopAtNanos) {
-    if (closed) {
-      throw new BenchException("the bench was closed before it had checked the run");
-    }
-    return new Tally(plan, recorder).report(stopAtNanos);
-  }
-
-  private String lastError() {
-    var errors = recorder.errors.list();
-    return errors.isEmpty() ? "" : "; " + errors.getLast().firstDetail();
   }
 }

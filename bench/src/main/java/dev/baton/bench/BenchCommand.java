@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
@@ -20,12 +20,17 @@ import picocli.CommandLine.Spec;
 /** {@code baton bench}. A subclass may find the brokers another way, in {@link #bootstrap}. */
 @Command(
     name = "bench",
-    description = "Run stock Kafka clients, check every answer, and report the worst wait.",
+    description = "Run Kafka clients, check every answer, and report the worst wait.",
+    subcommands = MergeCommand.class,
     sortOptions = false,
     abbreviateSynopsis = true)
 public class BenchCommand implements Callable<Integer> {
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
+
+  private interface Look {
+    boolean isDone() throws IOException, InterruptedException;
+  }
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
@@ -50,17 +55,7 @@ public class BenchCommand implements Callable<Integer> {
       description = "Write this file when the warm-up is over.")
   private @Nullable Path readyFile;
 
-  @Option(
-      names = "--planned",
-      description = "Fail on any client error or rebalance after the warm-up.")
-  private boolean planned;
-
-  @Option(
-      names = "--max-wait",
-      paramLabel = "TIME",
-      converter = Converters.Durations.class,
-      description = "Fail on a longer worst wait.")
-  private @Nullable Duration maxWait;
+  @Mixin private Verdict verdict = new Verdict();
 
   @Option(
       names = "--read-back",
@@ -81,10 +76,22 @@ public class BenchCommand implements Callable<Integer> {
       description = "Append the Kafka clients' own log to this file.")
   private @Nullable Path clientLog;
 
-  @Option(names = "--json", description = "Print the report as JSON.")
-  private boolean json;
+  @Option(
+      names = "--part",
+      paramLabel = "I/N",
+      converter = Converters.Shares.class,
+      description = "Run only this host's share of the load, from 1/N to N/N.")
+  private Share share = Share.WHOLE;
+
+  @Option(
+      names = "--results",
+      paramLabel = "FILE",
+      description = "Also write what `bench merge` needs to this file.")
+  private @Nullable Path resultsFile;
 
   @Mixin private LoadOptions loadOptions = new LoadOptions();
+
+  @Mixin private Storms storms = new Storms();
 
   /** The brokers' addresses, as in {@code bootstrap.servers}. */
   protected String bootstrap() throws Exception {
@@ -97,7 +104,9 @@ public class BenchCommand implements Callable<Integer> {
   /** The load that the flags describe. */
   protected Load load() {
     try {
-      return loadOptions.load();
+      Load load = loadOptions.load();
+      storms.check(load);
+      return load;
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
@@ -108,11 +117,17 @@ public class BenchCommand implements Callable<Integer> {
     Load load = load();
     String brokers = bootstrap();
     prepareFiles();
-    try (Bench bench = Bench.start(load, brokers, patience);
+    note(
+        load.backlog().bytes() > 0 ? "creating topics and filling the backlog" : "creating topics");
+    try (Bench bench = Bench.start(load, share, brokers, patience);
         StopSignal signal = new StopSignal()) {
       run(bench, () -> signal.received() || (stopFile != null && Files.exists(stopFile)));
       note("draining and checking");
-      int exitCode = print(readBack == null ? bench.finish() : bench.readBack(readBack));
+      Results results = bench.results(readBack);
+      if (resultsFile != null) {
+        Worker.JSON.writeValue(resultsFile.toFile(), results);
+      }
+      int exitCode = verdict.pronounce(results.report(), spec.commandLine());
       signal.exitWith(exitCode);
       return exitCode;
     }
@@ -123,11 +138,13 @@ public class BenchCommand implements Callable<Integer> {
     if (stopFile != null && Files.exists(stopFile)) {
       throw new BenchException("the stop file " + stopFile + " exists already");
     }
-    if (readyFile != null) {
-      if (!Files.isDirectory(readyFile.toAbsolutePath().resolve("..").normalize())) {
-        throw new BenchException("there is no folder for the ready file " + readyFile);
+    for (Path file : Arrays.asList(readyFile, resultsFile)) {
+      if (file != null) {
+        if (!Files.isDirectory(file.toAbsolutePath().resolve("..").normalize())) {
+          throw new BenchException("there is no folder for " + file);
+        }
+        Files.deleteIfExists(file);
       }
-      Files.deleteIfExists(readyFile);
     }
     if (clientLog != null) {
       ClientLog.writeTo(clientLog);
@@ -146,12 +163,24 @@ public class BenchCommand implements Callable<Integer> {
       Files.writeString(readyFile, "");
     }
     note(duration == null ? "timing until stopped" : "timing");
-    watch(bench, () -> stopped.getAsBoolean() || hasPassed(duration, timedFromNanos));
+    watch(
+        bench,
+        () -> {
+          if (stopped.getAsBoolean() || hasPassed(duration, timedFromNanos)) {
+            return true;
+          }
+          Duration timed = Duration.ofNanos(System.nanoTime() - timedFromNanos);
+          if (storms.isDue(timed)) {
+            note("storm at +" + timed.toSeconds() + " s");
+            bench.storm();
+          }
+          return false;
+        });
   }
 
-  private void watch(Bench bench, BooleanSupplier done) throws InterruptedException {
+  private void watch(Bench bench, Look done) throws IOException, InterruptedException {
     long notedNanos = System.nanoTime();
-    while (!done.getAsBoolean()) {
+    while (!done.isDone()) {
       if (hasPassed(PROGRESS_EVERY, notedNanos)) {
         notedNanos = System.nanoTime();
         Progress now = bench.progress();
@@ -167,19 +196,6 @@ public class BenchCommand implements Callable<Integer> {
       }
       Thread.sleep(LOOK_EVERY);
     }
-  }
-
-  private int print(Report report) {
-    Limits limits = new Limits(planned, maxWait);
-    PrintWriter out = spec.commandLine().getOut();
-    out.println(json ? report.toJson(limits) : report.toText(limits).stripTrailing());
-    out.flush();
-    List<String> failures = report.failures(limits);
-    if (failures.isEmpty()) {
-      return 0;
-    }
-    note("failed: " + failures.getFirst());
-    return 1;
   }
 
   private void note(String line) {

@@ -12,13 +12,16 @@ public final class BenchException extends RuntimeException {
     super(message, cause);
   }
 
-  /** Names the innermost cause, because Kafka's outer ones only say what was being done. */
   static BenchException of(String action, Throwable cause) {
+    return new BenchException(action + ": " + reasonFor(cause), cause);
+  }
+
+  /** Names the innermost cause, because Kafka's outer ones only say what was being done. */
+  static String reasonFor(Throwable cause) {
     Throwable root = cause;
     while (root.getCause() != null) {
       root = root.getCause();
     }
-    String reason = root.getMessage() == null ? root.toString() : root.getMessage();
-    return new BenchException(action + ": " + reason, cause);
+    return root.getMessage() == null ? root.toString() : root.getMessage();
   }
 }

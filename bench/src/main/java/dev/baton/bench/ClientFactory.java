@@ -1,5 +1,6 @@
 package dev.baton.bench;
 
+import dev.baton.bench.client.Filler;
 import dev.baton.bench.client.Group;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,24 +22,46 @@ record ClientFactory(Load load, String bootstrap) {
   }
 
   Producer<byte[], byte[]> producer() {
-    return new KafkaProducer<>(
-        settings(
-            Map.of(
-                ProducerConfig.COMPRESSION_TYPE_CONFIG, load.producers().compression(),
-                ProducerConfig.LINGER_MS_CONFIG, load.producers().lingerMs())),
-        new ByteArraySerializer(),
-        new ByteArraySerializer());
+    return producer(
+        Map.of(
+            ProducerConfig.COMPRESSION_TYPE_CONFIG, load.producers().compression(),
+            ProducerConfig.LINGER_MS_CONFIG, load.producers().lingerMs()));
+  }
+
+  Producer<byte[], byte[]> filler() {
+    return producer(
+        Map.of(
+            ProducerConfig.BATCH_SIZE_CONFIG,
+            Filler.BATCH_BYTES,
+            ProducerConfig.LINGER_MS_CONFIG,
+            100));
   }
 
   Consumer<byte[], byte[]> member(Group group) {
-    return consumer(
-        Map.of(
-            ConsumerConfig.GROUP_ID_CONFIG, group.name(),
-            ConsumerConfig.GROUP_PROTOCOL_CONFIG, group.protocol().name()));
+    return consumer(membership(group));
+  }
+
+  /** It buffers little, so that even at a slow pace it keeps fetching. */
+  Consumer<byte[], byte[]> slowMember(Group group) {
+    Map<String, Object> settings = new HashMap<>(membership(group));
+    settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 2 * Filler.BATCH_BYTES);
+    settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 64);
+    settings.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+    return consumer(settings);
   }
 
   Consumer<byte[], byte[]> loneReader() {
     return consumer(Map.of());
+  }
+
+  private static Map<String, Object> membership(Group group) {
+    return Map.of(
+        ConsumerConfig.GROUP_ID_CONFIG, group.name(),
+        ConsumerConfig.GROUP_PROTOCOL_CONFIG, group.protocol().name());
+  }
+
+  private Producer<byte[], byte[]> producer(Map<String, Object> own) {
+    return new KafkaProducer<>(settings(own), new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   private Consumer<byte[], byte[]> consumer(Map<String, Object> membership) {

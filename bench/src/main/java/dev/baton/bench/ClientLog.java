@@ -8,12 +8,16 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.FileAppender;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Keeps the log of this JVM's Kafka clients off the terminal. Their errors are in the report. */
 public final class ClientLog {
   private static final List<String> PACKAGES =
       List.of("org.apache.kafka.clients", "org.apache.kafka.common");
+
+  private static volatile @Nullable Path written;
 
   private ClientLog() {}
 
@@ -32,12 +36,17 @@ public final class ClientLog {
     if (!file.isStarted()) {
       throw new BenchException("cannot write the client log " + path);
     }
+    written = path;
     for (String name : PACKAGES) {
       Logger logger = context.getLogger(name);
       logger.setAdditive(false);
       logger.setLevel(Level.INFO);
       logger.addAppender(file);
     }
+  }
+
+  static Optional<Path> file() {
+    return Optional.ofNullable(written);
   }
 
   static void dropUnlessWritten() {

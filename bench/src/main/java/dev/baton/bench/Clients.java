@@ -8,13 +8,20 @@ import dev.baton.bench.client.Schedule;
 import dev.baton.bench.client.Sender;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.kafka.clients.consumer.GroupProtocol;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.Consumer;
 
-/** A run's producers and group members, which start and stop together. Thread-safe. */
+/** A part's stock producers and group members, which start and stop together. Thread-safe. */
 final class Clients {
+  /** A lagging member reads one message for every so many that are acknowledged. */
+  private static final int LAG_FACTOR = 10;
+
+  /** The backlog's group reads at a pace that would take so long. */
+  private static final Duration BACKLOG_READING_TIME = Duration.ofHours(1);
+
   private record RunningGroup(Group group, List<Member> members) {}
 
   private final Recorder recorder;
@@ -29,9 +36,27 @@ final class Clients {
   }
 
   void startGroup(Group group, ClientFactory factory) {
+    long before = recorder.acknowledged.sum();
+    start(
+        group,
+        factory::member,
+        () -> Math.ceilDiv(recorder.acknowledged.sum() - before, LAG_FACTOR));
+  }
+
+  void startBacklogGroup(Group group, ClientFactory factory) {
+    double messagesPerNano = (double) group.lag() / BACKLOG_READING_TIME.toNanos();
+    long fromNanos = recorder.clock.nowNanos();
+    start(
+        group,
+        factory::slowMember,
+        () -> (long) Math.ceil((recorder.clock.nowNanos() - fromNanos) * messagesPerNano));
+  }
+
+  private void start(
+      Group group, Function<Group, Consumer<byte[], byte[]>> consumers, LongSupplier allowance) {
     List<Member> started = new ArrayList<>();
     for (int number = 0; number < group.members(); number++) {
-      Member member = new Member(group, number, factory.member(group), recorder);
+      Member member = new Member(group, number, consumers.apply(group), allowance, recorder);
       started.add(member);
       members.add(member);
       memberThreads.add(member.start());
@@ -79,14 +104,8 @@ final class Clients {
   }
 
   private static boolean isSettled(RunningGroup running) {
-    Group group = running.group();
-    IntSummaryStatistics owned =
-        running.members().stream().mapToInt(Member::ownedPartitions).summaryStatistics();
-    // The classic default assignor balances each topic apart, the newer one all of them together.
-    int allowedSpread = group.protocol() == GroupProtocol.CLASSIC ? group.topics().size() : 1;
     return running.members().stream().allMatch(Member::hasJoined)
-        && owned.getSum() == group.partitions().size()
-        && owned.getMax() - owned.getMin() <= allowedSpread;
+        && running.group().isBalanced(running.members().stream().mapToInt(Member::ownedPartitions));
   }
 
   private static boolean awaitEnd(List<Thread> threads, Duration patience)

@@ -31,6 +31,37 @@ final class Converters {
     }
   }
 
+  static final class Sizes implements ITypeConverter<Long> {
+    private static final Pattern FORM = Pattern.compile("([0-9]{1,6})(MB|GB)");
+
+    @Override
+    public Long convert(String text) {
+      Matcher parts = FORM.matcher(text);
+      if (!parts.matches()) {
+        throw new TypeConversionException("'" + text + "' is not a size such as 500MB or 10GB");
+      }
+      return Long.parseLong(parts.group(1))
+          * (parts.group(2).equals("GB") ? 1_000_000_000 : 1_000_000);
+    }
+  }
+
+  static final class Shares implements ITypeConverter<Share> {
+    private static final Pattern FORM = Pattern.compile("([0-9]{1,6})/([0-9]{1,6})");
+
+    @Override
+    public Share convert(String text) {
+      Matcher parts = FORM.matcher(text);
+      if (!parts.matches()) {
+        throw new TypeConversionException("'" + text + "' is not a part such as 1/4");
+      }
+      try {
+        return new Share(Integer.parseInt(parts.group(1)) - 1, Integer.parseInt(parts.group(2)));
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(BenchException.reasonFor(e));
+      }
+    }
+  }
+
   static final class Presets implements ITypeConverter<LoadOptions.Preset> {
     @Override
     public LoadOptions.Preset convert(String text) {
@@ -54,7 +85,9 @@ final class Converters {
 
   private static <E extends Enum<E>> E choose(E[] choices, String text) {
     List<String> names =
-        Arrays.stream(choices).map(e -> e.name().toLowerCase(Locale.ROOT)).toList();
+        Arrays.stream(choices)
+            .map(e -> e.name().toLowerCase(Locale.ROOT).replace('_', '-'))
+            .toList();
     if (!names.contains(text)) {
       throw new TypeConversionException("'" + text + "' is not one of " + String.join(", ", names));
     }

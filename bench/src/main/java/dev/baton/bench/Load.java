@@ -4,6 +4,7 @@ import dev.baton.bench.check.Payloads;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the clients of a run do.
@@ -11,6 +12,7 @@ import java.util.Set;
  * @param warmUp how long the load runs, checked but not timed, once every group has settled
  * @param seed fixes the keys, the sizes and the schedule; values are new in every run
  * @param clientProperties extra settings for every client, which win over the bench's own
+ * @param light null if all clients are stock ones
  */
 public record Load(
     Topics topics,
@@ -19,13 +21,18 @@ public record Load(
     Groups groups,
     Duration warmUp,
     long seed,
-    Map<String, String> clientProperties) {
+    Map<String, String> clientProperties,
+    Scheduling scheduling,
+    Backlog backlog,
+    @Nullable Light light) {
 
   /** The smallest value that can carry a message's identity and checksum. */
   public static final int MIN_VALUE_BYTES = Payloads.HEADER_BYTES;
 
   /** Stays under the stock producer's request limit of 1 MiB. */
   public static final int MAX_VALUE_BYTES = 1_000_000;
+
+  private static final int MAX_STOCK_CLIENTS = 10_000;
 
   /** Settings that the checks depend on. */
   private static final Set<String> RESERVED_PROPERTIES =
@@ -42,6 +49,73 @@ public record Load(
     for (String name : clientProperties.keySet()) {
       require(!RESERVED_PROPERTIES.contains(name), "the bench must set " + name + " itself");
     }
+    if (light == null) {
+      requireRange("stock producers", producers.count(), 1, MAX_STOCK_CLIENTS);
+      requireRange("stock groups", groups.count(), 1, MAX_STOCK_CLIENTS);
+      require(
+          groups.commitStyle() != CommitStyle.AUTO,
+          "only light clients can be checked while they commit automatically");
+    } else {
+      require(
+          clientProperties
+              .getOrDefault("security.protocol", "PLAINTEXT")
+              .equalsIgnoreCase("PLAINTEXT"),
+          "light clients speak only PLAINTEXT");
+    }
+  }
+
+  /** Stock clients, with nothing scheduled and no backlog. */
+  public Load(
+      Topics topics,
+      Keys keys,
+      Producers producers,
+      Groups groups,
+      Duration warmUp,
+      long seed,
+      Map<String, String> clientProperties) {
+    this(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        Scheduling.NONE,
+        Backlog.NONE,
+        null);
+  }
+
+  /**
+   * A big company's numbers of partitions, producers and groups, at a rate that one machine can
+   * take.
+   */
+  public static Load counts() {
+    return crowd(100_000, 5, 0);
+  }
+
+  /** The same, with 200 of the producers on 1,000 partitions each. */
+  public static Load countsWide() {
+    return crowd(100_000, 5, 200);
+  }
+
+  /** The same numbers at their real rate, for many machines. */
+  public static Load northwind() {
+    return crowd(1_500_000, 10, 0);
+  }
+
+  private static Load crowd(int messagesPerSecond, int maxPartitions, int wideProducers) {
+    return new Load(
+        new Topics(8_000, 24_000, Topics.DEFAULT_REPLICAS),
+        new Keys(Keys.DEFAULT.count(), Keys.DEFAULT.zipfExponent(), 1_000),
+        new Producers(40_000, messagesPerSecond, 200, 1_000, "none", Producers.DEFAULT_LINGER_MS),
+        new Groups(8_100, 2, 0, Protocol.MIXED, CommitStyle.MIXED, 1_000),
+        Duration.ofSeconds(30),
+        1,
+        Map.of(),
+        Scheduling.NONE,
+        Backlog.NONE,
+        new Light(maxPartitions, wideProducers, 1_000, 0, 20, 10, 900, 0, 0));
   }
 
   /** The reference load. Its clients need about ten cores. */
@@ -69,38 +143,166 @@ public record Load(
   }
 
   public Load with(Topics topics) {
-    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
   }
 
   public Load with(Keys keys) {
-    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
   }
 
   public Load with(Producers producers) {
-    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
   }
 
   public Load with(Groups groups) {
-    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
+  }
+
+  public Load with(Scheduling scheduling) {
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
+  }
+
+  public Load with(Backlog backlog) {
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
+  }
+
+  public Load with(Light light) {
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
+  }
+
+  /** Multiplies the topics, partitions, producers, groups and rate. */
+  public Load scaled(double factor) {
+    require(factor > 0 && factor <= 100, "the scale must be above 0 and at most 100");
+    return Share.resize(this, count -> Math.round(count * factor));
   }
 
   public Load withWarmUp(Duration warmUp) {
-    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
   }
 
   public Load withSeed(long seed) {
-    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
   }
 
   public Load withClientProperties(Map<String, String> clientProperties) {
-    return new Load(topics, keys, producers, groups, warmUp, seed, clientProperties);
+    return new Load(
+        topics,
+        keys,
+        producers,
+        groups,
+        warmUp,
+        seed,
+        clientProperties,
+        scheduling,
+        backlog,
+        light);
   }
 
   /** Names the client properties without their values, which may be secret. */
   @Override
   public String toString() {
-    return "Load[%s, %s, %s, %s, warmUp=%s, seed=%d, clientProperties=%s]"
-        .formatted(topics, keys, producers, groups, warmUp, seed, clientProperties.keySet());
+    return "Load[%s, %s, %s, %s, warmUp=%s, seed=%d, clientProperties=%s, %s, %s, light=%s]"
+        .formatted(
+            topics,
+            keys,
+            producers,
+            groups,
+            warmUp,
+            seed,
+            clientProperties.keySet(),
+            scheduling,
+            backlog,
+            light);
   }
 
   /**
@@ -156,7 +358,7 @@ public record Load(
     private static final Set<String> CODECS = Set.of("none", "gzip", "snappy", "lz4", "zstd");
 
     public Producers {
-      requireRange("producers", count, 1, 10_000);
+      requireRange("producers", count, 1, 1_000_000);
       requireRange("the rate", messagesPerSecond, 1, 10_000_000);
       requireRange("the smallest value", minValueBytes, MIN_VALUE_BYTES, MAX_VALUE_BYTES);
       requireRange("the largest value", maxValueBytes, minValueBytes, MAX_VALUE_BYTES);
@@ -182,7 +384,7 @@ public record Load(
       CommitStyle commitStyle,
       int commitIntervalMs) {
     public Groups {
-      requireRange("groups", count, 1, 10_000);
+      requireRange("groups", count, 1, 1_000_000);
       requireRange("members", members, 1, 1_000);
       requireRange("lagging groups", lagging, 0, 1_000);
       requireRange("the commit interval", commitIntervalMs, 1, 60_000);
@@ -196,20 +398,24 @@ public record Load(
     MIXED
   }
 
-  /** How members commit. Mixed gives each style to half of the groups. */
+  /**
+   * How members commit. Mixed gives each style to an equal share of the groups. Auto is for light
+   * clients only.
+   */
   public enum CommitStyle {
     SYNC,
     ASYNC,
+    AUTO,
     MIXED
   }
 
-  private static void requireRange(String name, int value, int min, int max) {
+  static void requireRange(String name, int value, int min, int max) {
     require(
         value >= min && value <= max,
         "%s must be from %d to %d, not %d".formatted(name, min, max, value));
   }
 
-  private static void require(boolean holds, String message) {
+  static void require(boolean holds, String message) {
     if (!holds) {
       throw new IllegalArgumentException(message);
     }

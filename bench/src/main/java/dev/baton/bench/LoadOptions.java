@@ -13,21 +13,33 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags that describe a load: a preset, and any of its numbers. */
 final class LoadOptions {
   enum Preset {
     SMALL,
-    DEPOT
+    DEPOT,
+    COUNTS,
+    COUNTS_WIDE,
+    NORTHWIND
   }
 
   @Option(
       names = "--load",
-      paramLabel = "small|depot",
+      paramLabel = "NAME",
       converter = Converters.Presets.class,
-      description = "The preset that the flags below adjust. Default: small.")
+      description =
+          "The preset that the flags below adjust: small, the default, or depot; or, with light"
+              + " clients, counts, counts-wide or northwind.")
   private Preset preset = Preset.SMALL;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "FACTOR",
+      description = "Multiply the preset's counts and rate, such as by 0.1.")
+  private double scale = 1;
 
   @Option(names = "--topics", paramLabel = "N", description = "Topics to create.")
   private @Nullable Integer topics;
@@ -91,7 +103,7 @@ final class LoadOptions {
       names = "--commit",
       paramLabel = "STYLE",
       converter = Converters.CommitStyles.class,
-      description = "sync, async or mixed.")
+      description = "sync, async, auto (light only) or mixed.")
   private @Nullable CommitStyle commitStyle;
 
   @Option(names = "--commit-interval-ms", paramLabel = "MS", description = "Time between commits.")
@@ -119,8 +131,18 @@ final class LoadOptions {
       description = "A setting for every client.")
   private Map<String, String> clientProperties = new HashMap<>();
 
+  @Mixin private StressOptions stress = new StressOptions();
+
   Load load() {
-    Load base = preset == Preset.DEPOT ? Load.depot() : Load.small();
+    Load unscaled =
+        switch (preset) {
+          case SMALL -> Load.small();
+          case DEPOT -> Load.depot();
+          case COUNTS -> Load.counts();
+          case COUNTS_WIDE -> Load.countsWide();
+          case NORTHWIND -> Load.northwind();
+        };
+    Load base = unscaled.scaled(scale);
     return new Load(
         new Load.Topics(
             requireNonNullElse(topics, base.topics().count()),
@@ -146,7 +168,10 @@ final class LoadOptions {
             requireNonNullElse(commitIntervalMs, base.groups().commitIntervalMs())),
         requireNonNullElse(warmUp, base.warmUp()),
         requireNonNullElse(seed, base.seed()),
-        allClientProperties());
+        allClientProperties(),
+        stress.scheduling(),
+        stress.backlog(),
+        stress.light(base.light()));
   }
 
   private Map<String, String> allClientProperties() {

@@ -8,4 +8,14 @@ package dev.baton.bench;
  * @param worstWaitMs since the warm-up ended; infinite once a timed send has failed
  */
 public record Progress(
-    long sent, long acknowledged, long read, long lag, double worstWaitMs, long violations) {}
+    long sent, long acknowledged, long read, long lag, double worstWaitMs, long violations) {
+  Progress plus(Progress other) {
+    return new Progress(
+        sent + other.sent,
+        acknowledged + other.acknowledged,
+        read + other.read,
+        lag + other.lag,
+        Math.max(worstWaitMs, other.worstWaitMs),
+        violations + other.violations);
+  }
+}

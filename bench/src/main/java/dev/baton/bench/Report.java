@@ -3,11 +3,13 @@ package dev.baton.bench;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.baton.bench.check.Violations.Violation;
+import dev.baton.bench.client.Count;
 import dev.baton.bench.timing.Incidents.Incident;
 import dev.baton.bench.timing.Latencies.Summary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a run did, and whether the promises held. Waits cover the messages that were due after the
@@ -19,6 +21,7 @@ import java.util.List;
  * @param deliveryWait from a message's intended send to its delivery to a group that keeps up
  * @param clientErrors after the warm-up
  * @param rebalances the times that a member was assigned or lost partitions after the warm-up
+ * @param counts what only some runs have to tell, by the keys of {@link Count}
  * @param incidents errors and rebalances by kind
  */
 public record Report(
@@ -32,6 +35,7 @@ public record Report(
     Latency latency,
     long clientErrors,
     long rebalances,
+    Map<String, Long> counts,
     List<Incident> incidents,
     List<Violation> violations,
     List<Second> timeline) {
@@ -50,7 +54,20 @@ public record Report(
       long readBack,
       long audits,
       int intendedPerSecond,
-      long achievedPerSecond) {}
+      long achievedPerSecond) {
+    Traffic plus(Traffic other) {
+      return new Traffic(
+          sent + other.sent,
+          probes + other.probes,
+          acknowledged + other.acknowledged,
+          failed + other.failed,
+          read + other.read,
+          readBack + other.readBack,
+          audits + other.audits,
+          intendedPerSecond + other.intendedPerSecond,
+          achievedPerSecond + other.achievedPerSecond);
+    }
+  }
 
   /** Percentiles over partitions of each partition's longest wait, and the worst few of them. */
   public record Waits(
@@ -63,8 +80,10 @@ public record Report(
    *
    * @param sendDelay from the intended send until the producer was called; high values mean that
    *     sends blocked, or that the bench was short of CPU
+   * @param lateness from the time for which a message was scheduled to its delivery
    */
-  public record Latency(Summary ack, Summary delivery, Summary commit, Summary sendDelay) {}
+  public record Latency(
+      Summary ack, Summary delivery, Summary commit, Summary sendDelay, Summary lateness) {}
 
   /** The longest waits of the messages that were due in one second after the warm-up. */
   public record Second(long second, double ackMs, double deliveryMs) {}

@@ -6,6 +6,7 @@ import dev.baton.bench.Report.Waits;
 import dev.baton.bench.Report.Worst;
 import dev.baton.bench.check.Violations.Example;
 import dev.baton.bench.check.Violations.Violation;
+import dev.baton.bench.client.Count;
 import dev.baton.bench.timing.Incidents.Incident;
 import dev.baton.bench.timing.Latencies.Summary;
 import java.io.PrintWriter;
@@ -79,6 +80,12 @@ final class ReportText {
         traffic.read(),
         traffic.readBack(),
         traffic.audits());
+    for (Count count : Count.values()) {
+      long amount = report.counts().getOrDefault(count.key, 0L);
+      if (amount != 0) {
+        out.printf(Locale.ROOT, "%,16d %s%n", amount, count.label);
+      }
+    }
   }
 
   private void waits() {
@@ -115,6 +122,9 @@ final class ReportText {
     latencyRow("  delivery", report.latency().delivery());
     latencyRow("  commit", report.latency().commit());
     latencyRow("  send delay in the bench", report.latency().sendDelay());
+    if (report.latency().lateness().count() > 0) {
+      latencyRow("  lateness of scheduled", report.latency().lateness());
+    }
   }
 
   private void latencyRow(String name, Summary latency) {

@@ -1,25 +1,20 @@
 package dev.baton.bench;
 
-import dev.baton.bench.Report.Latency;
 import dev.baton.bench.Report.Second;
 import dev.baton.bench.Report.Traffic;
-import dev.baton.bench.Report.Waits;
 import dev.baton.bench.Report.Worst;
+import dev.baton.bench.check.PartitionLedger;
 import dev.baton.bench.client.Group;
 import dev.baton.bench.client.Recorder;
 import dev.baton.bench.timing.Latencies;
+import dev.baton.bench.timing.WaitMeter;
 import dev.baton.bench.timing.WaitMeter.Wait;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** Sums up what the recorder holds. */
 record Tally(Plan plan, Recorder recorder) {
-  private static final int NAMED_PARTITIONS = 3;
-
   Progress progress(List<Group> groups) {
     long worstNanos =
         recorder.partitions.stream().mapToLong(p -> worstOn(p.index()).nanos()).max().orElse(0);
@@ -32,25 +27,29 @@ record Tally(Plan plan, Recorder recorder) {
         recorder.violations.count());
   }
 
-  Report report(long stoppedAtNanos) {
+  Results results(String run, Share share, long stoppedAtNanos) {
     long timedNanos = recorder.clock.timedNanosAt(stoppedAtNanos);
-    return new Report(
-        plan.run(),
+    return new Results(
+        run,
+        List.of(share),
         recorder.clock.toEpochMs(stoppedAtNanos - timedNanos),
-        TimeUnit.NANOSECONDS.toMillis(timedNanos) / 1e3,
+        TimeUnit.NANOSECONDS.toMillis(timedNanos),
         traffic(timedNanos),
-        waits(this::worstOn),
-        waits(recorder.ackWaits::worstOn),
-        waits(recorder.deliveryWaits::worstOn),
-        new Latency(
-            recorder.ackWaits.latencies().summary(),
-            recorder.deliveryWaits.latencies().summary(),
-            recorder.commitWaits.summary(),
-            recorder.sendDelays.summary()),
-        recorder.errors.countAfterWarmUp(),
-        recorder.rebalances.countAfterWarmUp(),
-        Stream.concat(recorder.errors.list().stream(), recorder.rebalances.list().stream())
+        recorder.counts(),
+        recorder.partitions.stream()
+            .map(
+                each ->
+                    new Results.Partition(
+                        worst(each, recorder.ackWaits), worst(each, recorder.deliveryWaits)))
             .toList(),
+        new Results.Distributions(
+            recorder.ackWaits.latencies().encode(),
+            recorder.deliveryWaits.latencies().encode(),
+            recorder.commitWaits.encode(),
+            recorder.sendDelays.encode(),
+            recorder.lateness.encode()),
+        recorder.errors.list(),
+        recorder.rebalances.list(),
         recorder.violations.list(),
         timeline(timedNanos));
   }
@@ -72,33 +71,12 @@ record Tally(Plan plan, Recorder recorder) {
         timedNanos == 0 ? 0 : Math.round(recorder.achieved.sum() * 1e9 / timedNanos));
   }
 
-  private Waits waits(IntFunction<Wait> worstOn) {
-    List<Worst> ascending =
-        recorder.partitions.stream()
-            .map(
-                partition -> {
-                  Wait wait = worstOn.apply(partition.index());
-                  return new Worst(
-                      partition.name().toString(),
-                      recorder.clock.toEpochMs(wait.dueNanos()),
-                      Latencies.toMs(wait.nanos()));
-                })
-            .sorted(Comparator.comparingDouble(Worst::waitMs))
-            .toList();
-    return new Waits(
-        percentileMs(ascending, 50),
-        percentileMs(ascending, 99),
-        percentileMs(ascending, 100),
-        ascending.stream().filter(each -> each.waitMs() > Latencies.PROMISED.toMillis()).count(),
-        ascending.reversed().stream()
-            .filter(each -> each.waitMs() > 0)
-            .limit(NAMED_PARTITIONS)
-            .toList());
-  }
-
-  /** By nearest rank, so that it is always a wait that happened. */
-  private static double percentileMs(List<Worst> ascending, int percent) {
-    return ascending.get(Math.ceilDiv(ascending.size() * percent, 100) - 1).waitMs();
+  private Worst worst(PartitionLedger partition, WaitMeter meter) {
+    Wait wait = meter.worstOn(partition.index());
+    return new Worst(
+        partition.name().toString(),
+        recorder.clock.toEpochMs(wait.dueNanos()),
+        Latencies.toMs(wait.nanos()));
   }
 
   private List<Second> timeline(long timedNanos) {

@@ -29,7 +29,7 @@ class PlanTest {
             Load.small()
                 .with(new Load.Topics(topics, 53, 1))
                 .with(new Load.Groups(groups, 2, 1, Protocol.MIXED, CommitStyle.MIXED, 100)));
-    Recorder recorder = new Recorder(plan.topicNames(), 53);
+    Recorder recorder = new Recorder(plan.partitionsByTopic());
     List<Group> caughtUp = plan.groups(recorder.topics).stream().filter(g -> !g.lagging()).toList();
 
     assertThat(recorder.partitions).hasSize(53);
@@ -63,7 +63,7 @@ class PlanTest {
 
   private static Schedule firstSchedule(Load load) {
     Plan plan = Plan.fresh(load);
-    Recorder recorder = new Recorder(plan.topicNames(), load.topics().partitions());
+    Recorder recorder = new Recorder(plan.partitionsByTopic());
     return plan.schedules(recorder.topics).getFirst();
   }
 }

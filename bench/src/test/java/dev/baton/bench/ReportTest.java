@@ -7,14 +7,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.bench.client.Recorder;
 import dev.baton.bench.timing.Latencies;
 import java.io.IOException;
-import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ReportTest {
   private static final long MS = 1_000_000;
 
-  private final Recorder recorder = new Recorder(List.of("t"), 200);
+  private final Recorder recorder = new Recorder(Map.of("t", 200));
   private long warmNanos;
 
   /** Partition n has waited n + 1 ms for an acknowledgement. */
@@ -78,13 +78,17 @@ class ReportTest {
 
   @Test
   void aRunThatTimedNothingFails() {
-    Report empty = new Tally(Plan.fresh(Load.small()), new Recorder(List.of("t"), 1)).report(1);
+    Report empty = results(new Recorder(Map.of("t", 1)), Share.WHOLE, 1).report();
 
     assertThat(empty.failures(Limits.NONE))
         .containsExactly("no message was sent after the warm-up");
   }
 
   private Report report() {
-    return new Tally(Plan.fresh(Load.small()), recorder).report(warmNanos + 2_000 * MS);
+    return results(recorder, Share.WHOLE, warmNanos + 2_000 * MS).report();
+  }
+
+  private static Results results(Recorder of, Share share, long stoppedAtNanos) {
+    return new Tally(Plan.fresh(Load.small()), of).results("run", share, stoppedAtNanos);
   }
 }

@@ -9,6 +9,9 @@ public sealed interface Event {
 
   record Acknowledged(int message, long offset) implements Event {}
 
+  /** The message was acknowledged without an offset, and must appear before the run ends. */
+  record Accepted(int message) implements Event {}
+
   /** A consumer was given the partition, so it starts again from its group's commit. */
   record Assigned(Reader reader) implements Event {}
 

@@ -22,8 +22,10 @@ final class History {
   private final NearIndexTable messageByOffset = new NearIndexTable();
   private final NearIndexTable offsetByMessage = new NearIndexTable();
   private final BitSet acknowledged = new BitSet();
+  private final BitSet accepted = new BitSet();
   private final Map<String, GroupHistory> groups = new HashMap<>();
   private int sent;
+  private int awaited;
   private long end;
 
   History(int partition) {
@@ -63,6 +65,15 @@ final class History {
     return acknowledged.stream();
   }
 
+  IntStream acceptedMessages() {
+    return accepted.stream();
+  }
+
+  /** How many accepted messages nobody has read yet. */
+  int awaited() {
+    return awaited;
+  }
+
   GroupHistory group(String name) {
     return groups.computeIfAbsent(name, _ -> new GroupHistory());
   }
@@ -85,6 +96,10 @@ final class History {
       place(placement.message(), placement.offset(), event instanceof Acknowledged);
     }
     switch (event) {
+      case Event.Accepted(int message) -> {
+        accepted.set(message);
+        awaited += offsetOf(message) == ABSENT ? 1 : 0;
+      }
       case Read read -> group(read.reader().group()).read(read.offset());
       case CommitSent(String group, long offset) -> group(group).commitSent(offset);
       case CommitAcknowledged(String group, long offset) -> group(group).commitAcknowledged(offset);
@@ -94,6 +109,9 @@ final class History {
   }
 
   private void place(int message, int offset, boolean byAcknowledgement) {
+    if (accepted.get(message) && offsetOf(message) == ABSENT) {
+      awaited--;
+    }
     if (byAcknowledgement) {
       acknowledged.set(message);
     }

@@ -14,6 +14,8 @@ public final class PartitionLedger {
           new NoGaps(),
           new ProducerOrder(),
           new AcknowledgedIsRead(),
+          new AcceptedIsRead(),
+          new NeverEarly(),
           new SteadyPositions(),
           new CommitsKept(),
           new EndNeverFalls(),
@@ -64,8 +66,13 @@ public final class PartitionLedger {
     return history.group(group).readEnd();
   }
 
-  /** How many offsets, known to exist, lie beyond what the group has read. */
+  /** How many messages, known to exist or still to appear, lie beyond what the group has read. */
   public synchronized long lag(String group) {
-    return Math.max(0, history.end() - readEnd(group));
+    return Math.max(0, history.end() - readEnd(group)) + history.awaited();
+  }
+
+  /** Whether an acknowledgement or a reader has given the message an offset. */
+  public synchronized boolean isPlaced(int message) {
+    return history.offsetOf(message) != NearIndexTable.ABSENT;
   }
 }

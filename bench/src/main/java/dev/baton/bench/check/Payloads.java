@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * random bytes. The checksum covers the key too.
  */
 public final class Payloads {
-  public static final int HEADER_BYTES = 24;
+  public static final int HEADER_BYTES = 32;
 
   private Payloads() {}
 
@@ -22,6 +22,7 @@ public final class Payloads {
         .putInt(8, stamp.message())
         .putInt(12, stamp.producer())
         .putLong(16, stamp.dueNanos())
+        .putLong(24, stamp.deliverAtEpochMs())
         .putInt(0, checksum(key, value));
     return value;
   }
@@ -33,7 +34,12 @@ public final class Payloads {
     }
     ByteBuffer header = ByteBuffer.wrap(value);
     return header.getInt(0) == checksum(key, value)
-        ? new Stamp(header.getInt(4), header.getInt(8), header.getInt(12), header.getLong(16))
+        ? new Stamp(
+            header.getInt(4),
+            header.getInt(8),
+            header.getInt(12),
+            header.getLong(16),
+            header.getLong(24))
         : null;
   }
 

@@ -5,7 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A producer's messages lie in a partition in the order in which it sent them. */
+/**
+ * A producer's messages lie in a partition in the order in which it sent them. Scheduled ones are
+ * exempt.
+ */
 final class ProducerOrder implements Check {
   private final Map<Integer, Integer> lastMessageByProducer = new HashMap<>();
 
@@ -19,6 +22,7 @@ final class ProducerOrder implements Check {
     if (event instanceof Read(var _, long offset, var stamp)
         && offset >= inspectedEnd
         && stamp != null
+        && !stamp.isScheduled()
         && history.wasSent(stamp)) {
       inspectedEnd = offset + 1;
       Integer last = lastMessageByProducer.put(stamp.producer(), stamp.message());

@@ -1,9 +1,10 @@
 package dev.baton.bench.check;
 
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Counts every breach of each check, and keeps the first few. Thread-safe. */
 public final class Violations {
@@ -15,13 +16,29 @@ public final class Violations {
 
   private final Map<String, Violation> byCheck = new LinkedHashMap<>();
 
-  public synchronized void add(String check, String detail) {
-    Violation before = byCheck.getOrDefault(check, new Violation(check, 0, List.of()));
-    List<Example> examples = new ArrayList<>(before.examples());
-    if (examples.size() < MAX_EXAMPLES) {
-      examples.add(new Example(System.currentTimeMillis(), detail));
-    }
-    byCheck.put(check, new Violation(check, before.count() + 1, List.copyOf(examples)));
+  /** Joins the breaches of each check, as found by several processes. */
+  public static List<Violation> merge(List<Violation> found) {
+    Violations all = new Violations();
+    found.forEach(all::add);
+    return all.list();
+  }
+
+  public void add(String check, String detail) {
+    add(new Violation(check, 1, List.of(new Example(System.currentTimeMillis(), detail))));
+  }
+
+  private synchronized void add(Violation found) {
+    byCheck.merge(
+        found.check(),
+        found,
+        (one, other) ->
+            new Violation(
+                one.check(),
+                one.count() + other.count(),
+                Stream.concat(one.examples().stream(), other.examples().stream())
+                    .sorted(Comparator.comparingLong(Example::atEpochMs))
+                    .limit(MAX_EXAMPLES)
+                    .toList()));
   }
 
   public synchronized List<Violation> list() {

@@ -28,6 +28,7 @@ public final class Auditor implements AutoCloseable {
   private final Recorder recorder;
   private final List<Question> questions;
   private volatile boolean closed;
+  private int turn;
 
   public Auditor(Admin admin, List<Group> groups, Recorder recorder) {
     this.admin = admin;
@@ -39,9 +40,12 @@ public final class Auditor implements AutoCloseable {
             .toList();
   }
 
-  /** Asks every question that is not still awaiting its answer. */
-  public synchronized void audit() {
-    questions.forEach(Question::askIfIdle);
+  /** Takes up to so many questions in turn, and asks each that is not still awaiting its answer. */
+  public synchronized void audit(int most) {
+    for (int n = Math.min(most, questions.size()); n > 0; n--) {
+      questions.get(turn).askIfIdle();
+      turn = (turn + 1) % questions.size();
+    }
   }
 
   /** Whether every question, asked after this call began, got an answer in time. */

@@ -1,7 +1,6 @@
 package dev.baton.bench.client;
 
 import dev.baton.bench.check.Event;
-import dev.baton.bench.timing.Latencies;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -62,12 +61,8 @@ final class Commits {
   private void answered(
       Map<TopicPartition, OffsetAndMetadata> offsets, long sentNanos, @Nullable Exception error) {
     inFlight--;
-    if (recorder.clock.isTimed(sentNanos)) {
-      recorder.commitWaits.record(
-          error == null ? recorder.clock.nowNanos() - sentNanos : Latencies.INFINITE);
-    }
+    recorder.committed(group, sentNanos, error);
     if (error != null) {
-      recorder.error("commit", group, error);
       return;
     }
     offsets.forEach(

@@ -14,6 +14,7 @@ public record KeyedTraffic(
     double messagesPerSecond,
     int minValueBytes,
     int maxValueBytes,
+    Delays delays,
     RandomGenerator random)
     implements Schedule {
 
@@ -24,12 +25,21 @@ public record KeyedTraffic(
 
   @Override
   public Send nextSend() {
-    List<PartitionLedger> partitions = topics.get(random.nextInt(topics.size())).partitions();
+    return sendTo(topics.get(random.nextInt(topics.size())).partitions(), Purpose.TRAFFIC);
+  }
+
+  @Override
+  public boolean delaysAny() {
+    return delays.isAny();
+  }
+
+  /** Draws a message for whichever of these partitions its key falls on. */
+  public Send sendTo(List<PartitionLedger> partitions, Purpose purpose) {
     // The prefix gives each topic busy partitions of its own.
     String key = partitions.getFirst().index() + "-" + keys.draw(random);
     // The stock partitioner's choice, made here because the value must name its partition.
     int number = Utils.toPositive(Utils.murmur2(key.getBytes(UTF_8))) % partitions.size();
     int valueBytes = random.nextInt(minValueBytes, maxValueBytes + 1);
-    return new Send(partitions.get(number), key, valueBytes, false);
+    return new Send(partitions.get(number), key, valueBytes, purpose, delays.drawMs(random));
   }
 }

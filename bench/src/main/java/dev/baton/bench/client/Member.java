@@ -2,6 +2,7 @@ package dev.baton.bench.client;
 
 import dev.baton.bench.check.Event;
 import dev.baton.bench.check.PartitionLedger;
+import dev.baton.bench.check.Payloads;
 import dev.baton.bench.check.Reader;
 import dev.baton.bench.check.Stamp;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -25,15 +27,13 @@ public final class Member {
   /** An async commit's answer is seen only between polls, so a long one would add to its time. */
   private static final Duration POLL_WHILE_COMMITTING = Duration.ofMillis(2);
 
-  /** A lagging member reads one message for every so many that are acknowledged. */
-  private static final int LAG_FACTOR = 10;
-
   private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Group group;
   private final Reader reader;
   private final Consumer<byte[], byte[]> consumer;
   private final Recorder recorder;
+  private final LongSupplier allowance;
   private final Commits commits;
   private final Set<TopicPartition> owned = ConcurrentHashMap.newKeySet();
   private volatile boolean joined;
@@ -42,7 +42,14 @@ public final class Member {
   private volatile boolean aborted;
   private long read;
 
-  public Member(Group group, int number, Consumer<byte[], byte[]> consumer, Recorder recorder) {
+  /** A lagging member reads no more messages than its allowance, until it may catch up. */
+  public Member(
+      Group group,
+      int number,
+      Consumer<byte[], byte[]> consumer,
+      LongSupplier allowance,
+      Recorder recorder) {
+    this.allowance = allowance;
     this.group = group;
     this.reader = new Reader(group.name(), number);
     this.consumer = consumer;
@@ -117,7 +124,7 @@ public final class Member {
 
   /** A paused member still polls, so it stays in its group however far behind it is. */
   private void pace() {
-    if (holdingBack && read * LAG_FACTOR >= recorder.acknowledged.sum()) {
+    if (holdingBack && read >= allowance.getAsLong()) {
       consumer.pause(consumer.assignment());
     } else {
       consumer.resume(consumer.paused());
@@ -128,18 +135,12 @@ public final class Member {
     long nowNanos = recorder.clock.nowNanos();
     for (TopicPartition name : records.partitions()) {
       PartitionLedger partition = recorder.partition(name);
-      long firstUnread = partition.readEnd(group.name());
       for (ConsumerRecord<byte[], byte[]> record : records.records(name)) {
-        Stamp stamp = recorder.recordRead(partition, reader, record);
-        // What is read again after a rebalance was delivered already.
-        if (stamp != null && !group.lagging() && record.offset() >= firstUnread) {
-          long dueNanos = stamp.dueNanos();
-          recorder.deliveryWaits.record(partition.index(), dueNanos, nowNanos - dueNanos);
-        }
+        Stamp stamp = Payloads.read(record.key(), record.value());
+        recorder.delivered(partition, group, reader, record.offset(), stamp, nowNanos);
       }
     }
     read += records.count();
-    recorder.read.add(records.count());
     commits.advance(records.nextOffsets());
   }
 
@@ -184,11 +185,10 @@ public final class Member {
       partitions.forEach(owned::remove);
     }
 
-    /** Forming the group and breaking it up are the bench's own doing. */
+    /** Breaking the group up is the bench's own doing. */
     private void report(String kind, Collection<TopicPartition> partitions) {
-      if (!stopping && recorder.clock.isTimed(recorder.clock.nowNanos())) {
-        recorder.rebalances.add(
-            "rebalance: partitions " + kind, reader + ": " + partitions.size() + " partitions");
+      if (!stopping) {
+        recorder.rebalanced(reader, kind, partitions.size());
       }
     }
   }

@@ -43,6 +43,6 @@ public final class Probes implements Schedule {
         sent == sentByLastVisit[visited]
             || (partition.name().partition() == 0 && round % ROUNDS_BETWEEN_TOPIC_PROBES == 0);
     sentByLastVisit[visited] = due ? sent + 1 : sent;
-    return due ? new Send(partition, "probe", valueBytes, true) : null;
+    return due ? new Send(partition, "probe", valueBytes, Purpose.PROBE, 0) : null;
   }
 }

@@ -2,7 +2,6 @@ package dev.baton.bench.client;
 
 import dev.baton.bench.check.Event;
 import dev.baton.bench.check.PartitionLedger;
-import dev.baton.bench.check.Payloads;
 import dev.baton.bench.check.Reader;
 import dev.baton.bench.check.Stamp;
 import dev.baton.bench.check.Violations;
@@ -15,8 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,13 @@ public final class Recorder {
   public final WaitMeter deliveryWaits;
   public final Latencies commitWaits = new Latencies();
   public final Latencies sendDelays = new Latencies();
+
+  /** From the time for which a message was scheduled to its delivery to a group that keeps up. */
+  public final Latencies lateness = new Latencies();
+
+  /** The latest time for which an acknowledged message is scheduled, distant ones apart. */
+  public final LongAccumulator lastDeliveryEpochMs = new LongAccumulator(Math::max, 0);
+
   public final LongAdder sent = new LongAdder();
   public final LongAdder probes = new LongAdder();
   public final LongAdder acknowledged = new LongAdder();
@@ -47,12 +56,14 @@ public final class Recorder {
   public final List<Topic> topics;
   public final List<PartitionLedger> partitions;
   private final Map<TopicPartition, PartitionLedger> byName = new HashMap<>();
+  private final Map<Count, LongAdder> counts = new ConcurrentHashMap<>();
 
-  /** Spreads the partitions evenly over the topics. */
-  public Recorder(List<String> topicNames, int partitionCount) {
+  /** Keeps the topics in the map's order. */
+  public Recorder(Map<String, Integer> partitionsByTopic) {
     List<Topic> made = new ArrayList<>();
-    for (String topic : topicNames) {
-      int count = Math.ceilDiv(partitionCount - byName.size(), topicNames.size() - made.size());
+    for (var entry : partitionsByTopic.entrySet()) {
+      String topic = entry.getKey();
+      int count = entry.getValue();
       List<PartitionLedger> ledgers = new ArrayList<>();
       for (int number = 0; number < count; number++) {
         var name = new TopicPartition(topic, number);
@@ -63,8 +74,19 @@ public final class Recorder {
     }
     topics = List.copyOf(made);
     partitions = Topic.partitionsOf(topics);
-    ackWaits = new WaitMeter(clock, partitionCount);
-    deliveryWaits = new WaitMeter(clock, partitionCount);
+    ackWaits = new WaitMeter(clock, partitions.size());
+    deliveryWaits = new WaitMeter(clock, partitions.size());
+  }
+
+  public void add(Count count, long amount) {
+    counts.computeIfAbsent(count, _ -> new LongAdder()).add(amount);
+  }
+
+  /** By {@link Count#key}. */
+  public Map<String, Long> counts() {
+    Map<String, Long> sums = new TreeMap<>();
+    counts.forEach((count, sum) -> sums.put(count.key, sum.sum()));
+    return sums;
   }
 
   /** Starts a thread whose crash fails the run. */
@@ -90,15 +112,48 @@ public final class Recorder {
     return Objects.requireNonNull(byName.get(name), () -> name + " is not part of this run");
   }
 
-  /** Returns the record's stamp, or null if it is damaged. */
-  @Nullable Stamp recordRead(
-      PartitionLedger partition, Reader reader, ConsumerRecord<byte[], byte[]> record) {
-    Stamp stamp = Payloads.read(record.key(), record.value());
-    partition.record(new Event.Read(reader, record.offset(), stamp));
-    return stamp;
+  /** A member of a group got a record. The stamp is null if the record is damaged. */
+  public void delivered(
+      PartitionLedger partition,
+      Group group,
+      Reader reader,
+      long offset,
+      @Nullable Stamp stamp,
+      long nowNanos) {
+    // What is read again after a rebalance was delivered already.
+    boolean timed = !group.lagging() && offset >= partition.readEnd(group.name());
+    partition.record(new Event.Read(reader, offset, stamp));
+    read.increment();
+    if (stamp == null || !timed) {
+      return;
+    }
+    if (!stamp.isScheduled()) {
+      deliveryWaits.record(partition.index(), stamp.dueNanos(), nowNanos - stamp.dueNanos());
+    } else if (clock.isTimed(stamp.dueNanos())) {
+      long lateMs = System.currentTimeMillis() - stamp.deliverAtEpochMs();
+      lateness.record(TimeUnit.MILLISECONDS.toNanos(lateMs));
+    }
   }
 
-  void error(String operation, Object subject, Throwable error) {
+  /** The application learnt how a commit went. */
+  public void committed(String group, long sentNanos, @Nullable Exception error) {
+    if (clock.isTimed(sentNanos)) {
+      commitWaits.record(error == null ? clock.nowNanos() - sentNanos : Latencies.INFINITE);
+    }
+    if (error != null) {
+      error("commit", group, error);
+    }
+  }
+
+  /** Forming the groups, in the warm-up, is the bench's own doing. */
+  public void rebalanced(Reader reader, String kind, int partitionCount) {
+    if (clock.isTimed(clock.nowNanos())) {
+      rebalances.add(
+          "rebalance: partitions " + kind, reader + ": " + partitionCount + " partitions");
+    }
+  }
+
+  public void error(String operation, Object subject, Throwable error) {
     String cause = error.getCause() == null ? "" : " (" + error.getCause() + ")";
     errors.add(
         operation + ": " + error.getClass().getSimpleName(),

@@ -2,7 +2,9 @@ package dev.baton.bench.client;
 
 import dev.baton.bench.check.Event;
 import dev.baton.bench.check.PartitionLedger;
+import dev.baton.bench.check.Payloads;
 import dev.baton.bench.check.Reader;
+import dev.baton.bench.check.Stamp;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -32,7 +34,10 @@ public final class Replay {
           Member.poll(consumer, Member.POLL, reader, recorder);
       for (TopicPartition name : records.partitions()) {
         PartitionLedger partition = recorder.partition(name);
-        records.records(name).forEach(record -> recorder.recordRead(partition, reader, record));
+        for (var record : records.records(name)) {
+          Stamp stamp = Payloads.read(record.key(), record.value());
+          partition.record(new Event.Read(reader, record.offset(), stamp));
+        }
       }
       recorder.readBack.add(records.count());
     }

@@ -1,20 +1,11 @@
 package dev.baton.bench.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.baton.bench.check.Event;
-import dev.baton.bench.check.PartitionLedger;
-import dev.baton.bench.check.Payloads;
-import dev.baton.bench.check.Stamp;
 import dev.baton.bench.client.Schedule.Send;
-import dev.baton.bench.timing.Latencies;
 import dev.baton.bench.timing.RunClock;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -68,55 +59,41 @@ public final class Sender {
         }
         Send send = schedule.nextSend();
         if (send != null) {
-          send(send, dueNanos);
+          Message message = Message.sent(send, id, dueNanos, recorder);
+          send(producer, send.partition().name(), message, schedule.delaysAny());
         }
         dueNanos += schedule.nextGapNanos();
       }
     }
   }
 
+  /**
+   * Sends a message and records its outcome.
+   *
+   * @param mayLackOffset the stock producer does not say whether a message shared its batch with a
+   *     scheduled one, so any message of a producer that schedules may get offset -1
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback gets the outcome.
-  private void send(Send send, long dueNanos) {
-    PartitionLedger partition = send.partition();
-    TopicPartition name = partition.name();
-    Stamp stamp = new Stamp(partition.index(), partition.nextMessage(), id, dueNanos);
-    byte[] key = send.key().getBytes(UTF_8);
-    byte[] value = Payloads.write(stamp, key, send.valueBytes(), ThreadLocalRandom.current());
-    recorder.sent.increment();
-    if (send.probe()) {
-      recorder.probes.increment();
-    }
-    if (clock.isTimed(dueNanos)) {
-      recorder.sendDelays.record(clock.nowNanos() - dueNanos);
-    }
+  static void send(
+      Producer<byte[], byte[]> producer,
+      TopicPartition to,
+      Message message,
+      boolean mayLackOffset) {
     try {
       producer.send(
-          new ProducerRecord<>(name.topic(), name.partition(), key, value),
+          new ProducerRecord<>(
+              to.topic(), to.partition(), message.key(), message.value(), message.headers()),
           (metadata, error) -> {
-            if (error == null) {
-              acknowledged(send, stamp, metadata);
+            if (error != null) {
+              message.failed(error);
+            } else if (message.stamp().isScheduled() || (mayLackOffset && !metadata.hasOffset())) {
+              message.accepted();
             } else {
-              failed(send, stamp, error);
+              message.acknowledged(metadata.offset());
             }
           });
     } catch (RuntimeException e) {
-      failed(send, stamp, e);
+      message.failed(e);
     }
-  }
-
-  private void acknowledged(Send send, Stamp stamp, RecordMetadata metadata) {
-    long dueNanos = stamp.dueNanos();
-    recorder.ackWaits.record(stamp.partition(), dueNanos, clock.nowNanos() - dueNanos);
-    send.partition().record(new Event.Acknowledged(stamp.message(), metadata.offset()));
-    recorder.acknowledged.increment();
-    if (!send.probe() && clock.isTimed(dueNanos)) {
-      recorder.achieved.increment();
-    }
-  }
-
-  private void failed(Send send, Stamp stamp, Exception error) {
-    recorder.ackWaits.record(stamp.partition(), stamp.dueNanos(), Latencies.INFINITE);
-    recorder.failed.increment();
-    recorder.error("send", send.partition().name(), error);
   }
 }

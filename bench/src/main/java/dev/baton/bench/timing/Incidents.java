@@ -9,7 +9,13 @@ import java.util.Map;
  */
 public final class Incidents {
   public record Incident(
-      String kind, boolean inWarmUp, long count, long firstAtEpochMs, String firstDetail) {}
+      String kind, boolean inWarmUp, long count, long firstAtEpochMs, String firstDetail) {
+    private Incident plus(Incident other) {
+      Incident first = other.firstAtEpochMs < firstAtEpochMs ? other : this;
+      return new Incident(
+          kind, inWarmUp, count + other.count, first.firstAtEpochMs, first.firstDetail);
+    }
+  }
 
   private record Key(String kind, boolean inWarmUp) {}
 
@@ -27,9 +33,14 @@ public final class Incidents {
     byKind.merge(
         new Key(kind, inWarmUp),
         new Incident(kind, inWarmUp, 1, clock.toEpochMs(now), detail),
-        (first, _) ->
-            new Incident(
-                kind, inWarmUp, first.count() + 1, first.firstAtEpochMs(), first.firstDetail()));
+        Incident::plus);
+  }
+
+  /** Joins the incidents of each kind, as seen by several processes. */
+  public static List<Incident> merge(List<Incident> seen) {
+    Map<Key, Incident> all = new LinkedHashMap<>();
+    seen.forEach(each -> all.merge(new Key(each.kind(), each.inWarmUp()), each, Incident::plus));
+    return List.copyOf(all.values());
   }
 
   public synchronized List<Incident> list() {

@@ -1,6 +1,10 @@
 package dev.baton.bench.timing;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.AtomicHistogram;
@@ -19,6 +23,9 @@ public final class Latencies {
   public record Summary(
       long count, double p50Ms, double p99Ms, double p999Ms, double maxMs, long over3s) {}
 
+  /** The whole distribution as text, for another process to merge. */
+  public record Encoded(String histogram, long over3s) {}
+
   private final Histogram micros = new AtomicHistogram(MAX_MICROS, 3);
   private final LongAdder overPromise = new LongAdder();
 
@@ -31,6 +38,25 @@ public final class Latencies {
     if (nanos > PROMISED.toNanos()) {
       overPromise.increment();
     }
+  }
+
+  public static Latencies merge(List<Encoded> parts) {
+    Latencies all = new Latencies();
+    for (Encoded part : parts) {
+      ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(part.histogram()));
+      all.micros.add(Histogram.decodeFromByteBuffer(bytes, MAX_MICROS));
+      all.overPromise.add(part.over3s());
+    }
+    return all;
+  }
+
+  public Encoded encode() {
+    Histogram copy = micros.copy();
+    ByteBuffer bytes = ByteBuffer.allocate(copy.getNeededByteBufferCapacity());
+    int length = copy.encodeIntoByteBuffer(bytes);
+    return new Encoded(
+        Base64.getEncoder().encodeToString(Arrays.copyOf(bytes.array(), length)),
+        overPromise.sum());
   }
 
   public Summary summary() {

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 /** What a consumer does reaches the checks and the meters. */
 @Timeout(30)
 class MemberTest {
-  private final Recorder recorder = new Recorder(List.of("t"), 1);
+  private final Recorder recorder = new Recorder(Map.of("t", 1));
   private final PartitionLedger partition = recorder.partitions.getFirst();
   private final Group group =
       new Group("g", recorder.topics, 1, GroupProtocol.CLASSIC, true, 1, false);
@@ -84,7 +84,7 @@ class MemberTest {
 
   /** Runs the member to its end, with one step in each poll after its first assignment. */
   private void run(Runnable... steps) throws InterruptedException {
-    Member member = new Member(group, 0, consumer, recorder);
+    Member member = new Member(group, 0, consumer, () -> 0, recorder);
     consumer.updateBeginningOffsets(Map.of(partition.name(), 0L));
     consumer.schedulePollTask(() -> consumer.rebalance(List.of(partition.name())));
     List.of(steps).forEach(consumer::schedulePollTask);

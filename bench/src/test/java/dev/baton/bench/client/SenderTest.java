@@ -8,6 +8,7 @@ import dev.baton.bench.timing.Latencies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 class SenderTest {
   private static final long GAP_NANOS = 1_000_000;
 
-  private final Recorder recorder = new Recorder(List.of("t"), 3);
+  private final Recorder recorder = new Recorder(Map.of("t", 3));
   private final StuckProducer producer = new StuckProducer();
 
   @Test
@@ -57,7 +58,7 @@ class SenderTest {
 
   @Test
   void onlyQuietPartitionsAreProbed() {
-    Probes probes = new Probes(recorder.partitions, 3, 24);
+    Probes probes = new Probes(recorder.partitions, 3, 32);
     List<Integer> probed = new ArrayList<>();
     for (int round = 0; round < 2; round++) {
       recorder.partitions.get(1).nextMessage();
@@ -78,7 +79,7 @@ class SenderTest {
   private void runWithStall(Duration stall) throws InterruptedException {
     recorder.clock.startTiming();
     Sender sender =
-        new Sender(0, producer, new Probes(recorder.partitions, 3 * GAP_NANOS, 24), recorder);
+        new Sender(0, producer, new Probes(recorder.partitions, 3 * GAP_NANOS, 32), recorder);
     Thread thread = sender.start();
     producer.entered.join();
     Thread.sleep(stall);

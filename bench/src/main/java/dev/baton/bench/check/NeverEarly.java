@@ -1,0 +1,20 @@
+package dev.baton.bench.check;
+
+import org.jspecify.annotations.Nullable;
+
+/** A scheduled message is not read before its time, by this machine's clock. */
+final class NeverEarly implements Check {
+  @Override
+  public @Nullable String inspect(Event event, History history) {
+    if (event instanceof Event.Read(Reader reader, long offset, var stamp)
+        && stamp != null
+        && stamp.isScheduled()) {
+      long earlyMs = stamp.deliverAtEpochMs() - System.currentTimeMillis();
+      if (earlyMs > 0) {
+        return "%s read message %d, at offset %d, %d ms before its time"
+            .formatted(reader, stamp.message(), offset, earlyMs);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.baton.bench.client;
+
+/** What only some runs have to tell. A report names those that are not zero. */
+public enum Count {
+  SCHEDULED("scheduled", "scheduled messages acknowledged"),
+  DISTANT("distant", "more, for a month ahead"),
+  BACKLOG_BYTES("backlogBytes", "bytes of backlog filled"),
+  BACKLOG_UNREAD("backlogUnread", "messages of the backlog unread when the load stopped"),
+  PROCESSES("processes", "processes of light clients"),
+  CPU_MS("cpuMs", "ms of CPU that they used while timed"),
+  CONNECTIONS("connections", "connections opened"),
+  METADATA_REQUESTS("metadataRequests", "metadata requests"),
+  REQUEST_TIMEOUTS("requestTimeouts", "connections dropped for a request's timeout"),
+  RETRIES("retries", "retries of batches"),
+  EPOCH_BUMPS("epochBumps", "producer epochs bumped"),
+  STORM_PRODUCERS("stormProducers", "producers cut off by storms"),
+  STORM_BATCHES("stormBatches", "batches unanswered when they were cut off"),
+  STORM_BATCHES_READ("stormBatchesRead", "of those read already, and so known to be stored"),
+  MEMBER_RESTARTS("memberRestarts", "members restarted by churn");
+
+  /** Its name in JSON. */
+  public final String key;
+
+  /** What follows the number in text. */
+  public final String label;
+
+  Count(String key, String label) {
+    this.key = key;
+    this.label = label;
+  }
+}

@@ -1,0 +1,293 @@
+package dev.baton.bench.light;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.bench.check.PartitionLedger;
+import dev.baton.bench.client.Count;
+import dev.baton.bench.client.Message;
+import dev.baton.bench.client.Schedule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** An idempotent producer, by the rules of the stock client's {@code Sender}. */
+final class LightProducer {
+  /** What all the producers of a process share. */
+  static final class Pool {
+    final Compression compression;
+    final long lingerNanos;
+
+    /** Of messages that are neither acknowledged nor failed. */
+    long bufferedBytes;
+
+    Pool(String compression, int lingerMs) {
+      this.compression = Compression.of(compression).build();
+      this.lingerNanos = TimeUnit.MILLISECONDS.toNanos(lingerMs);
+    }
+  }
+
+  private static final long DELIVERY_TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Stock.DELIVERY_TIMEOUT_MS);
+
+  final List<PartitionLedger> partitions;
+  private final int number;
+  private final Loop loop;
+  private final Pool pool;
+  private final Client client;
+  private final Map<PartitionLedger, Lane> lanes = new HashMap<>();
+  private final List<Lane> busy = new ArrayList<>();
+  private final Runnable pump = this::pump;
+  private boolean askingForId;
+  private long producerId = RecordBatch.NO_PRODUCER_ID;
+  private short producerEpoch;
+
+  LightProducer(int number, List<PartitionLedger> partitions, Loop loop, Pool pool) {
+    this.number = number;
+    this.partitions = partitions;
+    this.loop = loop;
+    this.pool = pool;
+    client = new Client(loop, partitions, Stock.PRODUCER_REQUESTS_IN_FLIGHT);
+    client.routes.all().forEach(route -> lanes.put(route.partition, new Lane(route)));
+  }
+
+  void start() {
+    client.start(pump);
+  }
+
+  boolean hasId() {
+    return producerId != RecordBatch.NO_PRODUCER_ID;
+  }
+
+  boolean isIdle() {
+    return busy.isEmpty();
+  }
+
+  void send(Schedule.Send send, long dueNanos) {
+    Batch batch = append(send, dueNanos);
+    if (batch.messages.size() == 1) {
+      loop.at(dueNanos + pool.lingerNanos, pump);
+    }
+  }
+
+  /** Sends a message without lingering, and ends its batch. */
+  void flush(Schedule.Send send) {
+    append(send, loop.nowNanos()).full = true;
+    pump();
+  }
+
+  void stopReading() {
+    client.connections().forEach(Connection::stopReading);
+  }
+
+  /** Loses every connection, and returns the batches whose answers were lost with them. */
+  List<Batch> cut() {
+    client.connections().forEach(Connection::drop);
+    return busy.stream().flatMap(lane -> lane.inFlight().stream()).toList();
+  }
+
+  /** Fails whatever is not yet acknowledged. */
+  void close() {
+    client.close();
+    while (!busy.isEmpty()) {
+      fail(requireNonNull(busy.getFirst().oldest()), new KafkaException("the bench gave up"));
+    }
+  }
+
+  private Batch append(Schedule.Send send, long dueNanos) {
+    Message message = Message.sent(send, number, dueNanos, loop.recorder);
+    Lane lane = requireNonNull(lanes.get(send.partition()));
+    if (lane.isEmpty()) {
+      busy.add(lane);
+    }
+    pool.bufferedBytes += Batch.sizeOf(message);
+    return lane.append(message);
+  }
+
+  private void pump() {
+    long nowNanos = loop.nowNanos();
+    expire(nowNanos);
+    if (!hasId()) {
+      askForId();
+      return;
+    }
+    for (Lane lane : busy) {
+      while (lane.next(nowNanos, producerEpoch) instanceof Batch batch
+          && (batch.attempts > 0
+              || batch.full
+              || nowNanos >= batch.createdAtNanos + pool.lingerNanos)
+          && client.leaderOf(lane.route) instanceof Connection leader) {
+        produce(leader, batch, nowNanos);
+      }
+    }
+  }
+
+  private void askForId() {
+    if (askingForId || client.routes.brokers().isEmpty()) {
+      return;
+    }
+    askingForId = true;
+    client.askAny(
+        new InitProducerIdRequestData()
+            .setTransactionalId(null)
+            .setTransactionTimeoutMs(Integer.MAX_VALUE),
+        InitProducerIdResponseData.class,
+        answer -> {
+          Errors error =
+              answer == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(answer.errorCode());
+          if (answer != null && error == Errors.NONE) {
+            producerId = answer.producerId();
+            producerEpoch = answer.producerEpoch();
+            pump();
+            return;
+          }
+          if (!Stock.isRetriable(error)) {
+            loop.recorder.error("producer id", "producer " + number, error.exception());
+          }
+          client.after(
+              Stock.RETRY_BACKOFF.backoff(0),
+              () -> {
+                askingForId = false;
+                pump();
+              });
+        });
+  }
+
+  /** One batch that is due takes along a batch of every other partition with the same leader. */
+  private void produce(Connection leader, Batch due, long nowNanos) {
+    List<Batch> batches = new ArrayList<>(List.of(due));
+    int bytes = due.bytes;
+    for (Lane lane : busy) {
+      if (lane != due.lane
+          && lane.route.leader == due.lane.route.leader
+          && lane.next(nowNanos, producerEpoch) instanceof Batch batch
+          && bytes + batch.bytes <= Stock.REQUEST_BYTES) {
+        batches.add(batch);
+        bytes += batch.bytes;
+      }
+    }
+    var request =
+        new ProduceRequestData().setAcks((short) -1).setTimeoutMs(Stock.REQUEST_TIMEOUT_MS);
+    for (Batch batch : batches) {
+      Route route = batch.lane.route;
+      batch.lane.sending(batch, producerEpoch);
+      var topic = request.topicData().find("", route.topicId);
+      if (topic == null) {
+        topic = new ProduceRequestData.TopicProduceData().setTopicId(route.topicId);
+        request.topicData().add(topic);
+      }
+      topic
+          .partitionData()
+          .add(
+              new ProduceRequestData.PartitionProduceData()
+                  .setIndex(route.name().partition())
+                  .setRecords(batch.encode(pool.compression, producerId)));
+    }
+    leader.send(request, ProduceResponseData.class, answer -> answered(batches, answer));
+  }
+
+  private void answered(List<Batch> batches, @Nullable ProduceResponseData answer) {
+    if (client.isClosed()) {
+      return;
+    }
+    if (answer == null) {
+      batches.forEach(this::retry);
+    } else {
+      answer
+          .nodeEndpoints()
+          .forEach(it -> client.routes.addBroker(it.nodeId(), it.host(), it.port()));
+      batches.forEach(batch -> complete(batch, outcomeOf(batch.lane.route, answer)));
+    }
+    client.changed();
+  }
+
+  private static ProduceResponseData.PartitionProduceResponse outcomeOf(
+      Route route, ProduceResponseData answer) {
+    for (var topic : answer.responses()) {
+      for (var outcome : topic.partitionResponses()) {
+        if (outcome.index() == route.name().partition() && topic.topicId().equals(route.topicId)) {
+          return outcome;
+        }
+      }
+    }
+    return new ProduceResponseData.PartitionProduceResponse()
+        .setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code())
+        .setErrorMessage("the answer left this partition out");
+  }
+
+  private void complete(Batch batch, ProduceResponseData.PartitionProduceResponse outcome) {
+    Errors error = Errors.forCode(outcome.errorCode());
+    if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
+      settle(batch, true);
+      batch.acknowledged(outcome.baseOffset());
+      return;
+    }
+    if (error.exception() instanceof InvalidMetadataException) {
+      var hint = outcome.currentLeader();
+      client.routes.hint(batch.lane.route, error, hint.leaderId(), hint.leaderEpoch());
+      client.refreshMetadata();
+    }
+    if (batch.lane.mustRestart(batch, error, outcome.logStartOffset())) {
+      bumpEpoch(batch.lane);
+    }
+    if (Stock.isRetriable(error)
+        || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+        || error == Errors.UNKNOWN_PRODUCER_ID) {
+      retry(batch);
+    } else {
+      fail(batch, error.exception(outcome.errorMessage()));
+    }
+  }
+
+  private void retry(Batch batch) {
+    loop.recorder.add(Count.RETRIES, 1);
+    batch.inFlight = false;
+    batch.retryAtNanos = loop.nanosIn(Stock.RETRY_BACKOFF.backoff(batch.attempts - 1L));
+    loop.at(batch.retryAtNanos, pump);
+  }
+
+  private void expire(long nowNanos) {
+    for (int n = busy.size() - 1; n >= 0; n--) {
+      Lane lane = busy.get(n);
+      while (lane.oldest() instanceof Batch batch
+          && !batch.inFlight
+          && nowNanos - batch.createdAtNanos > DELIVERY_TIMEOUT_NANOS) {
+        fail(batch, new TimeoutException("not acknowledged in " + batch.attempts + " attempts"));
+      }
+    }
+  }
+
+  /** A failed batch leaves a gap in the sequence, so the lane starts again in a new epoch. */
+  private void fail(Batch batch, Exception cause) {
+    settle(batch, false);
+    batch.messages.forEach(message -> message.failed(cause));
+    if (batch.attempts > 0 && !client.isClosed()) {
+      bumpEpoch(batch.lane);
+    }
+  }
+
+  private void bumpEpoch(Lane lane) {
+    loop.recorder.add(Count.EPOCH_BUMPS, 1);
+    lane.restart(++producerEpoch);
+  }
+
+  private void settle(Batch batch, boolean acknowledged) {
+    pool.bufferedBytes -= batch.bytes;
+    batch.lane.settled(batch, acknowledged);
+    if (batch.lane.isEmpty()) {
+      busy.remove(batch.lane);
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package dev.baton.bench.light;
+
+/** How far a member has got in a partition that it owns. */
+final class Position {
+  /** Until the group's commit has been fetched. */
+  static final long UNKNOWN = -1;
+
+  final Route route;
+  long next = UNKNOWN;
+  long committed = UNKNOWN;
+
+  Position(Route route) {
+    this.route = route;
+  }
+}
