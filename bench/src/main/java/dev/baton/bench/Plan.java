@@ -83,7 +83,7 @@ record Plan(String run, Load load) {
     } else {
       // The seed differs from part to part, so between them the witnesses have every kind.
       int kind = Math.floorMod(load.seed(), 4);
-      groups.add(group("witness", kind, witnessed(topics), spec.members(), false));
+      groups.add(group("witness", kind, witnessed(topics), 1, false));
     }
     for (int n = 0; n < spec.lagging(); n++) {
       groups.add(group("lagging" + n, spec.count() + n, live(topics), 1, true));

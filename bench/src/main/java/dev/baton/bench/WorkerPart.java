@@ -115,6 +115,10 @@ final class WorkerPart implements Part {
     String cause;
     try (BufferedReader replies = process.inputReader(UTF_8)) {
       for (String line; (line = replies.readLine()) != null; ) {
+        if (!line.startsWith("{")) {
+          System.err.println(line); // From the JVM or an agent, such as a thread dump.
+          continue;
+        }
         Worker.Reply reply = Worker.JSON.readValue(line, Worker.Reply.class);
         requireNonNull(pending.remove(reply.id())).complete(reply);
       }

@@ -68,7 +68,8 @@ final class Connection {
   boolean open() {
     if (socket == null && !isBackingOff()) {
       socket = new Socket();
-      socket.connect();
+      // Made now, it could reuse a closed socket's descriptor and get an event meant for that one.
+      loop.execute(socket::connect);
     }
     return ready;
   }
@@ -152,8 +153,8 @@ final class Connection {
     socket = null;
     ready = false;
     inFlight.clear();
-    if (closing != null) {
-      closing.channel().close();
+    if (closing != null && closing.channel != null) {
+      closing.channel.close();
     }
   }
 
@@ -201,6 +202,9 @@ final class Connection {
     }
 
     void connect() {
+      if (socket != this) {
+        return;
+      }
       ChannelFuture attempt = loop.connect(node, this);
       channel = attempt.channel();
       attempt.addListener(_ -> loop.execute(() -> connected(attempt.cause())));

@@ -73,9 +73,9 @@ final class Fetcher {
     }
     for (Position position : positions.values()) {
       Session session = sessions.computeIfAbsent(position.route.leader, Session::new);
-      if (position.next != Position.UNKNOWN
-          && !session.busy
-          && client.leaderOf(position.route) instanceof Connection leader) {
+      boolean wanted = position.next != Position.UNKNOWN && !session.busy;
+      Connection leader = wanted ? client.leaderOf(position.route) : null;
+      if (leader != null) {
         fetch(leader, session);
       }
     }

@@ -124,11 +124,15 @@ final class LightProducer {
       return;
     }
     for (Lane lane : busy) {
-      while (lane.next(nowNanos, producerEpoch) instanceof Batch batch
-          && (batch.attempts > 0
-              || batch.full
-              || nowNanos >= batch.createdAtNanos + pool.lingerNanos)
-          && client.leaderOf(lane.route) instanceof Connection leader) {
+      for (Batch batch; (batch = lane.next(nowNanos, producerEpoch)) != null; ) {
+        boolean lingers =
+            batch.attempts == 0
+                && !batch.full
+                && nowNanos < batch.createdAtNanos + pool.lingerNanos;
+        Connection leader = lingers ? null : client.leaderOf(lane.route);
+        if (leader == null) {
+          break;
+        }
         produce(leader, batch, nowNanos);
       }
     }
@@ -170,10 +174,9 @@ final class LightProducer {
     List<Batch> batches = new ArrayList<>(List.of(due));
     int bytes = due.bytes;
     for (Lane lane : busy) {
-      if (lane != due.lane
-          && lane.route.leader == due.lane.route.leader
-          && lane.next(nowNanos, producerEpoch) instanceof Batch batch
-          && bytes + batch.bytes <= Stock.REQUEST_BYTES) {
+      boolean along = lane != due.lane && lane.route.leader == due.lane.route.leader;
+      Batch batch = along ? lane.next(nowNanos, producerEpoch) : null;
+      if (batch != null && bytes + batch.bytes <= Stock.REQUEST_BYTES) {
         batches.add(batch);
         bytes += batch.bytes;
       }
@@ -261,7 +264,8 @@ final class LightProducer {
   private void expire(long nowNanos) {
     for (int n = busy.size() - 1; n >= 0; n--) {
       Lane lane = busy.get(n);
-      while (lane.oldest() instanceof Batch batch
+      Batch batch;
+      while ((batch = lane.oldest()) != null
           && !batch.inFlight
           && nowNanos - batch.createdAtNanos > DELIVERY_TIMEOUT_NANOS) {
         fail(batch, new TimeoutException("not acknowledged in " + batch.attempts + " attempts"));

@@ -40,7 +40,7 @@ class CompactRecordTest {
 
   @Property
   void aValueShowsAnyFlippedBit(
-      @ForAll long seed, @ForAll @IntRange(min = 24, max = 999) int size) {
+      @ForAll long seed, @ForAll @IntRange(min = Payloads.HEADER_BYTES, max = 999) int size) {
     SplittableRandom random = new SplittableRandom(seed);
     Stamp stamp = new Stamp(random.nextInt(), random.nextInt(), random.nextInt(), seed);
     byte[] key = {1, 2};
