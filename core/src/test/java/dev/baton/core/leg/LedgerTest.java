@@ -1,0 +1,175 @@
+package dev.baton.core.leg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.proto.NoOp;
+import dev.baton.core.proto.Seal;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.PartitionState;
+import dev.baton.core.testing.RandomLog;
+import dev.baton.core.testing.Samples;
+import dev.baton.core.testing.TestNode;
+import dev.baton.core.testing.TestRealm;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final int LENGTH = 80;
+
+  private final TestNode node = new TestRealm().start(1);
+  private final Ledger ledger = open(node, Samples.emptyPartition());
+
+  @Property(tries = 100)
+  void replayFromAnyCheckpointGivesTheLiveLedger(@ForAll Random random) {
+    var truth = new RandomLog(random, LENGTH);
+    TestNode liveNode = new TestRealm().start(1);
+    Ledger live = open(liveNode, Samples.emptyPartition());
+    live.checkpoint();
+    follow(truth, live, random);
+
+    List<JournalRecord> journal = liveNode.journal.records();
+    for (int first = 0; first < journal.size(); first++) {
+      if (journal.get(first).hasCheckpoint()) {
+        TestNode restarted = new TestRealm().start(1);
+        Ledger replayed = open(restarted, journal.get(first).getCheckpoint().getSnapshot());
+        journal.subList(first, journal.size()).forEach(replayed::replay);
+
+        assertThat(replayed.state().route()).isEqualTo(live.state().route());
+        assertThat(replayed.commitIndex()).isLessThanOrEqualTo(live.commitIndex());
+        // A commit point that changes no route is written only with the next entry.
+        replayed.commit(live.commitIndex(), Ledger.Outcomes.IGNORE);
+        assertThat(replayed.state().snapshot())
+            .isEqualTo(truth.snapshots.get((int) live.commitIndex()));
+        assertThat(tail(replayed)).isEqualTo(tail(live));
+        assertThat(replayed.term()).isEqualTo(live.term());
+        assertThat(replayed.mayVoteFor(Samples.member(3)))
+            .isEqualTo(live.mayVoteFor(Samples.member(3)));
+        if (first == 0) {
+          assertThat(restarted.store.batches(Samples.PARTITION))
+              .isEqualTo(liveNode.store.batches(Samples.PARTITION));
+        }
+      }
+    }
+  }
+
+  @Test
+  void storesThePartOfItsTailThatASnapshotVouchesFor() {
+    ledger.add(0, List.of(Samples.entry(1, "acknowledged"), Samples.entry(1, "overwritten")), 0);
+
+    ledger.install(
+        stateAfter(Samples.entry(1, "acknowledged"), Samples.entry(2, "b"), Samples.entry(2, "c")));
+
+    assertThat(node.store.batches(Samples.PARTITION).values())
+        .extracting(batch -> batch.getPayload().toStringUtf8())
+        .containsExactly("acknowledged");
+    assertThat(ledger.commitIndex()).isEqualTo(3);
+    assertThat(tail(ledger)).isEmpty();
+  }
+
+  @Test
+  void keepsATailThatReachesBeyondASnapshot() {
+    ledger.add(0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
+
+    ledger.install(stateAfter(Samples.entry(1, "a")));
+
+    assertThat(tail(ledger)).containsExactly(Samples.entry(1, "b"));
+  }
+
+  @Test
+  void aLateCopyOfEarlierEntriesDoesNotCutTheTail() {
+    ledger.add(0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
+    ledger.add(0, List.of(Samples.entry(1, "a")), 0);
+
+    assertThat(tail(ledger)).hasSize(2);
+    assertThat(node.journal.records()).hasSize(1);
+  }
+
+  @Test
+  void refusesEntriesThatLeaveAGapOrContradictItsLog() {
+    ledger.add(0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
+    ledger.commit(1, Ledger.Outcomes.IGNORE);
+    List<Entry> rival = List.of(Samples.entry(2, "rival"));
+
+    assertThat(ledger.continuesWith(3, new Ballot(1, 1), rival)).isFalse();
+    assertThat(ledger.continuesWith(2, new Ballot(1, 2), rival)).isFalse();
+    assertThat(ledger.continuesWith(0, Ballot.NONE, rival)).isFalse();
+    assertThat(ledger.continuesWith(1, new Ballot(1, 1), rival)).isTrue();
+  }
+
+  @Test
+  void votesOnceInATermAndForOneIncarnation() {
+    ledger.enterTerm(2, Samples.member(2));
+
+    assertThat(ledger.mayVoteFor(Samples.member(2))).isTrue();
+    assertThat(ledger.mayVoteFor(Samples.member(3))).isFalse();
+    assertThat(ledger.mayVoteFor(Samples.member(2).toBuilder().setIncarnation(9).build()))
+        .isFalse();
+    assertThatIllegalStateException().isThrownBy(() -> ledger.enterTerm(1, null));
+  }
+
+  @Test
+  void aCommittedSealDropsItsNoOpsAndStartsTheTermsAgain() {
+    Seal.Builder seal =
+        Seal.newBuilder().setNext(Samples.leg(2, Samples.CLUSTER, List.of(1, 2, 4)));
+    ledger.enterTerm(5, Samples.member(2));
+    ledger.add(
+        0,
+        List.of(
+            Entry.newBuilder().setLeg(1).setTerm(1).setSeal(seal).build(),
+            Entry.newBuilder().setLeg(1).setTerm(5).setNoOp(NoOp.getDefaultInstance()).build()),
+        0);
+
+    ledger.commit(2, Ledger.Outcomes.IGNORE);
+
+    assertThat(ledger.log().lastIndex()).isEqualTo(1);
+    assertThat(ledger.term()).isEqualTo(Ballot.FIRST_TERM);
+    assertThat(ledger.mayVoteFor(Samples.member(4))).isTrue();
+  }
+
+  /** Takes a follower's steps at random, with tails from leaders that are later deposed. */
+  private static void follow(RandomLog truth, Ledger live, Random random) {
+    int agreed = 0;
+    for (int step = random.nextInt(60); step > 0; step--) {
+      int ahead = Math.min(agreed + random.nextInt(8), LENGTH);
+      switch (random.nextInt(8)) {
+        case 0 -> live.checkpoint();
+        case 1 -> live.enterTerm(live.term() + 1, Samples.member(2 + random.nextInt(2)));
+        case 2 ->
+            live.add(agreed, List.of(Samples.entry(1_000 + step, "doomed")), live.commitIndex());
+        case 3 -> {
+          int index = Math.min((int) live.commitIndex() + 1 + random.nextInt(12), LENGTH);
+          live.install(truth.snapshots.get(index));
+          agreed = Math.max(agreed, index);
+        }
+        case 4, 5 ->
+            live.commit(random.nextLong(live.commitIndex(), agreed + 1), Ledger.Outcomes.IGNORE);
+        default -> {
+          live.add(agreed, truth.entries.subList(agreed, ahead), live.commitIndex());
+          agreed = ahead;
+        }
+      }
+    }
+  }
+
+  private static Ledger open(TestNode node, Snapshot snapshot) {
+    return new Ledger(node.host, new Log.Usage(), snapshot);
+  }
+
+  private static List<Entry> tail(Ledger ledger) {
+    return ledger.log().slice(ledger.commitIndex(), ledger.log().lastIndex(), Long.MAX_VALUE);
+  }
+
+  private static Snapshot stateAfter(Entry... entries) {
+    var state = new PartitionState(Samples.emptyPartition());
+    Stream.of(entries).forEach(entry -> state.apply(entry, Samples.NO_STORE));
+    return state.snapshot();
+  }
+}

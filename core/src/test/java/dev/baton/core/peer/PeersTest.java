@@ -1,0 +1,141 @@
+package dev.baton.core.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.testing.Samples;
+import dev.baton.core.testing.TestNode;
+import dev.baton.core.testing.TestRealm;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PeersTest {
+  private final TestRealm realm = new TestRealm();
+  private final TestNode one = realm.start(1);
+  private final TestNode two = realm.start(2);
+
+  @BeforeEach
+  void meet() {
+    realm.settle();
+    one.resets.clear();
+    two.resets.clear();
+  }
+
+  @Property
+  void messagesArriveInOrderAtMostOnceAndAnyLossResetsBothEnds(@ForAll Random random) {
+    var stormy = new TestRealm();
+    TestNode sender = stormy.start(1);
+    TestNode receiver = stormy.start(2);
+    stormy.settle();
+    sender.resets.clear();
+    receiver.resets.clear();
+    stormy.setWeather(
+        (_, _) ->
+            random.nextInt(20) > 0
+                ? List.of(1)
+                : random.ints(random.nextInt(3), 1, 300).boxed().toList());
+    for (int number = 0; number < 20; number++) {
+      sender.host.peers().send(2, numbered(number));
+      stormy.scheduler.runFor(random.nextInt(30));
+    }
+    stormy.setWeather(TestRealm.Weather.FAIR);
+    stormy.settle();
+
+    assertThat(numbers(receiver)).isSorted().doesNotHaveDuplicates();
+    if (numbers(receiver).size() < 20) {
+      assertThat(sender.resets).isNotEmpty();
+      assertThat(receiver.resets).isNotEmpty();
+    }
+    assertThat(sender.sees(2) && receiver.sees(1)).isTrue();
+  }
+
+  @Test
+  void aLossWithNothingAfterItIsFoundByAHeartbeatAndTheResetsEnd() {
+    realm.setWeather((from, _) -> from == 1 ? List.of() : List.of(1));
+    one.host.peers().send(2, numbered(1));
+    realm.scheduler.runFor(0);
+    realm.setWeather(TestRealm.Weather.FAIR);
+    realm.scheduler.runFor(10_000);
+
+    assertThat(one.resets).containsExactly(2);
+    assertThat(two.resets).containsExactly(1);
+  }
+
+  @Test
+  void duplicatesCauseNoReset() {
+    realm.setWeather((_, _) -> List.of(1, 1, 200));
+    one.host.peers().send(2, numbered(1));
+    realm.settle();
+
+    assertThat(numbers(two)).containsExactly(1L);
+    assertThat(two.resets).isEmpty();
+  }
+
+  @Test
+  void aRestartedNodeGetsNothingThatWasMeantForItsEarlierRun() {
+    TestNode restarted = realm.start(2);
+    one.host.peers().send(2, numbered(1));
+    realm.settle();
+    one.host.peers().send(two.host.self(), numbered(2));
+    one.host.peers().send(2, numbered(3));
+    realm.settle();
+
+    assertThat(numbers(restarted)).containsExactly(3L);
+    assertThat(one.resets).contains(2);
+    assertThat(one.host.directory().participant(2, Samples.PARTITION))
+        .isEqualTo(restarted.host.self());
+  }
+
+  @Test
+  void aOneWayCutTakesTheLinkDownAtBothEnds() {
+    realm.setWeather((from, _) -> from == 1 ? List.of() : List.of(1));
+    realm.settle();
+    assertThat(List.of(one.sees(2), two.sees(1))).containsOnly(false);
+
+    realm.setWeather(TestRealm.Weather.FAIR);
+    realm.settle();
+    assertThat(List.of(one.sees(2), two.sees(1))).containsOnly(true);
+  }
+
+  @Test
+  void aClosedConnectionIsActedOnAtOnceUnlessItWasAnEarlierRuns() {
+    one.host.peers().connectionLost(Samples.member(2));
+    assertThat(one.sees(2)).isTrue();
+
+    one.host.peers().connectionLost(two.host.self());
+    assertThat(one.sees(2)).isFalse();
+    assertThat(one.resets).containsExactly(2);
+  }
+
+  @Test
+  void nodesThatShareOnlyASeedAreIntroduced() {
+    TestNode three = realm.start(3);
+    realm.settle();
+
+    assertThat(List.of(two.sees(3), three.sees(2))).containsOnly(true);
+  }
+
+  @Test
+  void aNodeOfAnotherRealmIsIgnored() {
+    one.host.directory().setStanding(Standing.newBuilder().setRealmId(7));
+    two.host.directory().setStanding(Standing.newBuilder().setRealmId(8));
+    two.host.peers().send(1, numbered(1));
+    realm.settle();
+
+    assertThat(one.received).isEmpty();
+    assertThat(one.sees(2)).isFalse();
+  }
+
+  private static PeerMessage numbered(long number) {
+    return PeerMessage.newBuilder().setLeg(number).build();
+  }
+
+  private static List<Long> numbers(TestNode node) {
+    return node.received.stream().map(PeerMessage::getLeg).toList();
+  }
+}

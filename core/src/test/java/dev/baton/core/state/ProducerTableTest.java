@@ -1,0 +1,111 @@
+package dev.baton.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.Producer;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.testing.Samples;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+
+class ProducerTableTest {
+  private static final long PRODUCER = 7;
+
+  private ProducerTable table = new ProducerTable(List.of());
+  private long endOffset;
+
+  @Test
+  void aRetryOfTheLastFiveBatchesGetsItsOffsetEvenAfterASnapshot() {
+    for (int sequence = 0; sequence < 12; sequence += 2) {
+      assertThat(send(0, sequence, 2)).isEqualTo("stored");
+    }
+    DataState.Builder state = DataState.newBuilder();
+    table.writeTo(state);
+    table = new ProducerTable(state.getProducersList());
+
+    assertThat(send(0, 10, 2)).isEqualTo("already at 10");
+    assertThat(send(0, 2, 2)).isEqualTo("already at 2");
+    assertThat(send(0, 0, 2)).isEqualTo("OUT_OF_SEQUENCE");
+    assertThat(send(0, 12, 1)).isEqualTo("stored");
+  }
+
+  @Test
+  void aBatchOfAnotherSizeIsNotARetry() {
+    send(0, 0, 2);
+
+    assertThat(send(0, 0, 3)).isEqualTo("OUT_OF_SEQUENCE");
+    assertThat(send(0, 1, 1)).isEqualTo("OUT_OF_SEQUENCE");
+  }
+
+  @Test
+  void aBatchThatOvertakesWaitsForItsPredecessor() {
+    assertThat(send(0, 2, 1)).isEqualTo("SEQUENCE_GAP");
+    assertThat(send(0, 0, 1)).isEqualTo("stored");
+    assertThat(send(0, 2, 1)).isEqualTo("SEQUENCE_GAP");
+    assertThat(send(0, 1, 1)).isEqualTo("stored");
+    assertThat(send(0, 2, 1)).isEqualTo("stored");
+  }
+
+  @Test
+  void aNewEpochStartsAtZeroAndOnlyThenShutsOutTheOld() {
+    send(0, 0, 1);
+
+    assertThat(send(1, 1, 1)).isEqualTo("SEQUENCE_GAP");
+    assertThat(send(0, 1, 1)).isEqualTo("stored");
+    assertThat(send(1, 0, 1)).isEqualTo("stored");
+    assertThat(send(0, 2, 1)).isEqualTo("STALE_PRODUCER_EPOCH");
+  }
+
+  @Test
+  void sequencesWrapToZeroAsKafkasDo() {
+    int last = Integer.MAX_VALUE;
+    table =
+        new ProducerTable(
+            List.of(Producer.newBuilder().setId(PRODUCER).setNextSequence(last - 1).build()));
+
+    assertThat(send(0, 1, 1)).isEqualTo("SEQUENCE_GAP");
+    assertThat(send(0, last - 1, 3)).isEqualTo("stored");
+    assertThat(send(0, 1, 1)).isEqualTo("stored");
+    assertThat(send(0, last - 1, 3)).isEqualTo("already at 0");
+  }
+
+  @Property
+  void storesEachBatchOnceAndInOrderHoweverTheyArrive(
+      @ForAll @Size(max = 200) List<@IntRange(max = 9) Integer> arrivals) {
+    var subject = new ProducerTable(List.of());
+    int next = 0;
+    for (int batch : arrivals) {
+      Reply verdict = subject.admit(batch(0, batch * 3, 3), next);
+      assertThat(verdict == null).isEqualTo(batch == next);
+      if (verdict == null) {
+        next++;
+      } else if (Replies.isOk(verdict)) {
+        assertThat(verdict.getOffset()).isEqualTo(batch);
+      }
+    }
+  }
+
+  private String send(int epoch, int sequence, int count) {
+    Reply verdict = table.admit(batch(epoch, sequence, count), endOffset);
+    if (verdict == null) {
+      endOffset += count;
+      return "stored";
+    }
+    return Replies.isOk(verdict) ? "already at " + verdict.getOffset() : verdict.getStatus().name();
+  }
+
+  private static Records batch(int epoch, int sequence, int count) {
+    return Samples.records("", count)
+        .setProducerId(PRODUCER)
+        .setProducerEpoch(epoch)
+        .setFirstSequence(sequence)
+        .build();
+  }
+}

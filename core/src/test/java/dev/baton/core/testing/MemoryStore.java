@@ -1,0 +1,67 @@
+package dev.baton.core.testing;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.RecordStore;
+import dev.baton.core.proto.Batch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A store that can be written and inspected. Its asynchronous half is left to the simulator. */
+public final class MemoryStore implements RecordStore {
+  private final Map<PartitionId, NavigableMap<Long, Batch>> partitions = new HashMap<>();
+
+  /** By base offset. */
+  public NavigableMap<Long, Batch> batches(PartitionId partition) {
+    return partitions.computeIfAbsent(partition, _ -> new TreeMap<>());
+  }
+
+  @Override
+  public void add(PartitionId partition, Batch batch) {
+    batches(partition).putIfAbsent(batch.getBaseOffset(), batch);
+  }
+
+  @Override
+  public void remove(PartitionId partition, long fromOffset, long toOffset) {
+    batches(partition).subMap(fromOffset, toOffset).clear();
+  }
+
+  @Override
+  public long firstMissing(PartitionId partition, long offset) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void skipOlder(PartitionId partition, long offset, long timestamp, LongConsumer done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void digest(PartitionId partition, long fromOffset, long toOffset, LongConsumer done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void flush(Runnable done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void whenRoom(Runnable action) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void onDamage(Consumer<PartitionId> listener) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.baton.core.testing;
+
+import dev.baton.core.call.Calls;
+import dev.baton.core.leg.Host;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.Peers;
+import dev.baton.core.peer.RouteTable;
+import dev.baton.core.port.Network;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One run of a node that has real links and calls, and notes what its links tell it. */
+public final class TestNode implements Peers.Listener {
+  public final Host host;
+  public final Calls calls;
+  public final MemoryJournal journal;
+  public final MemoryStore store = new MemoryStore();
+  public final List<PeerMessage> received = new ArrayList<>();
+  public final List<Integer> resets = new ArrayList<>();
+
+  TestNode(Member self, NodeInfo info, List<String> seeds, Network network, Scheduler scheduler) {
+    var observer = new Observer() {};
+    var directory = new Directory(self, info, scheduler, observer);
+    directory.setStanding(Standing.newBuilder().setStage(Standing.Stage.SERVING));
+    var peers = new Peers(directory, seeds, network, scheduler, this);
+    journal = new MemoryJournal(scheduler, new ArrayList<>());
+    host =
+        new Host(
+            scheduler,
+            new SplittableRandom(self.getIncarnation()),
+            journal,
+            store,
+            observer,
+            directory,
+            peers,
+            new RouteTable(directory, peers, scheduler));
+    calls = new Calls(host);
+  }
+
+  public boolean sees(int node) {
+    return host.directory().isUp(node);
+  }
+
+  @Override
+  public void onMessage(Member from, PeerMessage message) {
+    received.add(message);
+    if (message.hasAnswer()) {
+      calls.onAnswer(from, message.getAnswer());
+    }
+  }
+
+  @Override
+  public void onReset(int node) {
+    resets.add(node);
+    calls.onReset(node);
+  }
+}
