@@ -98,11 +98,8 @@ final class Directory {
    * connection, and fails what it had in flight, so a busy one is spared for a while.
    */
   boolean shouldShed(PartitionId shard, boolean busy) {
-    Route route = broker.route(shard);
-    if (route == null
-        || route.getLeader() == broker.self().getId()
-        || !route.getOpen()
-        || servingLeader(shard) == null) {
+    Route route = routeElsewhere(shard);
+    if (route == null) {
       return false;
     }
     long nowMs = broker.scheduler().nowMs();
@@ -112,6 +109,14 @@ final class Directory {
       shedding.put(shard, current);
     }
     return !busy || nowMs - current.sinceMs() >= SHED_PATIENCE_MS;
+  }
+
+  /** The shard's route, if it leads to another node that is ready for clients. */
+  @Nullable Route routeElsewhere(PartitionId shard) {
+    Route route = broker.route(shard);
+    boolean elsewhere =
+        route != null && route.getOpen() && route.getLeader() != broker.self().getId();
+    return elsewhere && servingLeader(shard) != null ? route : null;
   }
 
   /** Whether the shard has left this node's cluster, which is about to be switched off. */

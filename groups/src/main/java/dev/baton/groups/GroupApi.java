@@ -52,8 +52,14 @@ public final class GroupApi {
    * @param host its IP address
    * @param connectionId random, and unique in the realm
    * @param connectedAtMs by the wall clock
+   * @param spared whether its heartbeats are forwarded for a while, as the caller has a better way
+   *     to shed it
    */
-  public record Client(String host, long connectionId, long connectedAtMs) {}
+  public record Client(String host, long connectionId, long connectedAtMs, boolean spared) {
+    public Client(String host, long connectionId, long connectedAtMs) {
+      this(host, connectionId, connectedAtMs, false);
+    }
+  }
 
   /** Spelled out, so that a newer Kafka library cannot advertise what nobody has looked at. */
   private static final Map<ApiKeys, Versions> SUPPORTED =
@@ -88,6 +94,11 @@ public final class GroupApi {
     return SUPPORTED;
   }
 
+  /** Whether another node coordinates the group, and is ready for its members. */
+  public boolean isServedElsewhere(String group) {
+    return directory.routeElsewhere(PartitionId.shardOf(group)) != null;
+  }
+
   /** Takes a request of a {@link #supported} key and version. A connection's come in order. */
   public void handle(
       Client client, RequestHeader header, ApiMessage request, Consumer<ApiMessage> done) {
@@ -97,7 +108,8 @@ public final class GroupApi {
       case FindCoordinatorRequestData find -> done.accept(directory.find(find, version));
       case JoinGroupRequestData join -> send(join.groupId(), call, done);
       case SyncGroupRequestData sync -> send(sync.groupId(), call, done);
-      case HeartbeatRequestData beat -> send(beat.groupId(), call, done);
+      case HeartbeatRequestData beat ->
+          lanes.send(PartitionId.shardOf(beat.groupId()), call, client.spared(), done);
       case LeaveGroupRequestData leave -> send(leave.groupId(), call, done);
       case ConsumerGroupHeartbeatRequestData beat -> send(beat.groupId(), call, done);
       case OffsetCommitRequestData commit -> send(commit.groupId(), call, done);
@@ -154,7 +166,7 @@ public final class GroupApi {
   }
 
   private void send(String group, ClientCall call, Consumer<ApiMessage> done) {
-    lanes.send(PartitionId.shardOf(group), call, done);
+    lanes.send(PartitionId.shardOf(group), call, /* spared= */ false, done);
   }
 
   private void list(ClientCall call, ListGroupsRequestData request, Consumer<ApiMessage> done) {
@@ -184,7 +196,10 @@ public final class GroupApi {
     parts.forEach(
         (shard, request) ->
             lanes.send(
-                shard, call.with(request), gather.part(part -> merge.accept(response, part))));
+                shard,
+                call.with(request),
+                /* spared= */ false,
+                gather.part(part -> merge.accept(response, part))));
     gather.then(() -> done.accept(response));
   }
 

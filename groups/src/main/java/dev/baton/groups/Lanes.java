@@ -41,7 +41,11 @@ final class Lanes {
 
   private record Key(long connection, PartitionId shard) {}
 
-  private record Job(ClientCall call, Consumer<ApiMessage> done) {}
+  private record Job(ClientCall call, boolean spared, Consumer<ApiMessage> done) {
+    Job(ClientCall call, Consumer<ApiMessage> done) {
+      this(call, false, done);
+    }
+  }
 
   private final Broker broker;
   private final Directory directory;
@@ -52,9 +56,10 @@ final class Lanes {
     this.directory = directory;
   }
 
-  void send(PartitionId shard, ClientCall call, Consumer<ApiMessage> done) {
+  /** A heartbeat that is {@code spared} is refused only once shedding has run out of patience. */
+  void send(PartitionId shard, ClientCall call, boolean spared, Consumer<ApiMessage> done) {
     var key = new Key(call.origin().getConnection(), shard);
-    var job = new Job(call, done);
+    var job = new Job(call, spared, done);
     Lane lane = busy.get(key);
     if (lane == null) {
       lane = new Lane(key);
@@ -75,7 +80,8 @@ final class Lanes {
 
     void start(Job first) {
       Job job = withFollowingCommits(first);
-      if (isPlainHeartbeat(job.call()) && directory.shouldShed(key.shard(), !waiting.isEmpty())) {
+      boolean inUse = job.spared() || !waiting.isEmpty();
+      if (isPlainHeartbeat(job.call()) && directory.shouldShed(key.shard(), inUse)) {
         finish(job, job.call().failure(Errors.NOT_COORDINATOR));
         return;
       }

@@ -48,7 +48,10 @@ public final class KafkaListener implements AutoCloseable {
       InetSocketAddress bind) {
     Invariants.check(!protocolLoop.inEventLoop(), "the listener starts off the protocol loop");
     Services services =
-        protocolLoop.submit(() -> new Services(broker)).syncUninterruptibly().resultNow();
+        protocolLoop
+            .submit(() -> new Services(new GuardedBroker(broker)))
+            .syncUninterruptibly()
+            .resultNow();
     var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
     ChannelFuture bound =
         new ServerBootstrap()

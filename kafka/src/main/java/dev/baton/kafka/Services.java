@@ -13,16 +13,14 @@ import dev.baton.kafka.produce.ProduceApi;
 import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.shedding.GroupTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Shedder;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
-import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Usage;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -115,17 +113,9 @@ final class Services implements AutoCloseable {
   }
 
   private void addGroupApis() {
-    var groups = new GroupApi(broker);
-    BiConsumer<Exchange, ApiMessage> serve =
-        (exchange, request) -> {
-          if (exchange.header().apiKey() != ApiKeys.FIND_COORDINATOR) {
-            Usage usage = exchange.client().usage();
-            usage.runsGroups = true;
-            usage.servedAtMs = broker.scheduler().nowMs();
-          }
-          groups.handle(exchange.client().identity(), exchange.header(), request, exchange::answer);
-        };
+    var groups = new GroupTraffic(broker, directory);
     GroupApi.supported()
-        .forEach((key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, serve)));
+        .forEach(
+            (key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, groups::serve)));
   }
 }

@@ -142,4 +142,15 @@ class ConnectionTest extends OnFakeRealm {
       assertThat(late.isClosedByBroker()).isTrue();
     }
   }
+
+  @Test
+  void aFailureInsideTheCoreHaltsTheNode() throws Exception {
+    var bug = new ArithmeticException("half way through a change");
+    realm.run(() -> realm.old.callFailure = bug);
+
+    client.send(produce(0, batch(1)), BY_NAME);
+
+    realm.await(() -> !realm.failures.isEmpty());
+    assertThat(realm.failures.removeFirst()).cause().isSameAs(bug);
+  }
 }

@@ -33,6 +33,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   int dependentClients = -1;
   int calls;
   Request lastRequest;
+  RuntimeException callFailure;
   int endOffsetLookups;
 
   /** Answers every call, unless it is OK. */
@@ -86,6 +87,9 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public Route route(PartitionId partition) {
     realm.checkLoop();
+    if (partition.topic() == PartitionId.GROUPS_TOPIC) {
+      return realm.shardRoute;
+    }
     FakeRealm.Log log = realm.logs.get(partition);
     return log == null ? null : log.route;
   }
@@ -110,6 +114,9 @@ final class FakeBroker implements Broker, Broker.Topics {
     realm.checkLoop();
     calls++;
     lastRequest = request;
+    if (callFailure != null) {
+      throw callFailure;
+    }
     Reply reply =
         callStatus == Status.OK ? realm.apply(partition, request) : Replies.of(callStatus);
     if (heldReplies == null) {

@@ -56,6 +56,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final Map<PartitionId, Log> logs = new HashMap<>();
   final FakeBroker old = new FakeBroker(this, 1, "old");
   final FakeBroker fresh = new FakeBroker(this, 2, "new");
+  Route shardRoute;
   long catalogVersion;
   long nextProducerId;
   private int nextTopic = PartitionId.FIRST_USER_TOPIC;
@@ -63,7 +64,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
   private final EventLoop loop;
   private final List<KafkaListener> listeners = new ArrayList<>();
-  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final long originNanos = System.nanoTime();
 
   FakeRealm() {
@@ -71,7 +72,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   }
 
   FakeRealm(boolean protocolLoopServesClients) {
-    loop = protocolLoopServesClients ? clientLoops.next() : new DefaultEventLoop();
+    loop = protocolLoopServesClients ? clientLoops.next() : new HaltingLoop();
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     for (FakeBroker broker : List.of(old, fresh)) {
       var listener =
@@ -139,6 +140,11 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   /** Hands the partition to the fresh node. */
   void move(String topic, int index) {
     reroute(topic, index, route -> route.setLeader(2).setLeg(legOn(2)).setLeaderEpoch(5));
+  }
+
+  /** Hands every group shard to the fresh node. */
+  void moveGroups() {
+    run(() -> shardRoute = Route.newBuilder().setLeader(2).setOpen(true).build());
   }
 
   void reroute(String topic, int index, UnaryOperator<Route.Builder> change) {
@@ -237,6 +243,14 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   public void soon(Runnable action) {
     checkLoop();
     loop.execute(() -> guard(action));
+  }
+
+  /** As on a node, whatever a task throws is a failure of the whole. */
+  private final class HaltingLoop extends DefaultEventLoop {
+    @Override
+    public void execute(Runnable task) {
+      super.execute(() -> guard(task));
+    }
   }
 
   private void guard(Runnable action) {

@@ -13,6 +13,7 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.proto.Status;
 import dev.baton.groups.TopicIds;
 import java.io.EOFException;
 import java.io.IOException;
@@ -23,9 +24,15 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -189,6 +196,59 @@ class SheddingTest extends OnFakeRealm {
               while (true) {
                 client.call(new ListOffsetsRequestData(), 1, ListOffsetsResponseData.class);
                 Thread.sleep(20);
+              }
+            })
+        .isInstanceOf(EOFException.class);
+  }
+
+  /** The fake coordinator is overloaded, which is beside the point: the commits are answered. */
+  @Test
+  void closesAClassicJavaMemberJustAfterACommitInsteadOfRefusingItsHeartbeat() throws Exception {
+    realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+    var java = HELLO.duplicate().setClientSoftwareName("apache-kafka-java");
+    client.call(java, 3, ApiVersionsResponseData.class);
+    realm.moveGroups();
+    try (var other = new RawClient(realm.old)) {
+      other.call(HELLO, 3, ApiVersionsResponseData.class);
+      other.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
+      assertThat(realm.get(() -> realm.old.calls)).as("refused on the spot").isZero();
+    }
+
+    client.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
+    assertThat(realm.get(() -> realm.old.calls)).as("forwarded").isOne();
+    Thread.sleep(2_000);
+    client.call(new OffsetCommitRequestData(), 8, OffsetCommitResponseData.class);
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void aClientThatIsSentToANewCoordinatorNoLongerCounts() throws Exception {
+    realm.run(() -> realm.old.vacating = true);
+    client.call(new FindCoordinatorRequestData(), 3, FindCoordinatorResponseData.class);
+    realm.await(() -> realm.old.dependentClients == 1);
+
+    realm.moveGroups();
+    var found = client.call(new FindCoordinatorRequestData(), 3, FindCoordinatorResponseData.class);
+
+    assertThat(found.nodeId()).isEqualTo(2);
+    realm.await(() -> realm.old.dependentClients == 0);
+  }
+
+  @Test
+  void dismissesAnUntoldClientThatAlwaysHasARequestInFlight() throws IOException {
+    client.call(HELLO, 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.vacating = true);
+    realm.move(TOPIC, 0);
+    realm.move(TOPIC, 1);
+    FetchRequestData poll = fetch(0).setMaxWaitMs(200);
+    poll.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(9);
+    client.send(poll, BY_NAME);
+
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                client.call(poll, BY_NAME, FetchResponseData.class);
               }
             })
         .isInstanceOf(EOFException.class);

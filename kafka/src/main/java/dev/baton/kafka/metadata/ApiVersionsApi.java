@@ -30,6 +30,7 @@ public final class ApiVersionsApi {
       return;
     }
     exchange.client().usage().namedItsSoftware = !request.clientSoftwareName().isEmpty();
+    exchange.client().usage().isJava = request.clientSoftwareName().equals("apache-kafka-java");
     apis.forEach((key, api) -> response.apiKeys().add(advertise(key, api)));
     exchange.answer(response);
   }

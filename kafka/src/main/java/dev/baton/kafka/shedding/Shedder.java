@@ -1,5 +1,7 @@
 package dev.baton.kafka.shedding;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.routing.Leaders;
@@ -7,6 +9,9 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.Limits;
 import dev.baton.kafka.wire.Usage;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Closes the connections of clients that belong elsewhere and cannot be told so in a response,
@@ -19,7 +24,7 @@ public final class Shedder implements AutoCloseable {
   /** In a wave of handoffs, a producer is made to reconnect at most this often. */
   private static final long MIN_CONNECTION_AGE_MS = 2_000;
 
-  /** How long a misdirected producer may stay too busy for a quiet close. */
+  /** How long a client that should leave may stay too busy for a quiet close. */
   private static final long PATIENCE_MS = 1_000;
 
   /**
@@ -37,10 +42,17 @@ public final class Shedder implements AutoCloseable {
   /** Longer than a heartbeat interval, so that a live member is sent on by an answer instead. */
   private static final long GROUP_STAY_MS = 6_000;
 
+  /** A member that commits is spared for 10 s, and sent on by the heartbeat after that. */
+  private static final long CLASSIC_MEMBER_STAY_MS = 17_000;
+
   private static final long DISMISSAL_SPREAD_MS = 1_000;
 
   /** A dismissed client has this long to refresh, before the node says that it is not needed. */
   private static final long REFRESH_MS = 1_000;
+
+  private static final long REPORT_MS = 10_000;
+  private static final int REPORTED_CLIENTS = 10;
+  private static final Logger LOG = LoggerFactory.getLogger(Shedder.class);
 
   private final Broker broker;
   private final Clients clients;
@@ -49,6 +61,7 @@ public final class Shedder implements AutoCloseable {
   private boolean vacating;
   private long lastLedAtMs = Usage.NEVER;
   private long lastDismissalMs = Usage.NEVER;
+  private long lastReportMs = Usage.NEVER;
 
   public Shedder(Broker broker, Clients clients, Leaders leaders) {
     this.broker = broker;
@@ -106,28 +119,45 @@ public final class Shedder implements AutoCloseable {
     if (leaders.leadsAnything()) {
       lastLedAtMs = nowMs;
     }
-    int dependents = 0;
-    for (Client client : clients.all()) {
-      Usage usage = client.usage();
-      boolean untold = usage.pastHandshake && !usage.toldOfNewBrokers;
-      if (untold || nowMs - usage.servedAtMs < ACTIVE_MS) {
-        dependents++;
-        if (lastLedAtMs < nowMs && hasOverstayed(client, nowMs - lastLedAtMs)) {
-          client.closeIfQuiet();
-          lastDismissalMs = nowMs;
-        }
-      }
+    List<Client> dependents =
+        clients.all().stream().filter(client -> isDependent(client.usage(), nowMs)).toList();
+    if (lastLedAtMs < nowMs) {
+      dependents.forEach(client -> dismissIfDue(client, nowMs));
+      report(dependents, nowMs);
     }
     boolean refreshing = nowMs - lastDismissalMs < REFRESH_MS;
-    broker.setDependentClients(refreshing ? Math.max(dependents, 1) : dependents);
+    broker.setDependentClients(Math.max(dependents.size(), refreshing ? 1 : 0));
+  }
+
+  private static boolean isDependent(Usage usage, long nowMs) {
+    return (usage.pastHandshake && !usage.toldOfNewBrokers) || nowMs - usage.servedAtMs < ACTIVE_MS;
   }
 
   /** Some never fall idle, yet get no answer that sends them on: a polling admin client is one. */
-  private static boolean hasOverstayed(Client client, long ledNothingForMs) {
+  private void dismissIfDue(Client client, long nowMs) {
     Usage usage = client.usage();
-    long allowedMs =
-        (usage.runsGroups ? GROUP_STAY_MS : STAY_MS) + client.jitterMs(DISMISSAL_SPREAD_MS);
-    return client.quietMs() >= allowedMs
-        || (usage.namedItsSoftware && Math.min(ledNothingForMs, client.ageMs()) >= allowedMs);
+    long jitterMs = client.jitterMs(DISMISSAL_SPREAD_MS);
+    long idleMs = (usage.runsGroups ? GROUP_STAY_MS : STAY_MS) + jitterMs;
+    long allowedMs = usage.isClassicMember ? CLASSIC_MEMBER_STAY_MS + jitterMs : idleMs;
+    long overdueMs = Math.min(nowMs - lastLedAtMs, client.ageMs()) - allowedMs;
+    if (usage.namedItsSoftware && overdueMs >= PATIENCE_MS) {
+      client.closeAfterAnswers();
+    } else if (client.quietMs() >= idleMs || (usage.namedItsSoftware && overdueMs >= 0)) {
+      client.closeIfQuiet();
+    } else {
+      return;
+    }
+    lastDismissalMs = nowMs;
+  }
+
+  private void report(List<Client> dependents, long nowMs) {
+    if (dependents.isEmpty() || nowMs - Math.max(lastLedAtMs, lastReportMs) < REPORT_MS) {
+      return;
+    }
+    lastReportMs = nowMs;
+    LOG.info(
+        "This node leads nothing, but {} client connections hold up its retirement, among them {}",
+        dependents.size(),
+        dependents.stream().limit(REPORTED_CLIENTS).map(Client::describe).collect(joining(", ")));
   }
 }

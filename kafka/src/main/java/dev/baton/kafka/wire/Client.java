@@ -3,10 +3,12 @@ package dev.baton.kafka.wire;
 import dev.baton.groups.GroupApi;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,7 @@ public final class Client {
   private boolean closed;
   private @Nullable List<Exchange> held;
   private @Nullable Resident resident;
+  private @Nullable RequestHeader lastRequest;
 
   Client(Clients clients, Connection connection, Lane toSocket, Lane fromSocket, String host) {
     this.clients = clients;
@@ -50,8 +53,17 @@ public final class Client {
     this.host = host;
   }
 
-  public GroupApi.Client identity() {
-    return new GroupApi.Client(host, id, connectedAtWallMs);
+  public GroupApi.Client identity(boolean spared) {
+    return new GroupApi.Client(host, id, connectedAtWallMs, spared);
+  }
+
+  /** For the log. The client's own id is cut short, and keeps only printable characters. */
+  public String describe() {
+    if (lastRequest == null) {
+      return "a client on " + host;
+    }
+    String name = Objects.requireNonNullElse(lastRequest.clientId(), "").replaceAll("[^ -~]", "?");
+    return "\"%.100s\" on %s (last request: %s)".formatted(name, host, lastRequest.apiKey().name);
   }
 
   public Usage usage() {
@@ -103,6 +115,7 @@ public final class Client {
     connectedAtWallMs = wallClockMs;
     connectedAtMs = clients.nowMs();
     lastBusyMs = connectedAtMs;
+    usage.commits.connected(connectedAtMs);
   }
 
   void closed() {
@@ -113,6 +126,7 @@ public final class Client {
   }
 
   void received(Exchange exchange) {
+    lastRequest = exchange.header();
     requestsSeen++;
     requestsInFlight++;
     ApiKeys key = exchange.header().apiKey();
@@ -162,6 +176,7 @@ public final class Client {
     try {
       exchange.work.run();
     } catch (IllegalStateException brokenInvariant) {
+      // All that is thrown through the core arrives as this, and halts the node.
       throw brokenInvariant;
     } catch (RuntimeException e) {
       failed(exchange, e);

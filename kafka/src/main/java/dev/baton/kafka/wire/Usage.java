@@ -11,7 +11,10 @@ public final class Usage {
   /** It gave its library's name in ApiVersions. */
   public boolean namedItsSoftware;
 
+  public boolean isJava;
   public boolean runsGroups;
+  public boolean isClassicMember;
+  public final CommitRhythm commits = new CommitRhythm();
 
   /**
    * It has been given, or sent to, another cluster's brokers since this node began to be vacated.

@@ -1,0 +1,96 @@
+package dev.baton.kafka.shedding;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.port.Scheduler;
+import dev.baton.groups.GroupApi;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Usage;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * Hands group requests to {@link GroupApi}, and picks the moment to shed a classic Java member.
+ *
+ * <p>That client drops its connection when a heartbeat is refused, and fails every asynchronous
+ * commit that it has sent since the heartbeat. The client times its heartbeats, and may send each
+ * one just before a commit. So its heartbeats are forwarded, and its connection is closed just
+ * after a commit's answer instead, which also makes it look its coordinator up.
+ */
+public final class GroupTraffic {
+  /** An application that is busy leaves the socket to a thread that looks every 100 ms. */
+  private static final long NOTICE_MS = 250;
+
+  private final Broker broker;
+  private final Scheduler scheduler;
+  private final Directory directory;
+  private final GroupApi groups;
+
+  public GroupTraffic(Broker broker, Directory directory) {
+    this.broker = broker;
+    this.scheduler = broker.scheduler();
+    this.directory = directory;
+    this.groups = new GroupApi(broker);
+  }
+
+  public void serve(Exchange exchange, ApiMessage request) {
+    Client client = exchange.client();
+    Usage usage = client.usage();
+    long nowMs = scheduler.nowMs();
+    record(usage, exchange, nowMs);
+    boolean spared = isClassicJavaMember(usage) && !usage.commits.hasStopped(nowMs);
+    groups.handle(
+        client.identity(spared),
+        exchange.header(),
+        request,
+        response -> {
+          exchange.answer(response);
+          if (request instanceof OffsetCommitRequestData commit) {
+            committed(client, commit.groupId());
+          } else if (response instanceof FindCoordinatorResponseData found) {
+            usage.toldOfNewBrokers |= broker.isVacating() && namesAnotherCluster(found);
+          }
+        });
+  }
+
+  private static void record(Usage usage, Exchange exchange, long nowMs) {
+    switch (exchange.header().apiKey()) {
+      case FIND_COORDINATOR -> {
+        return;
+      }
+      case OFFSET_COMMIT -> usage.commits.committed(nowMs);
+      case JOIN_GROUP, SYNC_GROUP, HEARTBEAT -> usage.isClassicMember = true;
+      default -> {}
+    }
+    usage.runsGroups = true;
+    usage.servedAtMs = nowMs;
+  }
+
+  private static boolean isClassicJavaMember(Usage usage) {
+    return usage.isClassicMember && usage.isJava;
+  }
+
+  private void committed(Client client, String group) {
+    Usage usage = client.usage();
+    if (isClassicJavaMember(usage)
+        && groups.isServedElsewhere(group)
+        && usage.commits.isClearFor(NOTICE_MS, scheduler.nowMs())) {
+      client.closeIfQuiet();
+    }
+  }
+
+  /** An admin client that is given a broker it does not know refreshes its metadata. */
+  private boolean namesAnotherCluster(FindCoordinatorResponseData found) {
+    return found.coordinators().isEmpty()
+        ? isInAnotherCluster(found.nodeId())
+        : found.coordinators().stream().anyMatch(each -> isInAnotherCluster(each.nodeId()));
+  }
+
+  private boolean isInAnotherCluster(int node) {
+    Endpoint endpoint = directory.serving().get(node);
+    return endpoint != null && !endpoint.cluster().equals(broker.self().getCluster());
+  }
+}

@@ -1,0 +1,34 @@
+package dev.baton.kafka.wire;
+
+/** When a connection's offset commits arrive, and so when the next one is not expected. */
+public final class CommitRhythm {
+  /** The time from one commit to the next is assumed to be no longer than this. */
+  private static final long LONGEST_GAP_MS = 6_000;
+
+  private long lastAtMs;
+  private long lastGapMs = LONGEST_GAP_MS;
+  private long shorterGapMs = LONGEST_GAP_MS;
+
+  /** A client may have committed elsewhere until the moment that it connected. */
+  void connected(long nowMs) {
+    lastAtMs = nowMs;
+  }
+
+  public void committed(long nowMs) {
+    long gapMs = Math.min(nowMs - lastAtMs, LONGEST_GAP_MS);
+    // A commit that was held up on its way makes one gap look long, but not two.
+    shorterGapMs = Math.min(gapMs, lastGapMs);
+    lastGapMs = gapMs;
+    lastAtMs = nowMs;
+  }
+
+  public boolean hasStopped(long nowMs) {
+    return nowMs - lastAtMs >= LONGEST_GAP_MS;
+  }
+
+  /** Whether the next commit is at least this far off, and further than the last one. */
+  public boolean isClearFor(long spanMs, long nowMs) {
+    long sinceMs = nowMs - lastAtMs;
+    return shorterGapMs - sinceMs >= Math.max(spanMs, sinceMs);
+  }
+}

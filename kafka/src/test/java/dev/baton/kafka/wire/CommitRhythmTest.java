@@ -1,0 +1,37 @@
+package dev.baton.kafka.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CommitRhythmTest {
+  private static CommitRhythm commitsAt(long... timesMs) {
+    var rhythm = new CommitRhythm();
+    rhythm.connected(0);
+    for (long timeMs : timesMs) {
+      rhythm.committed(timeMs);
+    }
+    return rhythm;
+  }
+
+  @Test
+  void isClearOnlyInTheFirstHalfOfAGap() {
+    CommitRhythm rhythm = commitsAt(1_000, 2_000);
+
+    assertThat(rhythm.isClearFor(250, 2_010)).isTrue();
+    assertThat(rhythm.isClearFor(250, 2_600)).isFalse();
+  }
+
+  @Test
+  void oneLateCommitDoesNotMakeAFastCommitterLookSlow() {
+    assertThat(commitsAt(50, 100, 1_100).isClearFor(250, 1_100)).isFalse();
+  }
+
+  @Test
+  void theDefaultAutoCommitHasNotStoppedBetweenCommits() {
+    CommitRhythm rhythm = commitsAt(5_000, 10_000);
+
+    assertThat(rhythm.hasStopped(15_100)).isFalse();
+    assertThat(rhythm.hasStopped(16_000)).isTrue();
+  }
+}
