@@ -53,8 +53,9 @@ class LedgerTest {
         assertThat(replayed.mayVoteFor(Samples.member(3)))
             .isEqualTo(live.mayVoteFor(Samples.member(3)));
         if (first == 0) {
-          assertThat(restarted.store.batches(Samples.PARTITION))
-              .isEqualTo(liveNode.store.batches(Samples.PARTITION));
+          long from = firstUnreleasedOffset(truth, live);
+          assertThat(restarted.store.batches(Samples.PARTITION).tailMap(from))
+              .isEqualTo(liveNode.store.batches(Samples.PARTITION).tailMap(from));
         }
       }
     }
@@ -157,6 +158,16 @@ class LedgerTest {
         }
       }
     }
+  }
+
+  /**
+   * A snapshot does not vouch for the legs before a released one, so a replay may leave a hole
+   * there. Every member of the released leg has shown that it holds those records.
+   */
+  private static long firstUnreleasedOffset(RandomLog truth, Ledger ledger) {
+    List<Snapshot.TermStart> terms = ledger.state().snapshot().getTermsList();
+    int index = terms.isEmpty() ? 0 : (int) terms.getFirst().getIndex() - 1;
+    return truth.snapshots.get(index).getData().getEndOffset();
   }
 
   private static Ledger open(TestNode node, Snapshot snapshot) {
