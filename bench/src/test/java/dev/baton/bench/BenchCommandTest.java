@@ -49,6 +49,12 @@ class BenchCommandTest {
     "--max-value-bytes, 100, the largest value must be from 200",
     "--compression, brotli, not brotli",
     "--group-protocol, eager, is not one of classic",
+    "--backlog, lots, is not a size",
+    "--part, 3/2, the part must be from 1 to 2",
+    "--scheduled-percent, 101, from 0 to 100 percent",
+    "--storm-at, 5s, a storm needs light producers",
+    "--dormant-groups, 5, needs --light",
+    "--commit, auto, only light clients",
     "--duration, soon, is not a time",
     "-X, auto.offset.reset=latest, must set auto.offset.reset itself",
   })
@@ -58,12 +64,13 @@ class BenchCommandTest {
         .hasMessageContaining(message);
   }
 
-  @Test
-  void aSilentBrokerIsNamed() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"--light=false", "--light"})
+  void aSilentBrokerIsNamed(String mode) throws IOException {
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       String address = "127.0.0.1:" + silent.getLocalPort();
 
-      assertThatThrownBy(() -> parse("--bootstrap", address, "--patience", "300ms").call())
+      assertThatThrownBy(() -> parse(mode, "--bootstrap", address, "--patience", "300ms").call())
           .isInstanceOf(BenchException.class)
           .hasMessageStartingWith("cannot start the load on " + address);
     }

@@ -1,12 +1,15 @@
 package dev.baton.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.baton.bench.client.Count;
 import dev.baton.bench.client.Recorder;
 import dev.baton.bench.timing.Latencies;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,33 @@ class ReportTest {
 
     assertThat(empty.failures(Limits.NONE))
         .containsExactly("no message was sent after the warm-up");
+  }
+
+  @Test
+  void partsMergeThroughJsonWithoutLoss() throws IOException {
+    Recorder other = new Recorder(Map.of("u", 1));
+    other.clock.startTiming();
+    other.ackWaits.record(0, other.clock.nowNanos(), Latencies.INFINITE);
+    other.violations.add("NoGaps", "u-0: a gap");
+    recorder.violations.add("NoGaps", "t-0: a gap");
+    other.add(Count.RETRIES, 2);
+    recorder.add(Count.RETRIES, 3);
+    Results first = results(recorder, new Share(0, 2), warmNanos + 2_000 * MS);
+    String json =
+        Worker.JSON.writeValueAsString(results(other, new Share(1, 2), other.clock.nowNanos()));
+    Results whole = Results.merge(List.of(first, Worker.JSON.readValue(json, Results.class)));
+    whole.requireWhole();
+    Report report = whole.report();
+
+    assertThat(report.ackWait().p50Ms()).isEqualTo(101);
+    assertThat(report.ackWait().maxMs()).isInfinite();
+    assertThat(report.latency().ack().count()).isEqualTo(201);
+    assertThat(report.latency().ack().maxMs()).isInfinite();
+    assertThat(report.counts()).isEqualTo(Map.of("retries", 5L));
+    assertThat(report.failures(Limits.NONE)).singleElement().asString().contains("broken 2 times");
+    assertThatThrownBy(first::requireWhole).hasMessageContaining("1 of 2");
+    assertThatThrownBy(Results.merge(List.of(first, first))::requireWhole)
+        .hasMessageContaining("twice");
   }
 
   private Report report() {
