@@ -42,9 +42,10 @@ public final class Realm {
   }
 
   /** Creates {@link #OLD} on segments and {@link #NEW} on packs. */
-  public void create(int oldNodes, int newNodes) throws IOException, InterruptedException {
-    up(OLD, oldNodes, List.of("--store", "segments"));
-    up(NEW, newNodes, List.of("--store", "packs", "--link", OLD));
+  public void create(int oldNodes, int newNodes, int zones)
+      throws IOException, InterruptedException {
+    up(OLD, oldNodes, List.of("--store", "segments", "--zones", zones));
+    up(NEW, newNodes, List.of("--store", "packs", "--zones", zones, "--link", OLD));
     secret = Files.readString(folder.resolve("secret"));
   }
 
@@ -138,7 +139,7 @@ public final class Realm {
     return node.folder().resolve("fail-next-fsync");
   }
 
-  private void up(String cluster, int size, List<String> options)
+  private void up(String cluster, int size, List<Object> options)
       throws IOException, InterruptedException {
     String listing =
         local("up", "--cluster", cluster, "--nodes", size, "--own-addresses", "--json", options);

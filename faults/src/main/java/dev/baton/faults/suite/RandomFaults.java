@@ -62,7 +62,12 @@ public final class RandomFaults {
       var dice = new SplittableRandom(seed);
       Storage storage = STORAGES.get(Math.floorMod(seed, STORAGES.size()));
       var setup =
-          new Setup(dice.nextInt(3, 5), dice.nextInt(3, 6), Load.small().withSeed(seed), storage);
+          new Setup(
+              dice.nextInt(3, 5),
+              dice.nextInt(3, 6),
+              dice.nextInt(3, 5),
+              Load.small().withSeed(seed),
+              storage);
       session.run("seed-" + seed, setup, seed, trial -> new RandomFaults(trial).play(each));
     }
   }

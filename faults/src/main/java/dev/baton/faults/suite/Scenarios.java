@@ -66,7 +66,7 @@ public final class Scenarios {
         new Scenario(
             "stay-down",
             "a node of each cluster dies in each phase, and the move ends without them",
-            SMALL.withNodes(4, 4),
+            SMALL.withNodes(4, 4).withZones(4),
             Scenarios::stayDown));
     all.add(
         new Scenario(
@@ -141,7 +141,7 @@ public final class Scenarios {
   private static Scenario blackout(String side, Aim aim) {
     return new Scenario(
         "blackout-" + side,
-        "kill every node of %s, with 3,000 partitions in mixed phases".formatted(aim),
+        "kill every node (%s), with 3,000 partitions in mixed phases".formatted(side),
         CROWDED,
         trial -> {
           trial.watch.sleep(Duration.ofSeconds(20));

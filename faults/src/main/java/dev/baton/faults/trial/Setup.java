@@ -3,8 +3,8 @@ package dev.baton.faults.trial;
 import dev.baton.bench.Load;
 
 /** The realm and the load of a trial. */
-public record Setup(int oldNodes, int newNodes, Load load, Storage storage) {
-  public static final Setup SMALL = new Setup(3, 3, Load.small(), Storage.DEFAULT);
+public record Setup(int oldNodes, int newNodes, int zones, Load load, Storage storage) {
+  public static final Setup SMALL = new Setup(3, 3, 3, Load.small(), Storage.DEFAULT);
 
   /** How the nodes keep their data. */
   public enum Storage {
@@ -18,23 +18,28 @@ public record Setup(int oldNodes, int newNodes, Load load, Storage storage) {
   }
 
   public Setup with(Storage storage) {
-    return new Setup(oldNodes, newNodes, load, storage);
+    return new Setup(oldNodes, newNodes, zones, load, storage);
   }
 
   public Setup with(Load load) {
-    return new Setup(oldNodes, newNodes, load, storage);
+    return new Setup(oldNodes, newNodes, zones, load, storage);
   }
 
   public Setup withNodes(int oldNodes, int newNodes) {
-    return new Setup(oldNodes, newNodes, load, storage);
+    return new Setup(oldNodes, newNodes, zones, load, storage);
+  }
+
+  public Setup withZones(int zones) {
+    return new Setup(oldNodes, newNodes, zones, load, storage);
   }
 
   @Override
   public String toString() {
-    return "%d + %d nodes, %s storage, %d partitions, %d messages a second"
+    return "%d + %d nodes in %d zones, %s storage, %d partitions, %d messages a second"
         .formatted(
             oldNodes,
             newNodes,
+            zones,
             storage,
             load.topics().partitions(),
             load.producers().messagesPerSecond());

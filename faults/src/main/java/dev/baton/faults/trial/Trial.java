@@ -153,7 +153,7 @@ public final class Trial {
   }
 
   private Bench begin() throws Exception {
-    realm.create(setup.oldNodes(), setup.newNodes());
+    realm.create(setup.oldNodes(), setup.newNodes(), setup.zones());
     if (setup.storage() != Storage.DEFAULT) {
       realm.kill(realm.nodes());
       for (Node node : realm.nodes()) {
