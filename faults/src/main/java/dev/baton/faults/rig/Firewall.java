@@ -3,12 +3,16 @@ package dev.baton.faults.rig;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Silently drops traffic between nodes. Clients and operators still reach every node. */
 public final class Firewall {
+  private static final Pattern MATCHED = Pattern.compile("counter packets [1-9]");
+
   private final String table;
   private boolean hasRules;
+  private boolean hasDropped;
 
   /** Its rules live in an nftables table of this name, and nowhere else. */
   public Firewall(String name) {
@@ -36,9 +40,15 @@ public final class Firewall {
 
   public void clear() throws IOException, InterruptedException {
     if (hasRules) {
+      hasDropped |= MATCHED.matcher(Shell.run("nft", "list table " + table)).find();
       Shell.run("nft", "delete table " + table);
       hasRules = false;
     }
+  }
+
+  /** Whether any cut that has been cleared met a packet. */
+  public boolean hasDropped() {
+    return hasDropped;
   }
 
   private void drop(String match) throws IOException, InterruptedException {
@@ -48,7 +58,7 @@ public final class Firewall {
             "; ",
             "add table " + table,
             "add chain " + table + " cuts { type filter hook input priority 0; }",
-            "add rule " + table + " cuts " + match + " drop"));
+            "add rule " + table + " cuts " + match + " counter drop"));
     hasRules = true;
   }
 

@@ -76,6 +76,9 @@ final class Damage {
       for (Path file : files) {
         Disks.flipBit(file, trial.random);
       }
+      if (files.isEmpty() && kind != FileKind.STORE) {
+        throw new Broken("node " + node + " has no file of the kind " + kind);
+      }
       trial.log.note("flipped a bit in each of %d files of %s".formatted(files.size(), node));
       if (kind == FileKind.STORE && !files.isEmpty()) {
         unfelt.remove(Fault.FLIP_STORE);

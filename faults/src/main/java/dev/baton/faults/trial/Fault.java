@@ -29,7 +29,14 @@ public enum Fault {
 
   /** Whether acknowledged data may vanish from the disk, which the fault bound limits. */
   public boolean damagesDisk() {
-    return compareTo(WIPE) >= 0;
+    return switch (this) {
+      case WIPE, RESTORE, FLIP_IDENTITY, FLIP_MANIFEST, FLIP_JOURNAL, FLIP_STORE -> true;
+      default -> false;
+    };
+  }
+
+  boolean isCut() {
+    return this == ISOLATE || this == MUTE || this == DEAFEN || this == UNPLUG;
   }
 
   void inject(Trial trial, List<Node> victims) throws Exception {

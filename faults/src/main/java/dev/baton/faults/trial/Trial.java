@@ -129,7 +129,7 @@ public final class Trial {
 
   /** Fails if every try of a fault met an idle node or an empty store, and so tested nothing. */
   public void requireFelt(Fault fault) {
-    if (!damage.wasFelt(fault)) {
+    if (!(fault.isCut() ? firewall.hasDropped() : damage.wasFelt(fault))) {
       throw new Broken(fault + " never took effect");
     }
   }
