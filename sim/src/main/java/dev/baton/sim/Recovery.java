@@ -44,12 +44,27 @@ final class Recovery {
     clients.partitions().forEach(partition -> scenario.write(partition, 1));
     demand("the move ends", this::unfinishedMove);
     demand("status is clean", this::problem);
+    demandDeliveries();
     clients.partitions().forEach(this::readBackFromEveryMember);
     for (Committer committer : committers) {
       if (clients.partitions().contains(committer.partition())) {
         scenario.insist("fetch a commit", committer::fetch, Committer.Result::isOk);
         scenario.insist("commit", committer::commit, Committer.Result::isOk);
       }
+    }
+  }
+
+  /** All that was due at the start, by the clock of whichever node leads, must be in the log. */
+  void demandDeliveries() {
+    long startMs = realm.timeline().nowMs();
+    for (PartitionId partition : clients.partitions()) {
+      demand(
+          "due messages are delivered",
+          () -> {
+            long waitedMs = realm.timeline().nowMs() - startMs;
+            long byMs = scenario.leader(partition).wallClockMs() - waitedMs;
+            return firstOf(scenario.checks().schedule.owed(partition, byMs));
+          });
     }
   }
 
@@ -72,16 +87,14 @@ final class Recovery {
     if (move == null) {
       return null;
     }
-    int unstarted = move.state().equals("cancelled") ? move.planned() : 0;
-    if (move.confirmed() && move.released() + unstarted == move.total()) {
-      return null;
-    }
     if (move.state().equals("paused")) {
       var admin = new MoveAdmin(clients);
       scenario.<Reply>ask(
           server, (via, next) -> admin.order(via, "resume move", Operator::resumeMove, next));
+      return move;
     }
-    return move;
+    int unstarted = move.state().equals("cancelled") ? move.planned() : 0;
+    return move.confirmed() && move.released() + unstarted == move.total() ? null : move;
   }
 
   /** Believes a clean status only if every node's routes bear it out. */
@@ -91,6 +104,12 @@ final class Recovery {
       if (status.unavailable() > 0 || status.degraded() > 0) {
         return "%s has %d unavailable and %d degraded, such as %s"
             .formatted(server, status.unavailable(), status.degraded(), firstOf(status.problems()));
+      }
+      for (RealmStatus.ClusterStatus cluster : status.clusters()) {
+        if (cluster.retired() != realm.isRetired(cluster.name())) {
+          return "%s and the nodes of %s disagree on its retirement"
+              .formatted(server, cluster.name());
+        }
       }
       for (PartitionId partition : realmPartitions()) {
         Route route = server.broker().route(partition);

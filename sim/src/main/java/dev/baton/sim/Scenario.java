@@ -22,6 +22,7 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Trace;
 import dev.baton.sim.world.Violation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,13 +44,14 @@ public final class Scenario {
   /** How long any one step may take. Failover needs about one second, and repair a few. */
   static final long STEP_LIMIT_MS = 30_000;
 
+  private static final long BEYOND_EVERY_DELAY_MS = Duration.ofDays(400).toMillis();
   private static final int READ_BYTES = 16 << 10;
 
   /** A request that is sent through some node, and always comes to an end. */
   public interface Errand<T> extends BiConsumer<Connection, Consumer<Optional<T>>> {}
 
   private final Realm realm;
-  private final Checks checks = new Checks();
+  private final Checks checks;
   private final Clients clients;
   private final Errands errands;
   private final Dice dice;
@@ -57,6 +59,7 @@ public final class Scenario {
   Scenario(Layout layout, Dice dice, Trace.@Nullable Log log) {
     this.dice = dice;
     realm = new Realm(layout, dice.fork(), log);
+    checks = new Checks(realm.timeline()::nowMs);
     checks.witnesses().forEach(realm::addWitness);
     clients = new Clients(realm, checks, dice.fork());
     errands = new Errands(clients);
@@ -109,6 +112,26 @@ public final class Scenario {
       producer.produce(1);
       drain(List.of(producer));
     }
+  }
+
+  /** Has a new producer schedule a message for each delay, until they are acknowledged. */
+  public void schedule(PartitionId partition, List<Long> delaysMs) {
+    var producer = new Producer(clients, partition);
+    producer.schedule(0, delaysMs);
+    drain(List.of(producer));
+  }
+
+  /** Sets every wall clock past all that is scheduled, and demands that all of it is delivered. */
+  public void skipAhead() {
+    realm.machines().forEach(machine -> machine.skewWallClock(BEYOND_EVERY_DELAY_MS));
+    for (PartitionId partition : clients.partitions()) {
+      if (!checks.schedule.owed(partition, Long.MAX_VALUE).isEmpty()) {
+        realm.trace().count("run: schedules that outlasted the faults");
+        // An overdue message makes the leader look at its clock, which saves idle simulated time.
+        schedule(partition, List.of(-BEYOND_EVERY_DELAY_MS));
+      }
+    }
+    new Recovery(this).demandDeliveries();
   }
 
   public void drain(List<Producer> producers) {

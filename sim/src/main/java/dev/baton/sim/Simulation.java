@@ -84,6 +84,7 @@ public final class Simulation {
     if (mayRetire && !realm.isRetired(NEW)) {
       retireTheOldCluster();
     }
+    scenario.skipAhead();
   }
 
   /** Partitions may stop for good, so nothing is demanded of them but that no check fails. */

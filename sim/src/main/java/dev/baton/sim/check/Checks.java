@@ -3,8 +3,11 @@ package dev.baton.sim.check;
 import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Status;
 import dev.baton.sim.world.Witness;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** All the invariants of one run. It hands each event to those that it bears on. */
 public final class Checks {
@@ -15,12 +18,28 @@ public final class Checks {
   public final CommitsAreLinearizable commits = new CommitsAreLinearizable();
   public final ProducerIdsNeverRepeat producerIds = new ProducerIdsNeverRepeat();
   public final AnsweredOnce answers = new AnsweredOnce();
+  public final AcknowledgedAppears schedule = new AcknowledgedAppears();
+  public final RetentionIsKept retention;
 
   private final OneDenseOrder order = new OneDenseOrder();
   private final SequenceOrder sequences = new SequenceOrder();
   private final RefusedMeansAbsent refusals = new RefusedMeansAbsent();
-  private final List<Witness> witnesses =
-      List.of(new OneEntryAtEachIndex(), new OneLeaderForEachTerm(), new NothingAfterTheSeal());
+  private final LookupsFindTheFirst lookups = new LookupsFindTheFirst(order);
+  private final NeverEarly timers = new NeverEarly();
+  private final List<Witness> witnesses;
+
+  public Checks(LongSupplier nowMs) {
+    retention = new RetentionIsKept(order, nowMs);
+    witnesses =
+        List.of(
+            new OneEntryAtEachIndex(),
+            new OneLeaderForEachTerm(),
+            new NothingAfterTheSeal(),
+            new ReleasedHistoryIsRight(),
+            new Stores(),
+            timers,
+            retention);
+  }
 
   /** The checks that listen to nodes, where the others listen to clients. */
   public List<Witness> witnesses() {
@@ -30,14 +49,25 @@ public final class Checks {
   public void sent(Sent batch) {
     order.sent(batch);
     deletions.sent(batch);
+    retention.sent(batch);
+  }
+
+  public void scheduled(Timed message) {
+    timers.scheduled(message);
+  }
+
+  public void acknowledged(Sent batch, List<Timed> scheduled, long offset) {
+    if (scheduled.isEmpty()) {
+      placed(batch, offset);
+    } else {
+      schedule.acknowledged(batch, scheduled, offset);
+    }
   }
 
   /** A batch was acknowledged, or read, at an offset. */
   public void placed(Sent batch, long offset) {
-    order.placed(batch, offset);
-    sequences.placed(batch, offset);
-    refusals.placed(batch);
-    deletions.placed(batch);
+    inLog(batch, offset);
+    timers.read(batch);
     ends.shown(batch.partition(), offset + batch.count());
   }
 
@@ -54,11 +84,45 @@ public final class Checks {
           placed(order.identify(partition, batch), batch.getBaseOffset());
           epochs.read(partition, batch);
         }
-        errors.startsAt(partition, reading.startOffset());
+        startsAt(partition, reading.startOffset());
         ends.shown(partition, reading.endOffset());
       }
-      case OFFSET_OUT_OF_RANGE -> errors.outOfRange(partition, offset);
+      // Readers never ask beyond an end that they were shown, so only a trim can make this true.
+      case OFFSET_OUT_OF_RANGE -> startsAt(partition, offset + 1);
       default -> errors.refused(partition, reading.status(), "a read from " + offset);
+    }
+  }
+
+  public void lookedUp(PartitionId partition, long timestamp, long endWhenAsked, Reading reading) {
+    List<Batch> found = reading.batches();
+    read(partition, found.isEmpty() ? 0 : found.getFirst().getBaseOffset(), reading);
+    if (reading.status() == Status.OK && !errors.isDoomed(partition)) {
+      lookups.answered(partition, timestamp, endWhenAsked, reading);
+    }
+  }
+
+  public void startsAt(PartitionId partition, long startOffset) {
+    if (!errors.isDoomed(partition)) {
+      retention.startsAt(partition, startOffset);
+    }
+  }
+
+  private void inLog(Sent batch, long offset) {
+    order.placed(batch, offset);
+    sequences.placed(batch, offset);
+    refusals.placed(batch);
+    deletions.placed(batch);
+  }
+
+  /** Only facts reach a store, so it shows the log whether or not a client reads it in time. */
+  private final class Stores implements Witness {
+    @Override
+    public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
+      Sent original = order.identify(key.owner(), batch);
+      if (key.equals(key.owner())) {
+        inLog(original, batch.getBaseOffset());
+        schedule.stored(original);
+      }
     }
   }
 }

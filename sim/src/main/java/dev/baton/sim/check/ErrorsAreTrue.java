@@ -3,19 +3,12 @@ package dev.baton.sim.check;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.world.Violation;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 
-/**
- * Answers that make a client skip, rewind or resend are given only when they are so. Nothing is
- * trimmed or deleted unless somebody asked for it.
- */
+/** Answers that make a client skip, rewind or resend are given only when they are so. */
 public final class ErrorsAreTrue {
   private final Set<Integer> doomedTopics = new HashSet<>();
-  private final Set<Integer> expiringTopics = new HashSet<>();
-  private final Map<PartitionId, Long> trims = new HashMap<>();
 
   public void deletionAsked(int topic) {
     doomedTopics.add(topic);
@@ -23,15 +16,6 @@ public final class ErrorsAreTrue {
 
   public boolean isDoomed(PartitionId partition) {
     return doomedTopics.contains(partition.topic());
-  }
-
-  public void trimAsked(PartitionId partition, long beforeOffset) {
-    trims.merge(partition, beforeOffset, Math::max);
-  }
-
-  /** With a short retention, any record may expire. */
-  public void retentionAsked(int topic) {
-    expiringTopics.add(topic);
   }
 
   /**
@@ -58,28 +42,5 @@ public final class ErrorsAreTrue {
         };
     Violation.unless(
         plausible, this, () -> "%s answered %s to %s".formatted(partition, status, request));
-  }
-
-  /** Readers never ask beyond an end that they were shown, so only a trim can make this true. */
-  public void outOfRange(PartitionId partition, long offset) {
-    Violation.unless(
-        offset < trimmed(partition) || isDoomed(partition),
-        this,
-        () -> "%s called offset %d out of range".formatted(partition, offset));
-  }
-
-  public void startsAt(PartitionId partition, long startOffset) {
-    Violation.unless(
-        startOffset <= trimmed(partition) || isDoomed(partition),
-        this,
-        () ->
-            "%s starts at %d, but was trimmed only to %d"
-                .formatted(partition, startOffset, trimmed(partition)));
-  }
-
-  private long trimmed(PartitionId partition) {
-    return expiringTopics.contains(partition.topic())
-        ? Long.MAX_VALUE
-        : trims.getOrDefault(partition, 0L);
   }
 }

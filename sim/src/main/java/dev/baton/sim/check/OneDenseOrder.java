@@ -3,16 +3,18 @@ package dev.baton.sim.check;
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
+import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.Trace;
 import dev.baton.sim.world.Violation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * All acknowledgements and reads agree on one order: one batch at each offset, one offset for each
- * batch, no gap within a read, and no batch that nobody sent.
+ * All stores, acknowledgements and reads agree on one order: one batch at each offset, one offset
+ * for each batch, no gap within a read, and no batch that nobody sent.
  */
 final class OneDenseOrder {
   private final Map<ByteString, Sent> sent = new HashMap<>();
@@ -32,7 +34,7 @@ final class OneDenseOrder {
           () -> "%s has %s at both %d and %d".formatted(batch.partition(), batch, known, offset));
       return;
     }
-    var log = logs.computeIfAbsent(batch.partition(), _ -> new TreeMap<>());
+    var log = log(batch.partition());
     var before = log.lowerEntry(offset + batch.count());
     if (before != null) {
       Violation.unless(
@@ -43,6 +45,16 @@ final class OneDenseOrder {
                   .formatted(batch.partition(), batch, offset, before.getValue(), before.getKey()));
     }
     log.put(offset, batch);
+  }
+
+  /** Every batch that the partition has ever held, by offset. */
+  NavigableMap<Long, Sent> log(PartitionId partition) {
+    return logs.computeIfAbsent(partition, _ -> new TreeMap<>());
+  }
+
+  long end(PartitionId partition) {
+    var last = log(partition).lastEntry();
+    return last == null ? 0 : last.getKey() + last.getValue().count();
   }
 
   /** Checks that the batches hold the offset and then follow one another. */
@@ -61,9 +73,10 @@ final class OneDenseOrder {
 
   /** Finds who sent a batch that was read. */
   Sent identify(PartitionId partition, Batch batch) {
-    Sent original = sent.get(batch.getPayload());
+    Sent original = sent.get(Garbling.original(batch));
     if (original == null
         || !original.partition().equals(partition)
+        || original.timestamp() != batch.getMaxTimestamp()
         || original.count() != batch.getCount()) {
       throw new Violation(
           "OneDenseOrder", "nobody sent {%s} to %s".formatted(Trace.text(batch), partition));

@@ -11,12 +11,24 @@ import dev.baton.core.model.PartitionId;
  * @param ordered whether the client is idempotent, and so was promised that order
  */
 public record Sent(
-    PartitionId partition, int writer, int serial, boolean ordered, int count, ByteString payload) {
+    PartitionId partition,
+    int writer,
+    int serial,
+    boolean ordered,
+    int count,
+    long timestamp,
+    ByteString payload) {
 
   public static Sent of(
-      PartitionId partition, int writer, int serial, boolean ordered, int count, int padding) {
+      PartitionId partition,
+      int writer,
+      int serial,
+      boolean ordered,
+      int count,
+      long timestamp,
+      int padding) {
     var payload = ByteString.copyFromUtf8(name(writer, serial) + ".".repeat(padding));
-    return new Sent(partition, writer, serial, ordered, count, payload);
+    return new Sent(partition, writer, serial, ordered, count, timestamp, payload);
   }
 
   private static String name(int writer, int serial) {

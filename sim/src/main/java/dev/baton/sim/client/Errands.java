@@ -35,7 +35,7 @@ public final class Errands {
         reply -> {
           if (Replies.isOk(reply)) {
             checks.ends.confirmed(partition, knownEnd, reply.getOffset());
-            checks.errors.startsAt(partition, reply.getStartOffset());
+            checks.startsAt(partition, reply.getStartOffset());
           } else {
             checks.errors.refused(partition, reply.getStatus(), "a barrier");
           }
@@ -63,30 +63,57 @@ public final class Errands {
         next);
   }
 
+  /** Asks for the first batch at or after a time. */
+  public void lookUp(
+      Connection through, PartitionId partition, long timestamp, Consumer<Optional<Reading>> next) {
+    long knownEnd = checks.ends.known(partition);
+    through.<Reading>ask(
+        new About(partition, "look up", timestamp),
+        (server, done) ->
+            through.ifKnown(
+                partition,
+                () -> server.broker().readByTime(partition, 0, timestamp, done),
+                status -> done.accept(new Reading(status, List.of(), 0, 0))),
+        reading -> {
+          if (!reading.batches().isEmpty()) {
+            clients.realm().trace().count("client: batches found by time");
+          }
+          checks.lookedUp(partition, timestamp, knownEnd, reading);
+        },
+        next);
+  }
+
   /** Sends one batch without idempotence, once. */
-  void writeOnce(Connection through, PartitionId partition, Consumer<Optional<Reply>> next) {
-    Sent batch = Batches.make(clients, partition, clients.nextSerial(), 0, false);
+  void writeOnce(
+      Connection through,
+      PartitionId partition,
+      boolean schedules,
+      Consumer<Optional<Reply>> next) {
+    var batches = new Batches(clients, partition, false);
+    Batches.Parcel parcel = schedules ? batches.withRandomDelays() : batches.plain();
+    Sent batch = parcel.batch();
     through.call(
         partition,
         new About(partition, "write once", batch),
-        Requests.write(Entry.newBuilder().setRecords(Batches.records(batch))),
+        Requests.write(Entry.newBuilder().setRecords(parcel.records())),
         reply -> {
           Status status = reply.getStatus();
           if (status == Status.OK) {
-            checks.placed(batch, reply.getOffset());
+            checks.acknowledged(batch, parcel.scheduled(), reply.getOffset());
             return;
           }
           checks.errors.refused(partition, status, batch);
           if (status == Status.NO_LEADER || status == Status.OVERLOADED) {
             checks.refused(batch);
+            parcel.scheduled().forEach(timed -> checks.refused(timed.message()));
           }
         },
         next);
   }
 
-  void trim(
+  public void trim(
       Connection through, PartitionId partition, long before, Consumer<Optional<Reply>> next) {
-    checks.errors.trimAsked(partition, before);
+    checks.retention.trimAsked(partition, before);
     through.call(
         partition,
         new About(partition, "trim", before),

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,15 @@ public final class Producer {
   private static final int MAX_IN_FLIGHT = 5;
 
   private static final class Flight {
+    final Batches.Parcel parcel;
     final Sent batch;
     final int epoch;
     final int firstSequence;
     boolean acknowledged;
 
-    Flight(Sent batch, int epoch, int firstSequence) {
-      this.batch = batch;
+    Flight(Batches.Parcel parcel, int epoch, int firstSequence) {
+      this.parcel = parcel;
+      batch = parcel.batch();
       this.epoch = epoch;
       this.firstSequence = firstSequence;
     }
@@ -41,29 +44,40 @@ public final class Producer {
   private final Clients clients;
   private final Checks checks;
   private final PartitionId partition;
-  private final int writer;
+  private final Batches batches;
   private final Deque<Flight> window = new ArrayDeque<>();
   private OptionalLong producerId = OptionalLong.empty();
   private @Nullable Connection connection;
   private boolean connecting;
   private int epoch;
   private int nextSequence;
-  private int nextSerial;
   private String lastFailure = "none";
 
   public Producer(Clients clients, PartitionId partition) {
     this.clients = clients;
     this.partition = partition;
     checks = clients.checks();
-    writer = clients.nextSerial();
+    batches = new Batches(clients, partition, true);
   }
 
   /** Sends new batches, as many of them as the window has room for. */
-  public void produce(int batches) {
-    for (int i = 0; i < batches && window.size() < MAX_IN_FLIGHT; i++) {
-      Sent batch = Batches.make(clients, partition, writer, nextSerial++, true);
-      var flight = new Flight(batch, epoch, nextSequence);
-      nextSequence += batch.count();
+  public void produce(int count) {
+    produce(count, batches::plain);
+  }
+
+  /** Sends one batch of some plain records, and a scheduled one for each delay. */
+  public void schedule(int immediate, List<Long> delaysMs) {
+    produce(1, () -> batches.make(immediate, delaysMs));
+  }
+
+  void scheduleAtRandom(int count) {
+    produce(count, batches::withRandomDelays);
+  }
+
+  private void produce(int count, Supplier<Batches.Parcel> parcels) {
+    for (int i = 0; i < count && window.size() < MAX_IN_FLIGHT; i++) {
+      var flight = new Flight(parcels.get(), epoch, nextSequence);
+      nextSequence += flight.parcel.count();
       window.add(flight);
       if (connection != null) {
         send(connection, flight);
@@ -128,7 +142,9 @@ public final class Producer {
 
   private void send(Connection through, Flight flight) {
     Records.Builder records =
-        Batches.records(flight.batch)
+        flight
+            .parcel
+            .records()
             .setProducerId(producerId.orElseThrow())
             .setProducerEpoch(flight.epoch)
             .setFirstSequence(flight.firstSequence);
@@ -146,9 +162,9 @@ public final class Producer {
     Status status = reply.getStatus();
     boolean current = flight.epoch == epoch;
     switch (status) {
-      case OK -> checks.placed(flight.batch, reply.getOffset());
+      case OK -> checks.acknowledged(flight.batch, flight.parcel.scheduled(), reply.getOffset());
       case SEQUENCE_GAP, OUT_OF_SEQUENCE -> {
-        boolean recent = nextSerial - flight.batch.serial() <= MAX_IN_FLIGHT;
+        boolean recent = batches.made() - flight.batch.serial() <= MAX_IN_FLIGHT;
         checks.errors.sequenceError(flight.batch, status, followsAnAck && recent && current);
       }
       case STALE_PRODUCER_EPOCH -> checks.errors.sequenceError(flight.batch, status, current);

@@ -55,8 +55,10 @@ public final class TopicAdmin {
       create(through, name, dice.between(1, MAX_PARTITIONS - 1), dice.pick(REPLICAS), next);
     } else if (draw < 0.4) {
       delete(through, topic, next);
-    } else if (draw < 0.55) {
-      shortenRetention(through, topic, next);
+    } else if (draw < 0.7) {
+      TopicSetting setting =
+          dice.nextBoolean() ? TopicSetting.RETENTION_MS : TopicSetting.RETENTION_BYTES;
+      limitRetention(through, topic, setting, dice.spread(100, 5_000), next);
     } else {
       int partitions = Math.min(topic.getFirstLegsCount() + 1, MAX_PARTITIONS);
       ask(
@@ -81,11 +83,14 @@ public final class TopicAdmin {
         next);
   }
 
-  private void shortenRetention(Connection through, Topic topic, Consumer<Optional<Reply>> next) {
-    checks.errors.retentionAsked(topic.getNumber());
-    TopicSetting setting =
-        dice.nextBoolean() ? TopicSetting.RETENTION_MS : TopicSetting.RETENTION_BYTES;
-    Map<String, String> set = Map.of(setting.key, Integer.toString(dice.spread(100, 5_000)));
+  public void limitRetention(
+      Connection through,
+      Topic topic,
+      TopicSetting setting,
+      long limit,
+      Consumer<Optional<Reply>> next) {
+    checks.retention.limitAsked(topic.getNumber(), setting, limit);
+    Map<String, String> set = Map.of(setting.key, Long.toString(limit));
     ask(
         through,
         "configure " + topic.getName() + " with " + set,

@@ -3,6 +3,7 @@ package dev.baton.sim.client;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Timeline;
@@ -27,6 +28,7 @@ public final class Workload {
   private final Dice dice;
   private final Errands errands;
   private final int paceMs;
+  private final double scheduledShare;
   private final Set<PartitionId> crowded = new HashSet<>();
   private final List<Producer> producers = new ArrayList<>();
   private final List<Committer> committers = new ArrayList<>();
@@ -38,6 +40,7 @@ public final class Workload {
     dice = clients.dice();
     errands = new Errands(clients);
     paceMs = dice.spread(40, 600);
+    scheduledShare = dice.chance(0.4) ? 0 : dice.spread(5, 60) / 100.0;
   }
 
   /** Starts producers, readers and committers. */
@@ -92,7 +95,13 @@ public final class Workload {
     }
     if (dice.chance(0.4)) {
       // This one outlives the topic, to see that a deleted one takes no writes.
-      loop(2 * paceMs, () -> running, (via, next) -> errands.writeOnce(via, partition, ok(next)));
+      loop(
+          2 * paceMs,
+          () -> running,
+          (via, next) -> errands.writeOnce(via, partition, dice.chance(scheduledShare), ok(next)));
+    }
+    if (dice.chance(0.4)) {
+      loop(2 * paceMs, wanted, (via, next) -> lookUpSomeTime(via, partition, next));
     }
     if (dice.chance(0.25)) {
       loop(10 * paceMs, wanted, (via, next) -> trimSome(via, partition, next));
@@ -118,7 +127,11 @@ public final class Workload {
           if (dice.chance(0.02)) {
             producer.bumpEpochIfDrained();
           }
-          producer.produce(dice.spread(1, 5));
+          if (dice.chance(scheduledShare)) {
+            producer.scheduleAtRandom(dice.spread(1, 3));
+          } else {
+            producer.produce(dice.spread(1, 5));
+          }
         });
     timeline.afterMs(
         lifetimeMs,
@@ -127,6 +140,18 @@ public final class Workload {
             addProducer(partition, wanted);
           }
         });
+  }
+
+  private void lookUpSomeTime(Connection via, PartitionId partition, Consumer<Boolean> next) {
+    long timestamp =
+        dice.chance(0.1)
+            ? Long.MAX_VALUE
+            : dice.nextLong(timeline.nowMs() + Batches.MAX_TIMESTAMP_LEAD_MS);
+    errands.lookUp(
+        via,
+        partition,
+        timestamp,
+        reading -> next.accept(reading.filter(it -> it.status() == Status.OK).isPresent()));
   }
 
   private void trimSome(Connection via, PartitionId partition, Consumer<Boolean> next) {

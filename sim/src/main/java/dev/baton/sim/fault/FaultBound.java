@@ -13,8 +13,8 @@ import java.util.Map;
 /**
  * Says which disks may lose their contents. A minority of each leg may, so each cluster of three or
  * more has one victim. It changes only after the realm has fully recovered, and never after a
- * flipped bit, which may still lie hidden. Beyond the bound any disk may be wiped, but none may be
- * restored or corrupted.
+ * flipped bit or a garbled record, which may still lie hidden. Beyond the bound any disk may be
+ * wiped, but none may be restored or corrupted.
  */
 public final class FaultBound {
   private static final int SMALLEST_CLUSTER_WITH_A_MINORITY = 3;
@@ -37,7 +37,8 @@ public final class FaultBound {
     for (String name : List.of(Layout.OLD, Layout.NEW)) {
       List<Machine> cluster = realm.cluster(name);
       if (cluster.size() >= SMALLEST_CLUSTER_WITH_A_MINORITY) {
-        var corrupt = cluster.stream().filter(machine -> machine.drive().isCorrupt()).findFirst();
+        var corrupt =
+            cluster.stream().filter(machine -> machine.drive().mayHideDamage()).findFirst();
         victims.add(corrupt.orElseGet(() -> dice.pick(cluster)));
       }
     }

@@ -57,6 +57,7 @@ final class Saboteur {
       case SLOW_DISK ->
           forAWhile(() -> target.drive().slowDown(dice.spread(5, 2_000)), target.drive()::heal);
       case FAILING_DISK -> failDisk(target);
+      case FULL_DISK -> fillDisk(target);
       case KILL -> forAWhile(target::kill, target::start);
       case POWER_LOSS -> forAWhile(target::powerOff, target::start);
       case LONG_OUTAGE -> longOutage(target);
@@ -65,6 +66,7 @@ final class Saboteur {
       case EMPTY_DISK -> among(bound.mayBeWiped(), target, it -> forAWhile(it::wipe, it::start));
       case OLD_DISK -> among(bound.mayBeAltered(), target, this::backUpOrRestore);
       case FLIPPED_BIT -> among(bound.mayBeAltered(), target, this::flipBits);
+      case GARBLED_RECORD -> among(bound.mayBeAltered(), target, Saboteur::garbleRecord);
     }
   }
 
@@ -115,11 +117,27 @@ final class Saboteur {
     } else {
       target.drive().failNextSync();
     }
+    mendDiskLater(target);
+  }
+
+  /** A supervisor tries to start the node once while the disk is still full. */
+  private void fillDisk(Machine target) {
+    target.drive().fill(dice.spread(1, 20_000));
+    later(target::start);
+    mendDiskLater(target);
+  }
+
+  private void mendDiskLater(Machine target) {
     later(
         () -> {
           target.drive().heal();
           target.start();
         });
+  }
+
+  /** Not a pending message: its leader would deliver it as it finds it, as guarantees.md says. */
+  private static void garbleRecord(Machine victim) {
+    victim.drive().garbleNext(key -> key.equals(key.owner()));
   }
 
   /** The node sleeps through its own deposal, and on waking hears only from clients. */

@@ -1,6 +1,10 @@
 package dev.baton.sim.world;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.MemoryDisk;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A machine's disk: what it holds, how slow it is, and what has been done to it. */
 public final class Drive {
@@ -12,6 +16,9 @@ public final class Drive {
   private int maxStallMs;
   private boolean failing;
   private boolean corrupt;
+  private long capacityBytes = Long.MAX_VALUE;
+  private @Nullable Predicate<PartitionId> garbleNext;
+  private boolean garbled;
 
   Drive(Realm realm, Dice dice, int node) {
     this.dice = dice;
@@ -40,8 +47,29 @@ public final class Drive {
     contents.failNextSync();
   }
 
-  /** Ends slowness and failures. Lost contents stay lost. */
+  /** Leaves only this much room, also for later processes, until the disk is healed. */
+  public void fill(int freeBytes) {
+    trace.headline("fill " + name + " but for " + freeBytes + " bytes");
+    failing = true;
+    capacityBytes = contents.usedBytes() + freeBytes;
+    contents.limitTo(capacityBytes);
+  }
+
+  /** Spoils the next batch to be stored under a matching key. See {@link Garbling}. */
+  public void garbleNext(Predicate<PartitionId> key) {
+    garbleNext = key;
+    garbled = true;
+  }
+
+  /** Whether any contents may be wrong without the node knowing it yet. */
+  public boolean mayHideDamage() {
+    return corrupt || garbled;
+  }
+
+  /** Ends slowness and failures, and makes room. Lost contents stay lost. */
   public void heal() {
+    capacityBytes = Long.MAX_VALUE;
+    contents.limitTo(capacityBytes);
     maxStallMs = 0;
     contents.heal();
   }
@@ -57,8 +85,15 @@ public final class Drive {
   }
 
   public void flipBit() {
+    flipBit(_ -> true);
+  }
+
+  /** Gives the path of the file that was hit, if any passed the filter. */
+  public Optional<String> flipBit(Predicate<String> pathFilter) {
     corrupt = true;
-    trace.headline("flip a bit of " + name + " in " + contents.flipBit(_ -> true).orElse("-"));
+    Optional<String> path = contents.flipBit(pathFilter);
+    trace.headline("flip a bit of " + name + " in " + path.orElse("-"));
+    return path;
   }
 
   void wipe() {
@@ -73,13 +108,27 @@ public final class Drive {
 
   /** The contents, for a process that starts now. Failures meant for its predecessor are over. */
   MemoryDisk mount() {
-    failing = false;
+    failing = isFull();
     contents.heal();
+    contents.limitTo(capacityBytes);
     return contents;
   }
 
   void losePower() {
     contents.crash();
+  }
+
+  boolean isFull() {
+    return capacityBytes != Long.MAX_VALUE;
+  }
+
+  boolean garblesNow(PartitionId key) {
+    if (garbleNext == null || !garbleNext.test(key)) {
+      return false;
+    }
+    garbleNext = null;
+    trace.headline("garble a batch of " + key + " on its way to " + name);
+    return true;
   }
 
   boolean isFailing() {

@@ -52,7 +52,7 @@ public final class Incarnation {
                 dice.fork(),
                 this::send,
                 storage.journal(),
-                storage.store(),
+                new TappedStore(storage.store(), realm, machine.drive(), member),
                 new Coordinators(),
                 new Reporter()));
   }
@@ -181,6 +181,9 @@ public final class Incarnation {
       trace.count(event.name());
       trace.note(id(), partition, event::name);
       realm.witnesses().forEach(witness -> witness.on(member, event, partition));
+      if (event == Event.DELIVERED) {
+        realm.witnesses().forEach(it -> it.firing(member, partition, machine.wallClockMs()));
+      }
     }
 
     @Override
@@ -214,7 +217,7 @@ public final class Incarnation {
 
     @Override
     public void refused(String reason) {
-      if (!realm.wasAskedToRetire(machine.cluster())) {
+      if (!realm.wasAskedToRetire(machine.cluster()) || !reason.contains("is retired")) {
         throw new Violation("NoRefusalToServe", machine + " gave up: " + reason);
       }
       realm.retired(machine.cluster());

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's host: a disk, a wall clock, and at most one process. Any verb is safe at any time. */
 public final class Machine {
-  private static final long EPOCH_MS = 1_800_000_000_000L;
-
   /** Ids are random, as in production, but short enough to read in a trace. */
   private static final int MAX_INCARNATION = 99_999;
 
@@ -68,6 +66,10 @@ public final class Machine {
     try {
       process = Incarnation.recover(realm, this, dice.fork(), incarnation);
     } catch (IOException e) {
+      if (drive.isFull()) {
+        realm.trace().count("disk: too full to start");
+        return;
+      }
       if (!drive.isCorrupt()) {
         throw new Violation("NoException", this + " cannot start on a sound disk: " + e, e);
       }
@@ -127,6 +129,7 @@ public final class Machine {
   public void skewWallClock(long skewMs) {
     realm.trace().headline("set the wall clock of " + this + " off by " + skewMs + " ms");
     clockSkewMs = skewMs;
+    realm.witnesses().forEach(witness -> witness.clockSet(skewMs));
   }
 
   @Override
@@ -147,7 +150,7 @@ public final class Machine {
   }
 
   public long wallClockMs() {
-    return EPOCH_MS + clockSkewMs + realm.timeline().nowMs();
+    return realm.wallClockMs() + clockSkewMs;
   }
 
   void receive(Envelope envelope) {

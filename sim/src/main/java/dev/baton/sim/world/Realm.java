@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Realm {
   private static final int FIRST_OLD_NODE = 1;
   private static final int FIRST_NEW_NODE = 11;
+  private static final long EPOCH_MS = 1_800_000_000_000L;
   private static final int MAX_SEEDS = 3;
   private static final long POLL_MS = 100;
   private static final long BOOT_LIMIT_MS = 20_000;
@@ -51,6 +52,11 @@ public final class Realm {
 
   public Timeline timeline() {
     return timeline;
+  }
+
+  /** The true time, which clients know. A machine's wall clock may be off. */
+  public long wallClockMs() {
+    return EPOCH_MS + timeline.nowMs();
   }
 
   public Trace trace() {

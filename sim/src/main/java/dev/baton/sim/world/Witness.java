@@ -2,6 +2,7 @@ package dev.baton.sim.world;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
@@ -11,6 +12,16 @@ public interface Witness {
   default void applied(Member by, PartitionId partition, long index, Entry entry) {}
 
   default void leading(Member leader, PartitionId partition, long leg, long term) {}
+
+  /** A leader is about to deliver scheduled messages. */
+  default void firing(Member leader, PartitionId partition, long wallClockMs) {}
+
+  /** The core has given its store a batch of a partition or a lane, which it may have had. */
+  default void stored(Member by, PartitionId key, Batch batch, boolean isNew) {}
+
+  default void removed(Member by, PartitionId key, long fromOffset, long toOffset) {}
+
+  default void clockSet(long skewMs) {}
 
   default void sent(Envelope envelope) {}
 

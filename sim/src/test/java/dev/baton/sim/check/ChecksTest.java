@@ -1,17 +1,23 @@
 package dev.baton.sim.check;
 
 import static dev.baton.sim.check.CommitsAreLinearizable.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Release;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.check.CommitsAreLinearizable.Register;
+import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.Violation;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -24,7 +30,8 @@ class ChecksTest {
   private static final Member NODE = Member.newBuilder().setNode(1).setIncarnation(1).build();
   private static final Member RESTARTED = NODE.toBuilder().setIncarnation(2).build();
 
-  private final Checks checks = new Checks();
+  private long nowMs;
+  private final Checks checks = new Checks(() -> nowMs);
 
   @Test
   void twoEntriesAtOneIndex() {
@@ -70,7 +77,7 @@ class ChecksTest {
 
   @Test
   void aBatchThatNobodySent() {
-    Sent unsent = Sent.of(PARTITION, 1, 0, true, 2, 0);
+    Sent unsent = Sent.of(PARTITION, 1, 0, true, 2, 0, 1);
     assertBreaks("OneDenseOrder", () -> read(0, stored(unsent, 0, 0)));
   }
 
@@ -82,7 +89,7 @@ class ChecksTest {
 
   @Test
   void aRefusedBatchThatAppears() {
-    Sent batch = Sent.of(PARTITION, 1, 0, false, 2, 0);
+    Sent batch = Sent.of(PARTITION, 1, 0, false, 2, 0, 1);
     checks.refused(batch);
     assertBreaks("RefusedMeansAbsent", () -> checks.placed(batch, 0));
   }
@@ -110,10 +117,74 @@ class ChecksTest {
 
   @Test
   void outOfRangeAboveTheTrim() {
-    checks.errors.trimAsked(PARTITION, 5);
-    checks.errors.outOfRange(PARTITION, 4);
-    assertBreaks("ErrorsAreTrue", () -> checks.errors.outOfRange(PARTITION, 5));
-    assertBreaks("ErrorsAreTrue", () -> checks.errors.startsAt(PARTITION, 6));
+    var outOfRange = new Reading(Status.OFFSET_OUT_OF_RANGE, List.of(), 0, 0);
+    checks.placed(send(0), 4);
+    checks.retention.trimAsked(PARTITION, 5);
+    checks.read(PARTITION, 4, outOfRange);
+    assertBreaks("RetentionIsKept", () -> checks.read(PARTITION, 5, outOfRange));
+    assertBreaks("RetentionIsKept", () -> checks.startsAt(PARTITION, 6));
+  }
+
+  @Test
+  void aBatchThatExpiresTooYoung() {
+    checks.retention.limitAsked(PARTITION.topic(), TopicSetting.RETENTION_MS, 100);
+    checks.placed(send(0), 0);
+    nowMs++;
+    checks.placed(send(1), 2);
+    nowMs += 99;
+    checks.startsAt(PARTITION, 2);
+    assertBreaks("RetentionIsKept", () -> checks.startsAt(PARTITION, 4));
+  }
+
+  @Test
+  void aTrimThatLeavesTooFewBytes() {
+    checks.retention.limitAsked(PARTITION.topic(), TopicSetting.RETENTION_BYTES, 1);
+    checks.placed(send(0), 0);
+    checks.placed(send(1), 2);
+    checks.startsAt(PARTITION, 2);
+    assertBreaks("RetentionIsKept", () -> checks.startsAt(PARTITION, 4));
+  }
+
+  @Test
+  void aLookupThatPassesOverABatch() {
+    Batch first = stored(send(0), 0, 0);
+    var second = new Reading(Status.OK, List.of(stored(send(1), 2, 0)), 0, 4);
+    checks.lookedUp(PARTITION, 0, 4, new Reading(Status.OK, List.of(first), 0, 4));
+    assertBreaks("LookupsFindTheFirst", () -> checks.lookedUp(PARTITION, 0, 4, second));
+  }
+
+  @Test
+  void aMessageDeliveredEarlyOrByAFalseClock() {
+    Sent message = send(0);
+    checks.scheduled(new Timed(message, 100));
+    assertBreaks("NeverEarly", () -> read(0, stored(message, 0, 0)));
+    lead(NODE, 0);
+    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 99));
+    assertBreaks("NeverEarly", () -> apply(1, deliver(message, 99)));
+    assertBreaks("NeverEarly", () -> apply(2, deliver(message, 100)));
+    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 100));
+    apply(3, deliver(message, 100));
+  }
+
+  @Test
+  void aMixedBatchAcknowledgedWithoutItsPlainRecords() {
+    Sent rest = send(0);
+    var timed = List.of(new Timed(send(1), 100));
+    assertBreaks("AcknowledgedAppears", () -> checks.acknowledged(rest, timed, -1));
+    store(stored(rest, 0, 0));
+    checks.acknowledged(rest, timed, -1);
+    assertThat(checks.schedule.owed(PARTITION, 100)).isEqualTo(timed);
+  }
+
+  @Test
+  void aReleaseWhileAMemberHoldsAGarbledBatch() {
+    lead(NODE.toBuilder().setNode(2).build(), 1);
+    store(Garbling.garble(stored(send(0), 0, 0)));
+    Leg next = Leg.newBuilder().setNumber(2).addMembers(NODE).build();
+    apply(1, Entry.newBuilder().setLeg(1).setSeal(Seal.newBuilder().setNext(next)));
+    assertBreaks(
+        "ReleasedHistoryIsRight",
+        () -> apply(2, Entry.newBuilder().setLeg(2).setRelease(Release.getDefaultInstance())));
   }
 
   @Test
@@ -155,6 +226,17 @@ class ChecksTest {
     assertBreaks("CommitsAreLinearizable", () -> fetch(1));
   }
 
+  private static Entry.Builder deliver(Sent message, long atMs) {
+    var only = Deliver.Message.newBuilder().setBatch(stored(message, 0, 0));
+    return Entry.newBuilder()
+        .setLeg(1)
+        .setDeliver(Deliver.newBuilder().setAppendTimeMs(atMs).addMessages(only));
+  }
+
+  private void store(Batch batch) {
+    checks.witnesses().forEach(witness -> witness.stored(NODE, PARTITION, batch, true));
+  }
+
   private void commit(long offset) {
     checks.commits.committing(REGISTER, offset);
     checks.commits.acknowledged(REGISTER, offset);
@@ -173,7 +255,7 @@ class ChecksTest {
   }
 
   private Sent send(int serial) {
-    Sent batch = Sent.of(PARTITION, 1, serial, true, 2, 0);
+    Sent batch = Sent.of(PARTITION, 1, serial, true, 2, 0, 1);
     checks.sent(batch);
     return batch;
   }

@@ -1,0 +1,106 @@
+package dev.baton.sim.check;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.sim.world.Garbling;
+import dev.baton.sim.world.Violation;
+import dev.baton.sim.world.Witness;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** When a Release lets earlier members go, no member holds a garbled batch from before the Seal. */
+final class ReleasedHistoryIsRight implements Witness {
+  private record Copy(Member holder, PartitionId key, long offset) {}
+
+  /** One partition, as of the highest index that any node has applied. */
+  private static final class Chain {
+    final Map<PartitionId, Long> lastOffsets = new HashMap<>();
+    final Set<Integer> keepers = new HashSet<>();
+    Map<PartitionId, Long> lastOffsetsAtSeal = Map.of();
+    Leg leg = Leg.getDefaultInstance();
+    long index;
+  }
+
+  private final Map<PartitionId, Chain> chains = new HashMap<>();
+  private final Set<Copy> garbled = new LinkedHashSet<>();
+
+  /** A store that finds damage does not say which batches it dropped, so these are unknown. */
+  private final Set<Member> damaged = new HashSet<>();
+
+  @Override
+  public void on(Member at, Event event, PartitionId partition) {
+    if (event == Event.DAMAGE_FOUND) {
+      damaged.add(at);
+    }
+  }
+
+  @Override
+  public void leading(Member leader, PartitionId partition, long leg, long term) {
+    if (leg > chain(partition).leg.getNumber()) {
+      chain(partition).keepers.add(leader.getNode());
+    }
+  }
+
+  @Override
+  public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
+    chain(key.owner()).lastOffsets.merge(key, batch.getBaseOffset(), Math::max);
+    if (isNew && Garbling.isGarbled(batch)) {
+      garbled.add(new Copy(by, key, batch.getBaseOffset()));
+    }
+  }
+
+  @Override
+  public void removed(Member by, PartitionId key, long fromOffset, long toOffset) {
+    garbled.removeIf(
+        copy ->
+            copy.holder.equals(by)
+                && copy.key.equals(key)
+                && fromOffset <= copy.offset
+                && copy.offset < toOffset);
+  }
+
+  @Override
+  public void applied(Member by, PartitionId partition, long index, Entry entry) {
+    if (!entry.hasSeal() && !entry.hasRelease()) {
+      return;
+    }
+    Chain chain = chain(partition);
+    if (index <= chain.index) {
+      return;
+    }
+    chain.index = index;
+    if (entry.hasSeal()) {
+      chain.leg.getMembersList().forEach(member -> chain.keepers.add(member.getNode()));
+      chain.leg = entry.getSeal().getNext();
+      chain.lastOffsetsAtSeal = Map.copyOf(chain.lastOffsets);
+    } else {
+      chain.leg.getMembersList().forEach(member -> chain.keepers.remove(member.getNode()));
+      if (!chain.keepers.isEmpty()) {
+        garbled.forEach(copy -> check(chain, copy));
+      }
+      chain.keepers.clear();
+    }
+  }
+
+  private void check(Chain chain, Copy copy) {
+    Violation.unless(
+        copy.offset > chain.lastOffsetsAtSeal.getOrDefault(copy.key, -1L)
+            || !chain.leg.getMembersList().contains(copy.holder)
+            || damaged.contains(copy.holder),
+        this,
+        () ->
+            "nodes %s were let go while node %d had a garbled batch of %s at %d"
+                .formatted(chain.keepers, copy.holder.getNode(), copy.key, copy.offset));
+  }
+
+  private Chain chain(PartitionId partition) {
+    return chains.computeIfAbsent(partition, _ -> new Chain());
+  }
+}

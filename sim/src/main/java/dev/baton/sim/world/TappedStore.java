@@ -1,0 +1,73 @@
+package dev.baton.sim.world;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.RecordStore;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Member;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Stands between the core and its store. It tells witnesses what goes in, and may garble it. */
+final class TappedStore implements RecordStore {
+  private final RecordStore store;
+  private final Realm realm;
+  private final Drive drive;
+  private final Member member;
+
+  TappedStore(RecordStore store, Realm realm, Drive drive, Member member) {
+    this.store = store;
+    this.realm = realm;
+    this.drive = drive;
+    this.member = member;
+  }
+
+  @Override
+  public void add(PartitionId key, Batch batch) {
+    boolean isNew = store.firstMissing(key, batch.getBaseOffset()) == batch.getBaseOffset();
+    Batch written = isNew && drive.garblesNow(key) ? Garbling.garble(batch) : batch;
+    store.add(key, written);
+    realm.witnesses().forEach(witness -> witness.stored(member, key, written, isNew));
+  }
+
+  @Override
+  public void remove(PartitionId key, long fromOffset, long toOffset) {
+    store.remove(key, fromOffset, toOffset);
+    realm.witnesses().forEach(witness -> witness.removed(member, key, fromOffset, toOffset));
+  }
+
+  @Override
+  public void onDamage(Consumer<PartitionId> listener) {
+    store.onDamage(listener);
+  }
+
+  @Override
+  public long firstMissing(PartitionId key, long offset) {
+    return store.firstMissing(key, offset);
+  }
+
+  @Override
+  public void read(PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
+    store.read(key, offset, maxBytes, done);
+  }
+
+  @Override
+  public void skipOlder(PartitionId key, long offset, long timestamp, LongConsumer done) {
+    store.skipOlder(key, offset, timestamp, done);
+  }
+
+  @Override
+  public void digest(PartitionId key, long fromOffset, long toOffset, LongConsumer done) {
+    store.digest(key, fromOffset, toOffset, done);
+  }
+
+  @Override
+  public void flush(Runnable done) {
+    store.flush(done);
+  }
+
+  @Override
+  public void whenRoom(Runnable action) {
+    store.whenRoom(action);
+  }
+}
