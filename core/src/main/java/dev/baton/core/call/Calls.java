@@ -8,7 +8,6 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
@@ -134,14 +133,14 @@ public final class Calls {
       return true;
     }
     Route route = host.routes().get(pending.partition);
-    if (route == null || route.getVersion() < pending.minRouteVersion) {
-      return false;
-    }
-    if (route.getDeleted()) {
+    if (route == null ? host.routes().isPurged(pending.partition) : route.getDeleted()) {
       pending.done.accept(Replies.of(Status.NOT_FOUND, "the partition has been deleted"));
       return true;
     }
-    if (route.getLeader() == host.node() || !host.directory().isUp(route.getLeader())) {
+    if (route == null
+        || route.getVersion() < pending.minRouteVersion
+        || route.getLeader() == host.node()
+        || !host.directory().isUp(route.getLeader())) {
       return false;
     }
     forward(pending, route);
@@ -188,8 +187,7 @@ public final class Calls {
   }
 
   private static boolean isRepeatable(Request request) {
-    Entry write = request.getWrite();
-    return !request.hasGroup() && (!write.hasRecords() || write.getRecords().hasProducerId());
+    return !request.hasGroup() && !UnsequencedWrites.isUnsequenced(request);
   }
 
   private void hold(Pending pending) {

@@ -14,8 +14,8 @@ import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Acts on this node's copy of the catalog. A first leg is committed there, once, so the empty state
@@ -25,6 +25,7 @@ public final class FirstLegs {
   private final Host host;
   private final Replicas replicas;
   private final Map<Integer, Integer> partitionsSeen = new HashMap<>();
+  private @Nullable CatalogContent lastCopy;
 
   public FirstLegs(Host host, Replicas replicas) {
     this.host = host;
@@ -39,12 +40,11 @@ public final class FirstLegs {
         start(new PartitionId(topic.getNumber(), index), topic.getFirstLegs(index));
       }
     }
-    partitionsSeen.keySet().removeIf(catalog.topics()::isPurged);
-    for (Route route : List.copyOf(host.routes().all())) {
-      // This node was away when the final seal was announced.
-      if (!route.getDeleted() && catalog.topics().isPurged(Routes.partition(route).topic())) {
-        host.routes().offer(route.toBuilder().setDeleted(true).setVersion(Long.MAX_VALUE).build());
-      }
+    // A snapshot replaces the whole copy, and may skip a topic's entire life.
+    if (partitionsSeen.keySet().removeIf(catalog.topics()::isPurged) || !catalog.equals(lastCopy)) {
+      lastCopy = catalog;
+      host.routes().forget(catalog.topics()::isPurged);
+      replicas.dropPurged();
     }
   }
 

@@ -90,6 +90,9 @@ public final class Lifecycle {
         host.directory().markRetired(cluster.getName());
       }
     }
+    catalog.content().nodes().stream()
+        .filter(node -> !catalog.content().isRetired(node.getCluster()))
+        .forEach(host.peers()::introduce);
     if (catalog.content().isRetired(host.cluster())) {
       host.journal().whenDurable(() -> enter(Standing.Stage.RETIRED));
     }
@@ -140,9 +143,7 @@ public final class Lifecycle {
     if (catalog.content().isEnlisted(self)) {
       catalog.confirm(checked);
     } else {
-      var enlist =
-          CatalogChange.Enlist.newBuilder().setNode(self.getId()).setCluster(self.getCluster());
-      catalog.change(CatalogChange.newBuilder().setEnlist(enlist), checked);
+      catalog.change(CatalogChange.newBuilder().setEnlist(self), checked);
     }
   }
 

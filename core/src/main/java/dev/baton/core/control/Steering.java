@@ -25,13 +25,13 @@ final class Steering {
   private record Sent(long routeVersion, @Nullable Seats target) {}
 
   private final Calls calls;
-  private final Runnable onFailure;
+  private final Runnable lookAgain;
   private final Map<PartitionId, Sent> sent = new HashMap<>();
   private int inFlight;
 
-  Steering(Calls calls, Runnable onFailure) {
+  Steering(Calls calls, Runnable lookAgain) {
     this.calls = calls;
-    this.onFailure = onFailure;
+    this.lookAgain = lookAgain;
   }
 
   boolean isFull() {
@@ -73,9 +73,9 @@ final class Steering {
         Requests.write(entry),
         reply -> {
           inFlight--;
-          if (!Replies.isOk(reply)) {
+          if (!Replies.isOk(reply) || entry.hasSeal()) {
             sent.remove(item.id(), wish);
-            onFailure.run();
+            lookAgain.run();
           }
         });
   }

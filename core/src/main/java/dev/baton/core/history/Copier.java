@@ -2,14 +2,19 @@ package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the holes in this node's store, a few partitions at a time. It keeps no progress of its
@@ -20,42 +25,44 @@ final class Copier {
   private static final int READS_AT_ONCE = 8;
   private static final long RETRY_MS = 500;
 
-  /** How much unused allowance is kept, so that a pause between reads does not lower the rate. */
-  private static final long BURST_MS = 100;
-
-  private record Job(Replica replica, int skip, Runnable done) {}
+  /** One pass over a replica's holes. {@code passedOver} marks those that no holder could fill. */
+  private record Job(Replica replica, int skip, Map<PartitionId, Long> passedOver, Runnable done) {}
 
   private final Host host;
   private final HistoryPeers peers;
   private final Verifier verifier;
-  private final LongSupplier pacedBytesPerSecond;
+  private final Pace pace;
 
   /** History that has too few copies goes first, and is not throttled. */
   private final Deque<Job> urgent = new ArrayDeque<>();
 
   private final Deque<Job> paced = new ArrayDeque<>();
   private int reading;
-  private double nextPacedReadMs;
-  private boolean wakeDue;
 
   Copier(Host host, HistoryPeers peers, Verifier verifier, LongSupplier pacedBytesPerSecond) {
     this.host = host;
     this.peers = peers;
     this.verifier = verifier;
-    this.pacedBytesPerSecond = pacedBytesPerSecond;
+    this.pace = new Pace(host.scheduler(), pacedBytesPerSecond, this::next);
   }
 
   /** Runs {@code done} when the holes are filled, or after a pause if no holder could help. */
   void copy(Replica replica, int skip, Runnable done) {
-    enqueue(new Job(replica, skip, done), false);
+    enqueue(new Job(replica, skip, new HashMap<>(0), done), false);
+    next();
+  }
+
+  /** A holder may have gone, and left some history short of copies. */
+  void onReset() {
+    paced.removeIf(job -> isUrgent(job.replica()) && urgent.add(job));
     next();
   }
 
   /** Scheduled messages go ahead of records, since some may soon be due. */
   private void enqueue(Job job, boolean underWay) {
     Deque<Job> queue = isUrgent(job.replica()) ? urgent : paced;
-    History holed = verifier.withHole(job.replica());
-    if (underWay || (holed != null && !holed.key().equals(job.replica().id()))) {
+    Verifier.Hole hole = nextHole(job);
+    if (underWay || (hole != null && !hole.history().key().equals(job.replica().id()))) {
       queue.addFirst(job);
     } else {
       queue.addLast(job);
@@ -70,42 +77,44 @@ final class Copier {
 
   private void next() {
     while (reading < READS_AT_ONCE) {
-      Job job = urgent.isEmpty() && mayReadPaced() ? paced.poll() : urgent.poll();
+      Job job =
+          urgent.isEmpty() && !paced.isEmpty() && pace.allows() ? paced.poll() : urgent.poll();
       if (job == null) {
         return;
       }
-      History holed = job.replica().mayTakePart() ? verifier.withHole(job.replica()) : null;
-      if (holed == null) {
-        host.scheduler().soon(job.done());
+      Verifier.Hole hole = nextHole(job);
+      if (hole == null) {
+        host.scheduler().after(job.passedOver().isEmpty() ? 0 : RETRY_MS, job.done());
       } else {
         reading++;
         peers.fetch(
             job.replica(),
-            holed.key(),
-            verifier.firstMissing(holed),
-            READ_BYTES,
+            hole.history().key(),
+            hole.offset(),
+            isUrgent(job.replica()) ? READ_BYTES : pace.stepBytes(READ_BYTES),
             job.skip(),
-            batches -> store(job, holed, batches));
+            batches -> store(job, hole, batches));
       }
     }
   }
 
-  private boolean mayReadPaced() {
-    long waitMs = (long) nextPacedReadMs - host.scheduler().nowMs();
-    if (waitMs > 0 && !paced.isEmpty() && !wakeDue) {
-      wakeDue = true;
-      host.scheduler()
-          .after(
-              waitMs,
-              () -> {
-                wakeDue = false;
-                next();
-              });
-    }
-    return waitMs <= 0;
+  private Verifier.@Nullable Hole nextHole(Job job) {
+    return job.replica().mayTakePart() ? verifier.firstHole(job.replica(), job.passedOver()) : null;
   }
 
-  private void store(Job job, History history, List<Batch> batches) {
+  private void store(Job job, Verifier.Hole hole, List<Batch> batches) {
+    History history = hole.history();
+    if (batches.isEmpty()) {
+      long chunkEnd =
+          history.chunks().stream()
+              .mapToLong(Chunk::getEndOffset)
+              .filter(end -> end > hole.offset())
+              .findFirst()
+              .orElse(history.endOffset());
+      job.passedOver().put(history.key(), chunkEnd);
+    } else {
+      host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
+    }
     long bytes = 0;
     for (Batch batch : batches) {
       if (!job.replica().isDropped() && batch.getBaseOffset() >= history.retainedFrom()) {
@@ -114,21 +123,14 @@ final class Copier {
       bytes += batch.getPayload().size();
     }
     if (!isUrgent(job.replica())) {
-      double earliestMs = (double) (host.scheduler().nowMs() - BURST_MS);
-      nextPacedReadMs =
-          Math.max(nextPacedReadMs, earliestMs) + bytes * 1000.0 / pacedBytesPerSecond.getAsLong();
+      pace.spend(bytes);
     }
     host.store()
         .whenRoom(
             () -> {
               reading--;
-              if (batches.isEmpty()) {
-                host.scheduler().after(RETRY_MS, job.done());
-              } else {
-                host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
-                // Finishing one partition before starting another releases the source sooner.
-                enqueue(job, true);
-              }
+              // Finishing one partition before starting another releases the source sooner.
+              enqueue(job, true);
               next();
             });
   }

@@ -5,6 +5,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.HistoryReply;
 import dev.baton.core.proto.HistoryRequest;
 import dev.baton.core.proto.Member;
@@ -20,11 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Reads history from other nodes' stores, and serves them from this one. */
 public final class HistoryPeers {
+  private static final HistoryReply NOTHING = HistoryReply.getDefaultInstance();
+
   private final Host host;
-  private final Map<Integer, Map<Long, Consumer<List<Batch>>>> awaited = new HashMap<>();
+  private final Map<Integer, Map<Long, Consumer<HistoryReply>>> awaited = new HashMap<>();
   private long lastId;
 
   public HistoryPeers(Host host) {
@@ -45,64 +49,88 @@ public final class HistoryPeers {
       Consumer<List<Batch>> done) {
     var holders = new ArrayList<>(holders(replica));
     Collections.rotate(holders, -skip);
-    var request = HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes);
-    askNext(key, holders.iterator(), request, done);
+    askInTurn(
+        key,
+        holders.iterator(),
+        HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes),
+        reply -> reply.getBatchesCount() > 0,
+        reply -> done.accept(reply.getBatchesList()));
   }
 
-  public void onRequest(Member from, PartitionId partition, HistoryRequest request) {
-    host.store()
-        .read(
-            partition,
-            request.getOffset(),
-            request.getMaxBytes(),
-            batches -> {
-              var reply = HistoryReply.newBuilder().setId(request.getId()).addAllBatches(batches);
-              host.peers().send(from, PeerMessage.newBuilder().setHistoryReply(reply).build());
-            });
+  /** Finds out whether some other holder has a copy of the chunk with the right digest. */
+  void findGoodCopy(Replica replica, PartitionId key, Chunk chunk, Consumer<Boolean> found) {
+    askInTurn(
+        key,
+        holders(replica).iterator(),
+        HistoryRequest.newBuilder()
+            .setOffset(chunk.getFirstOffset())
+            .setDigestTo(chunk.getEndOffset()),
+        reply -> reply.hasDigest() && reply.getDigest() == chunk.getDigest(),
+        reply -> found.accept(reply.hasDigest()));
+  }
+
+  public void onRequest(Member from, PartitionId key, HistoryRequest request) {
+    HistoryReply.Builder reply = HistoryReply.newBuilder().setId(request.getId());
+    Consumer<HistoryReply.Builder> send =
+        answer -> host.peers().send(from, PeerMessage.newBuilder().setHistoryReply(answer).build());
+    if (request.hasDigestTo()) {
+      host.store()
+          .digest(
+              key,
+              request.getOffset(),
+              request.getDigestTo(),
+              digest -> send.accept(reply.setDigest(digest)));
+    } else {
+      host.store()
+          .read(
+              key,
+              request.getOffset(),
+              request.getMaxBytes(),
+              batches -> send.accept(reply.addAllBatches(batches)));
+    }
   }
 
   public void onReply(Member from, HistoryReply reply) {
-    Map<Long, Consumer<List<Batch>>> requests = awaited.get(from.getNode());
-    Consumer<List<Batch>> done = requests == null ? null : requests.remove(reply.getId());
+    Map<Long, Consumer<HistoryReply>> requests = awaited.get(from.getNode());
+    Consumer<HistoryReply> done = requests == null ? null : requests.remove(reply.getId());
     if (done != null) {
-      done.accept(reply.getBatchesList());
+      done.accept(reply);
     }
   }
 
   public void onReset(int node) {
-    Map<Long, Consumer<List<Batch>>> lost = awaited.remove(node);
+    Map<Long, Consumer<HistoryReply>> lost = awaited.remove(node);
     if (lost != null) {
-      lost.values().forEach(done -> done.accept(List.of()));
+      lost.values().forEach(done -> done.accept(NOTHING));
     }
   }
 
-  private void askNext(
-      PartitionId partition,
+  private void askInTurn(
+      PartitionId key,
       Iterator<Integer> holders,
       HistoryRequest.Builder request,
-      Consumer<List<Batch>> done) {
-    if (!holders.hasNext()) {
-      done.accept(List.of());
-      return;
+      Predicate<HistoryReply> willDo,
+      Consumer<HistoryReply> done) {
+    while (holders.hasNext()) {
+      int node = holders.next();
+      if (host.directory().isUp(node)) {
+        awaited
+            .computeIfAbsent(node, _ -> new LinkedHashMap<>())
+            .put(
+                ++lastId,
+                reply -> {
+                  if (willDo.test(reply)) {
+                    done.accept(reply);
+                  } else {
+                    askInTurn(key, holders, request, willDo, done);
+                  }
+                });
+        var message = PeerMessage.newBuilder().setPartition(key.packed());
+        host.peers().send(node, message.setHistoryRequest(request.setId(lastId)).build());
+        return;
+      }
     }
-    int node = holders.next();
-    if (!host.directory().isUp(node)) {
-      askNext(partition, holders, request, done);
-      return;
-    }
-    awaited
-        .computeIfAbsent(node, _ -> new LinkedHashMap<>())
-        .put(
-            ++lastId,
-            batches -> {
-              if (batches.isEmpty()) {
-                askNext(partition, holders, request, done);
-              } else {
-                done.accept(batches);
-              }
-            });
-    var message = PeerMessage.newBuilder().setPartition(partition.packed());
-    host.peers().send(node, message.setHistoryRequest(request.setId(lastId)).build());
+    done.accept(NOTHING);
   }
 
   /** The leader comes first, so that history crosses between clusters only once. */

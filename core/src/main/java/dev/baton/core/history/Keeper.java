@@ -41,6 +41,9 @@ public final class Keeper {
     /** For each history, how far this incarnation has checked the digests. */
     final Map<PartitionId, Long> verifiedTo = new HashMap<>(1);
 
+    /** The leg in which a copy has last fetched all that any holder would give. */
+    long copiedInLeg;
+
     int failures;
   }
 
@@ -60,9 +63,13 @@ public final class Keeper {
     this.host = host;
     this.replicas = replicas;
     this.releases = releases;
-    this.verifier = new Verifier(host);
+    this.verifier = new Verifier(host, peers);
     this.copier = new Copier(host, peers, verifier, moveBytesPerSecond);
     host.store().onDamage(this::onDamage);
+  }
+
+  public void onReset() {
+    copier.onReset();
   }
 
   public void onDropped(PartitionId partition) {
@@ -75,23 +82,31 @@ public final class Keeper {
       return;
     }
     Progress state = progressOf(replica);
-    History holed = verifier.withHole(replica);
-    replica.setHistoryWhole(holed == null);
+    boolean holed = verifier.firstHole(replica, Map.of()) != null;
+    long leg = replica.route().getLeg().getNumber();
+    replica.setHistoryWhole(!holed || state.copiedInLeg == leg);
     if (state.busy) {
       return;
     }
     Route route = replica.route();
-    if (holed != null) {
+    if (holed) {
       state.heldInLeg = 0;
       for (History history : replica.state().content().histories()) {
-        state.verifiedTo.computeIfPresent(
-            history.key(), (_, to) -> Math.min(to, verifier.firstMissing(history)));
+        long missing = host.store().firstMissing(history.key(), history.retainedFrom());
+        state.verifiedTo.computeIfPresent(history.key(), (_, to) -> Math.min(to, missing));
       }
       if (replica.leadership() != null || replica.leaderHasHistory()) {
-        copier.copy(replica, state.failures, occupy(replica, state));
+        Runnable resume = occupy(replica, state);
+        copier.copy(
+            replica,
+            state.failures,
+            () -> {
+              state.copiedInLeg = leg;
+              resume.run();
+            });
       }
     } else if (route.getUnreleased() && route.getOpen()) {
-      if (state.heldInLeg == route.getLeg().getNumber()) {
+      if (state.heldInLeg == leg) {
         report(replica);
       } else {
         confirm(replica, state, occupy(replica, state));

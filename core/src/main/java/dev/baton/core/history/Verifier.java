@@ -6,34 +6,38 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.state.History;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Checks stored chunks against the digests in the state, and removes those that differ. */
+/** Finds holes in the store, and checks stored chunks against the digests in the state. */
 final class Verifier {
+  /** Where the store lacks some of a history. */
+  record Hole(History history, long offset) {}
+
+  private static final long RETRY_MS = 2_000;
+
   private final Host host;
+  private final HistoryPeers peers;
 
-  Verifier(Host host) {
+  Verifier(Host host, HistoryPeers peers) {
     this.host = host;
+    this.peers = peers;
   }
 
-  /** The first retained offset that the store lacks, or the end offset. */
-  long firstMissing(History history) {
-    return Math.min(
-        host.store().firstMissing(history.key(), history.retainedFrom()), history.endOffset());
-  }
-
-  /** The first of the replica's histories that the store does not hold whole. */
-  @Nullable History withHole(Replica replica) {
+  /** The first hole, if any, looking in each history from the offset given for it. */
+  @Nullable Hole firstHole(Replica replica, Map<PartitionId, Long> from) {
     for (History history : replica.state().content().histories()) {
-      if (firstMissing(history) < history.endOffset()) {
-        return history;
+      long start = Math.max(history.retainedFrom(), from.getOrDefault(history.key(), 0L));
+      long missing = host.store().firstMissing(history.key(), start);
+      if (missing < history.endOffset()) {
+        return new Hole(history, missing);
       }
     }
     return null;
   }
 
-  /** Nothing may be copied into the chunk meanwhile. Where it fails, it is left with a hole. */
+  /** Nothing may be copied into the chunk meanwhile. */
   void verify(Replica replica, PartitionId key, Chunk chunk, Consumer<Boolean> passed) {
     host.store()
         .digest(
@@ -41,28 +45,49 @@ final class Verifier {
             chunk.getFirstOffset(),
             chunk.getEndOffset(),
             digest -> {
-              boolean good = digest == chunk.getDigest() || isExpired(replica, key, chunk);
-              // Damage that the store found costs only its block. The rest may be the last good
-              // copy.
-              if (!good
-                  && host.store().firstMissing(key, chunk.getFirstOffset())
-                      >= chunk.getEndOffset()) {
-                host.observer().on(Observer.Event.DIGEST_MISMATCH, replica.id());
-                host.observer()
-                    .log(
-                        key
-                            + ": the digest differs from offset "
-                            + chunk.getFirstOffset()
-                            + ", so those records are copied again");
-                host.store().remove(key, chunk.getFirstOffset(), chunk.getEndOffset());
+              if (digest == chunk.getDigest() || isExpired(replica, key, chunk)) {
+                passed.accept(true);
+              } else if (host.store().firstMissing(key, chunk.getFirstOffset())
+                  < chunk.getEndOffset()) {
+                // Damage that the store has found costs only its block.
+                passed.accept(false);
+              } else {
+                replace(replica, key, chunk, () -> passed.accept(false));
               }
-              passed.accept(good);
             });
   }
 
+  /** The digest itself may be what is wrong, so a copy is given up only for a better one. */
+  private void replace(Replica replica, PartitionId key, Chunk chunk, Runnable done) {
+    host.observer().on(Observer.Event.DIGEST_MISMATCH, replica.id());
+    peers.findGoodCopy(
+        replica,
+        key,
+        chunk,
+        found -> {
+          String outcome =
+              found ? "so it is copied again" : "and no node within reach has a better copy";
+          host.observer()
+              .log(
+                  key
+                      + ": the chunk at offset "
+                      + chunk.getFirstOffset()
+                      + " has a wrong digest, "
+                      + outcome);
+          if (found) {
+            host.store().remove(key, chunk.getFirstOffset(), chunk.getEndOffset());
+            done.run();
+          } else {
+            host.scheduler().after(RETRY_MS, done);
+          }
+        });
+  }
+
   private static boolean isExpired(Replica replica, PartitionId key, Chunk chunk) {
-    return replica.state().content().histories().stream()
-        .anyMatch(
-            history -> history.key().equals(key) && chunk.getEndOffset() <= history.retainedFrom());
+    return replica.isDropped()
+        || replica.state().content().histories().stream()
+            .anyMatch(
+                history ->
+                    history.key().equals(key) && chunk.getEndOffset() <= history.retainedFrom());
   }
 }

@@ -26,6 +26,9 @@ final class Feed {
   /** For a receiver with no state, the lowest route version that it would take. Otherwise -1. */
   long wantedSnapshot = -1;
 
+  /** Nothing follows a snapshot until it is answered, since it could be overtaken. */
+  boolean awaitsSnapshot;
+
   /** Refusals of earlier rounds are echoes of the one that made this feed rewind. */
   long rewoundInRound;
 

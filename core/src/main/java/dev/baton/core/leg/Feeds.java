@@ -122,6 +122,9 @@ final class Feeds {
     if (feed == null) {
       return;
     }
+    if (ack.getRound() >= feed.rewoundInRound) {
+      feed.awaitsSnapshot = false;
+    }
     if (ack.getRefused()) {
       if (ack.getRound() >= feed.rewoundInRound) {
         feed.rewoundInRound = ++round;
@@ -160,6 +163,10 @@ final class Feeds {
       if (mustWait(feed)) {
         continue;
       }
+      if (feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex()) {
+        sendSnapshot(feed);
+        continue;
+      }
       sendEntries(feed);
       if (feed.prompted || (withNews && hasNews(feed))) {
         send(feed, append(feed, feed.sentIndex).setQuiet(!feed.prompted));
@@ -183,22 +190,25 @@ final class Feeds {
     }
   }
 
-  /**
-   * A receiver that is slow gets one snapshot at a time, and none gets one that it would refuse.
-   */
+  /** A slow receiver answers all that it has been sent before it is given a snapshot. */
   private boolean mustWait(Feed feed) {
-    return feed.wantedSnapshot >= 0
-        ? feed.wantedSnapshot > replica.route().getVersion()
-        : feed.sentIndex < log.baseIndex() && feed.windowStart < feed.sentIndex && !feed.prompted;
+    return feed.awaitsSnapshot
+        || feed.wantedSnapshot > replica.route().getVersion()
+        || (feed.sentIndex < log.baseIndex()
+            && feed.windowStart < feed.sentIndex
+            && !feed.prompted);
+  }
+
+  private void sendSnapshot(Feed feed) {
+    feed.wantedSnapshot = -1;
+    feed.awaitsSnapshot = true;
+    feed.rewoundInRound = ++round;
+    feed.sentIndex = ledger.commitIndex();
+    feed.windowStart = feed.sentIndex;
+    send(feed, append(feed, feed.sentIndex).setSnapshot(ledger.state().snapshot()));
   }
 
   private void sendEntries(Feed feed) {
-    if (feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex()) {
-      feed.wantedSnapshot = -1;
-      feed.sentIndex = ledger.commitIndex();
-      feed.windowStart = Math.max(feed.sentIndex - 1, 0);
-      send(feed, append(feed, feed.sentIndex).setSnapshot(ledger.state().snapshot()));
-    }
     long through = sendableIndex(feed);
     while (feed.sentIndex < through
         && (feed.prompted || bytesInFlight(feed) < MAX_BYTES_IN_FLIGHT)) {

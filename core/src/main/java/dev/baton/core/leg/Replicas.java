@@ -135,6 +135,15 @@ public final class Replicas {
     }
   }
 
+  /** Removes every trace of the topics that the catalog has purged. */
+  public void dropPurged() {
+    all().stream().filter(replica -> host.routes().isPurged(replica.id())).forEach(this::drop);
+    tombstones.keySet().removeIf(host.routes()::isPurged);
+    host.store().partitions().stream()
+        .filter(host.routes()::isPurged)
+        .forEach(key -> host.store().remove(key, 0, Long.MAX_VALUE));
+  }
+
   public void onReset(int node) {
     for (Replica replica : all()) {
       if (Audience.isEveryone(replica.id())
@@ -152,10 +161,10 @@ public final class Replicas {
 
   void checkpoint(PartitionId partition) {
     Replica replica = replicas.get(partition);
+    Route tombstone = tombstones.get(partition);
     if (replica != null) {
       replica.ledger().checkpoint();
-    } else {
-      Route tombstone = requireNonNull(tombstones.get(partition));
+    } else if (tombstone != null) {
       host.journal()
           .append(
               JournalRecord.newBuilder()
@@ -261,6 +270,9 @@ public final class Replicas {
    * A state from before this node last left the partition would let it vote there a second time.
    */
   private long lowestAcceptedVersion(PartitionId partition) {
+    if (host.routes().isPurged(partition)) {
+      return Long.MAX_VALUE;
+    }
     Route latest = host.routes().get(partition);
     Route left = latest != null && !isNeeded(partition) ? latest : tombstones.get(partition);
     return left == null ? 0 : left.getDeleted() ? Long.MAX_VALUE : left.getVersion() + 1;
@@ -285,13 +297,17 @@ public final class Replicas {
   private void dropIfUnneeded(PartitionId partition) {
     Replica replica = replicas.get(partition);
     if (replica != null && !isNeeded(partition)) {
-      replicas.remove(partition);
+      drop(replica);
       tombstones.put(partition, requireNonNull(host.routes().get(partition)));
       checkpoint(partition);
-      replica.drop();
-      removeRecords(partition);
-      replica.report(Observer.Event.REPLICA_DROPPED);
-      listener.onDropped(partition);
     }
+  }
+
+  private void drop(Replica replica) {
+    replicas.remove(replica.id());
+    replica.drop();
+    removeRecords(replica.id());
+    replica.report(Observer.Event.REPLICA_DROPPED);
+    listener.onDropped(replica.id());
   }
 }

@@ -6,6 +6,7 @@ import dev.baton.core.api.Operator;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.call.SharedState;
+import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.control.Controller;
 import dev.baton.core.control.FirstLegs;
 import dev.baton.core.control.Founding;
@@ -27,6 +28,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.operator.NodeOperator;
 import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.DiskWatch;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Journal;
@@ -129,6 +131,7 @@ public final class Node {
             host,
             replicas,
             calls,
+            new UnsequencedWrites(host, calls),
             catalog,
             new TopicAdmin(host, catalog),
             reader,
@@ -150,6 +153,7 @@ public final class Node {
       replicas.start();
       replicas.all().forEach(this::onAdvanced);
       checkpointer.start();
+      new DiskWatch(host.scheduler(), host.journal(), host.peers(), host.observer()).start();
       new Scrubber(host.scheduler(), replicas, keeper).start();
       host.peers().start();
     }
@@ -245,6 +249,7 @@ public final class Node {
       replicas.onReset(node);
       calls.onReset(node);
       historyPeers.onReset(node);
+      keeper.onReset();
       host.routes().onReset(node);
       controller.wake();
     }

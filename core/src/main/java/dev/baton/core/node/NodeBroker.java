@@ -3,6 +3,7 @@ package dev.baton.core.node;
 import dev.baton.core.api.Broker;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.control.Lifecycle;
 import dev.baton.core.control.MoveScope;
 import dev.baton.core.history.Reader;
@@ -26,6 +27,7 @@ record NodeBroker(
     Host host,
     Replicas replicas,
     Calls calls,
+    UnsequencedWrites unsequenced,
     CatalogCopy catalog,
     Broker.Topics topics,
     Reader reader,
@@ -79,7 +81,11 @@ record NodeBroker(
 
   @Override
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
-    calls.call(partition, request, done);
+    if (UnsequencedWrites.isUnsequenced(request)) {
+      unsequenced.call(partition, request, done);
+    } else {
+      calls.call(partition, request, done);
+    }
   }
 
   @Override

@@ -145,12 +145,21 @@ public final class Directory {
     return link;
   }
 
-  @Nullable Link addIfUnknown(NodeInfo node) {
-    if (info(node.getId()) != null) {
+  /** Returns the node's link if the hearsay is news. A node's own word counts for more. */
+  @Nullable Link learnOf(NodeInfo node) {
+    Link link = links.get(node.getId());
+    if (link == null && node.getId() != self.getNode()) {
+      link = new Link(node, scheduler.nowMs());
+      links.put(node.getId(), link);
+      return link;
+    }
+    if (link == null
+        || link.isHeard()
+        || link.info.equals(node)
+        || !link.info.getCluster().equals(node.getCluster())) {
       return null;
     }
-    var link = new Link(node, scheduler.nowMs());
-    links.put(node.getId(), link);
+    link.info = node;
     return link;
   }
 

@@ -2,10 +2,7 @@ package dev.baton.core.peer;
 
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Standing;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** This node's conversation with one other node. */
@@ -31,7 +28,11 @@ final class Link {
   long resets;
   long peerResets;
 
-  final List<PeerMessage> outbox = new ArrayList<>();
+  /** Received since this node last sent anything, and so not yet confirmed. */
+  long unconfirmedBytes;
+
+  final Outbox outbox = new Outbox();
+  final Pieces pieces = new Pieces();
   boolean flushDue;
 
   Link(NodeInfo info, long nowMs) {

@@ -6,16 +6,18 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Turns a network that loses and reorders into ordered links that say when they have failed.
  *
- * <p>Messages on a link arrive in order and at most once, and only at the incarnation that they
- * were meant for. Whenever one may have been lost, or the peer goes down, comes up or restarts, the
- * link is <em>reset</em> at both ends, and each part of the node sends again what it still needs.
- * So nothing above has a retransmission timer, and an idle partition costs no messages.
+ * <p>Messages on a link arrive at most once, in order but for bulk ones (see {@link Outbox}), and
+ * only at the incarnation that they were meant for. Whenever one may have been lost, or the peer
+ * goes down, comes up or restarts, the link is <em>reset</em> at both ends, and each part of the
+ * node sends again what it still needs. So nothing above has a retransmission timer, and an idle
+ * partition costs no messages.
  */
 public final class Peers {
   /** Hears from the links. A reset comes before the messages that follow it. */
@@ -31,7 +33,6 @@ public final class Peers {
   static final int SILENT_BEATS = 5;
 
   private static final int BEATS_BETWEEN_GREETINGS = 3;
-  private static final int MAX_ENVELOPE_BYTES = 4 << 20;
 
   private final Member self;
   private final Network network;
@@ -41,6 +42,7 @@ public final class Peers {
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
   private long beats;
+  private boolean aside;
 
   public Peers(
       Directory directory,
@@ -82,6 +84,14 @@ public final class Peers {
     directory.links().stream().filter(Link::isHeard).forEach(this::flushSoon);
   }
 
+  /** While a node stands aside, all its links are down at both ends. */
+  void setAside(boolean aside) {
+    if (this.aside != aside) {
+      this.aside = aside;
+      List.copyOf(directory.links()).forEach(link -> update(link, false, false));
+    }
+  }
+
   public void receive(Envelope envelope) {
     Member from = envelope.getFrom();
     Link link = directory.linkFor(envelope);
@@ -113,12 +123,10 @@ public final class Peers {
     link.hearsUs = envelope.getHearsYou();
     link.standing = envelope.getStanding();
     update(link, lost, resetByPeer);
-    for (PeerMessage message : envelope.getMessagesList()) {
-      if (message.hasIntroduction()) {
-        introduce(message.getIntroduction());
-      } else {
-        listener.onMessage(from, message);
-      }
+    link.outbox.confirm(envelope.getConfirmsSequence());
+    deliver(from, link, envelope);
+    if (link.outbox.isReady() || link.unconfirmedBytes >= Outbox.MAX_ENVELOPE_BYTES) {
+      flushSoon(link);
     }
   }
 
@@ -132,14 +140,31 @@ public final class Peers {
 
   /** Learns of a node by hearsay, and greets it. */
   public void introduce(NodeInfo node) {
-    Link link = directory.addIfUnknown(node);
+    Link link = directory.learnOf(node);
     if (link != null) {
       flushSoon(link);
     }
   }
 
+  private void deliver(Member from, Link link, Envelope envelope) {
+    link.unconfirmedBytes += envelope.getSerializedSize();
+    for (PeerMessage message : envelope.getMessagesList()) {
+      if (message.hasIntroduction()) {
+        introduce(message.getIntroduction());
+      } else {
+        listener.onMessage(from, message);
+      }
+    }
+    for (Piece piece : envelope.getPiecesList()) {
+      PeerMessage message = link.pieces.add(piece);
+      if (message != null) {
+        listener.onMessage(from, message);
+      }
+    }
+  }
+
   private void update(Link link, boolean lost, boolean resetByPeer) {
-    boolean up = link.isHeard() && link.hearsUs;
+    boolean up = link.isHeard() && link.hearsUs && !aside;
     if (up != link.up) {
       directory.setUp(link, up);
       lost = true;
@@ -149,8 +174,12 @@ public final class Peers {
       flushSoon(link);
     }
     if (lost || resetByPeer) {
+      link.pieces.clear();
+      link.outbox.dropBulk();
       if (up) {
         introduceOthersTo(link);
+      } else {
+        link.outbox.clear();
       }
       listener.onReset(link.info.getId());
     }
@@ -200,19 +229,12 @@ public final class Peers {
     unflushed.clear();
     for (Link link : links) {
       link.flushDue = false;
-      Envelope.Builder envelope = envelopeFor(link);
-      long bytes = 0;
-      for (PeerMessage message : link.outbox) {
-        if (bytes > MAX_ENVELOPE_BYTES) {
-          network.send(link.info.getPeerAddress(), envelope.build());
-          envelope = envelopeFor(link);
-          bytes = 0;
-        }
-        envelope.addMessages(message);
-        bytes += message.getSerializedSize();
-      }
-      link.outbox.clear();
-      network.send(link.info.getPeerAddress(), envelope.build());
+      link.unconfirmedBytes = 0;
+      do {
+        Envelope.Builder envelope = envelopeFor(link);
+        link.outbox.fill(envelope);
+        network.send(link.info.getPeerAddress(), envelope.build());
+      } while (link.outbox.isReady());
     }
   }
 
@@ -222,7 +244,8 @@ public final class Peers {
             .setToIncarnation(link.peer == null ? 0 : link.peer.getIncarnation())
             .setSequence(++link.sentSequence)
             .setResets(link.resets)
-            .setHearsYou(link.isHeard());
+            .setConfirmsSequence(link.receivedSequence)
+            .setHearsYou(link.isHeard() && !aside);
     return link.up ? envelope : envelope.setHello(directory.selfInfo());
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class RouteTable {
   private final List<Consumer<Route>> listeners = new ArrayList<>();
   private final Map<PartitionId, Route> unannounced = new LinkedHashMap<>();
   private final Set<Integer> uninformed = new LinkedHashSet<>();
+  private IntPredicate purgedTopics = _ -> false;
   private boolean announceDue;
 
   public RouteTable(Directory directory, Peers peers, Scheduler scheduler) {
@@ -59,10 +61,20 @@ public final class RouteTable {
   public void offer(Route route) {
     PartitionId partition = Routes.partition(route);
     Route known = routes.get(partition);
-    if (known == null || route.getVersion() > known.getVersion()) {
+    if (known == null ? !isPurged(partition) : route.getVersion() > known.getVersion()) {
       routes.put(partition, route);
       listeners.forEach(listener -> listener.accept(route));
     }
+  }
+
+  /** The catalog remembers which topics are gone for good, so nothing else needs to. */
+  public void forget(IntPredicate purged) {
+    purgedTopics = purged;
+    routes.keySet().removeIf(this::isPurged);
+  }
+
+  public boolean isPurged(PartitionId partition) {
+    return purgedTopics.test(partition.topic());
   }
 
   public void announce(Route route) {

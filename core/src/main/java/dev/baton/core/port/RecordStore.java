@@ -18,6 +18,9 @@ public interface RecordStore {
   /** Adds a batch, unless it is already held. It can be read at once. */
   void add(PartitionId partition, Batch batch);
 
+  /** Those of which anything is held. */
+  List<PartitionId> partitions();
+
   /** The first offset at or after the given one that is not held. */
   long firstMissing(PartitionId partition, long offset);
 

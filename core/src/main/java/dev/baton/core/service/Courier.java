@@ -1,7 +1,5 @@
 package dev.baton.core.service;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
@@ -152,14 +150,15 @@ final class Courier {
       long nowMs = host.scheduler().wallClockMs();
       Deliver.Builder deliver = Deliver.newBuilder().setAppendTimeMs(nowMs);
       retention.chunkToClose(nowMs).ifPresent(deliver::setClosesChunk);
-      due.stream()
-          .takeWhile(ticket -> ticket.dueMs() <= nowMs && payloads.containsKey(ticket))
-          .forEach(
-              ticket ->
-                  deliver.addMessages(
-                      Deliver.Message.newBuilder()
-                          .setLane(ticket.lane())
-                          .setBatch(requireNonNull(payloads.get(ticket)))));
+      long size = 0;
+      for (Schedule.Ticket ticket : due) {
+        Batch payload = payloads.get(ticket);
+        if (payload == null || ticket.dueMs() > nowMs || size >= MAX_BYTES) {
+          break;
+        }
+        deliver.addMessages(Deliver.Message.newBuilder().setLane(ticket.lane()).setBatch(payload));
+        size += payload.getSerializedSize();
+      }
       if (deliver.getMessagesCount() == 0) {
         host.scheduler().after(RETRY_MS, Courier.this::resume);
         return;

@@ -27,7 +27,7 @@ public final class CatalogContent implements Content {
   private final long realmId;
   private final TopicTable topics;
   private final Map<String, Cluster> clusters = new LinkedHashMap<>();
-  private final Map<Integer, String> nodeClusters;
+  private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
   private long version;
   private String home;
   private Move move;
@@ -36,7 +36,7 @@ public final class CatalogContent implements Content {
     realmId = state.getRealmId();
     topics = new TopicTable(state);
     state.getClustersList().forEach(cluster -> clusters.put(cluster.getName(), cluster));
-    nodeClusters = new TreeMap<>(state.getNodeClustersMap());
+    state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
     version = state.getVersion();
     home = state.getHome();
     move = state.getMove();
@@ -69,7 +69,11 @@ public final class CatalogContent implements Content {
   }
 
   public boolean isEnlisted(NodeInfo node) {
-    return node.getCluster().equals(nodeClusters.get(node.getId()));
+    return node.equals(nodes.get(node.getId()));
+  }
+
+  public Collection<NodeInfo> nodes() {
+    return Collections.unmodifiableCollection(nodes.values());
   }
 
   /** The cluster on which new topics start. */
@@ -110,7 +114,7 @@ public final class CatalogContent implements Content {
             .setRealmId(realmId)
             .setVersion(version)
             .addAllClusters(clusters.values())
-            .putAllNodeClusters(nodeClusters)
+            .addAllNodes(nodes.values())
             .setHome(home)
             .setMove(move);
     topics.writeTo(state);
@@ -143,11 +147,13 @@ public final class CatalogContent implements Content {
     return Reply.newBuilder().setAssigned(number).build();
   }
 
-  private Reply enlist(CatalogChange.Enlist enlist) {
-    String owner = nodeClusters.computeIfAbsent(enlist.getNode(), _ -> enlist.getCluster());
-    return owner.equals(enlist.getCluster())
-        ? Replies.OK
-        : Replies.refused("node id " + enlist.getNode() + " belongs to cluster " + owner);
+  private Reply enlist(NodeInfo node) {
+    String owner = nodes.getOrDefault(node.getId(), node).getCluster();
+    if (!owner.equals(node.getCluster())) {
+      return Replies.refused("node id " + node.getId() + " belongs to cluster " + owner);
+    }
+    nodes.put(node.getId(), node);
+    return Replies.OK;
   }
 
   private Reply setMove(CatalogChange.SetMove change) {

@@ -19,11 +19,15 @@ public final class CommitTable {
   private static final Comparator<Token> TOKEN_ORDER =
       Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
 
+  /** Bounds the snapshot. A commit without metadata takes about 60 bytes. */
+  private static final long MAX_BYTES = 64 << 20;
+
   private final Map<String, Commit> byGroup = new LinkedHashMap<>();
   private final Map<Integer, Integer> fenceByShard = new TreeMap<>();
+  private long bytes;
 
   CommitTable(List<Commit> commits, List<Fence> fences) {
-    commits.forEach(commit -> byGroup.put(commit.getGroup(), commit));
+    commits.forEach(this::put);
     fences.forEach(fence -> fenceByShard.put(fence.getShard(), fence.getShardEpoch()));
   }
 
@@ -49,8 +53,13 @@ public final class CommitTable {
     if (stored != null && commit.getForbidRewind() && rewinds(commit, stored)) {
       return Replies.of(Status.REWIND);
     }
+    if (bytes > MAX_BYTES
+        && (stored == null || commit.getMetadata().length() > stored.getMetadata().length())) {
+      return Replies.refused(
+          "the partition's committed offsets have reached their limit of 64 MiB");
+    }
     fenceByShard.put(token.getShard(), token.getShardEpoch());
-    byGroup.put(commit.getGroup(), commit);
+    put(commit);
     return Replies.OK;
   }
 
@@ -63,6 +72,11 @@ public final class CommitTable {
     state.addAllCommits(byGroup.values());
     fenceByShard.forEach(
         (shard, epoch) -> state.addFences(Fence.newBuilder().setShard(shard).setShardEpoch(epoch)));
+  }
+
+  private void put(Commit commit) {
+    Commit replaced = byGroup.put(commit.getGroup(), commit);
+    bytes += commit.getSerializedSize() - (replaced == null ? 0 : replaced.getSerializedSize());
   }
 
   private static boolean rewinds(Commit commit, Commit stored) {

@@ -28,7 +28,7 @@ public final class DataContent implements Content {
   DataContent(PartitionId partition, DataState state) {
     records = new History(partition, state.getChunksList(), state.getEndOffset());
     schedule = new Schedule(partition, state.getLanesList());
-    producers = new ProducerTable(state.getProducersList());
+    producers = new ProducerTable(state);
     commits = new CommitTable(state.getCommitsList(), state.getFencesList());
     startOffset = state.getStartOffset();
   }

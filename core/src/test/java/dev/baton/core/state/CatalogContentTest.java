@@ -9,6 +9,7 @@ import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
@@ -148,8 +149,7 @@ class CatalogContentTest {
 
   private Status enlist(String cluster) {
     return apply(
-        CatalogChange.newBuilder()
-            .setEnlist(CatalogChange.Enlist.newBuilder().setNode(1).setCluster(cluster)));
+        CatalogChange.newBuilder().setEnlist(NodeInfo.newBuilder().setId(1).setCluster(cluster)));
   }
 
   private Status create(long nonce, int partitions) {

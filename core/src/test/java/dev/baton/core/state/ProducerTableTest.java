@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class ProducerTableTest {
   private static final long PRODUCER = 7;
 
-  private ProducerTable table = new ProducerTable(List.of());
+  private ProducerTable table = new ProducerTable(DataState.getDefaultInstance());
   private long endOffset;
 
   @Test
@@ -28,12 +28,28 @@ class ProducerTableTest {
     }
     DataState.Builder state = DataState.newBuilder();
     table.writeTo(state);
-    table = new ProducerTable(state.getProducersList());
+    table = new ProducerTable(state.build());
 
     assertThat(send(0, 10, 2)).isEqualTo("already at 10");
     assertThat(send(0, 2, 2)).isEqualTo("already at 2");
     assertThat(send(0, 0, 2)).isEqualTo("OUT_OF_SEQUENCE");
     assertThat(send(0, 12, 1)).isEqualTo("stored");
+  }
+
+  @Test
+  void anIdleProducerShrinksToItsLastBatchAndCarriesOnAfterMonths() {
+    send(0, 0, 1);
+    send(0, 1, 1);
+    for (int week = 1; week <= 20; week++) {
+      Records.Builder other = Records.newBuilder().setProducerId(PRODUCER + week).setCount(1);
+      table.admit(other.setAppendTimeMs(week * 7 * 24 * 3_600_000L).build(), endOffset++);
+    }
+    DataState.Builder state = DataState.newBuilder();
+    table.writeTo(state);
+
+    assertThat(state.getProducers(0).getOffsetsList()).containsExactly(1L);
+    assertThat(send(0, 1, 1)).isEqualTo("already at 1");
+    assertThat(send(0, 2, 1)).isEqualTo("stored");
   }
 
   @Test
@@ -68,7 +84,10 @@ class ProducerTableTest {
     int last = Integer.MAX_VALUE;
     table =
         new ProducerTable(
-            List.of(Producer.newBuilder().setId(PRODUCER).setNextSequence(last - 1).build()));
+            DataState.newBuilder()
+                .addProducers(
+                    Producer.newBuilder().setId(PRODUCER).setNextSequence(last - 1).build())
+                .build());
 
     assertThat(send(0, 1, 1)).isEqualTo("SEQUENCE_GAP");
     assertThat(send(0, last - 1, 3)).isEqualTo("stored");
@@ -79,7 +98,7 @@ class ProducerTableTest {
   @Property
   void storesEachBatchOnceAndInOrderHoweverTheyArrive(
       @ForAll @Size(max = 200) List<@IntRange(max = 9) Integer> arrivals) {
-    var subject = new ProducerTable(List.of());
+    var subject = new ProducerTable(DataState.newBuilder().addProducers().build());
     int next = 0;
     for (int batch : arrivals) {
       Reply verdict = subject.admit(batch(0, batch * 3, 3), next);

@@ -31,6 +31,11 @@ public final class MemoryStore implements RecordStore {
   }
 
   @Override
+  public List<PartitionId> partitions() {
+    return List.copyOf(partitions.keySet());
+  }
+
+  @Override
   public long firstMissing(PartitionId partition, long offset) {
     throw new UnsupportedOperationException();
   }

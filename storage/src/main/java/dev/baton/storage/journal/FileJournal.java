@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * those that nobody waits for linger, so that they can share a later sync.
  */
 public final class FileJournal implements Journal, Closeable {
-  public static final int MAX_RECORD_BYTES = 128 << 20;
+  public static final int MAX_RECORD_BYTES = 512 << 20;
   private static final int LINGER_BYTES = 256 << 10;
   private static final int LINGER_MS = 100;
 
@@ -88,7 +88,7 @@ public final class FileJournal implements Journal, Closeable {
   public void append(JournalRecord record) {
     Invariants.check(writer != null, "the journal is replayed before any append");
     Invariants.check(
-        record.getSerializedSize() <= MAX_RECORD_BYTES, "a journal record is at most 128 MiB");
+        record.getSerializedSize() <= MAX_RECORD_BYTES, "a journal record is at most 512 MiB");
     lingering.add(record);
     position += Frame.bytesOf(record);
     if (position - submittedPosition >= LINGER_BYTES) {

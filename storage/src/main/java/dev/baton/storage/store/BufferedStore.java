@@ -87,6 +87,11 @@ public final class BufferedStore implements RecordStore {
   }
 
   @Override
+  public List<PartitionId> partitions() {
+    return List.copyOf(partitions.keySet());
+  }
+
+  @Override
   public long firstMissing(PartitionId partition, long offset) {
     PartitionState state = partitions.get(partition);
     return state == null ? offset : state.firstMissing(offset);

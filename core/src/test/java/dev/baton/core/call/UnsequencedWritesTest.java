@@ -1,0 +1,55 @@
+package dev.baton.core.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Answer;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Route;
+import dev.baton.core.testing.Samples;
+import dev.baton.core.testing.TestNode;
+import dev.baton.core.testing.TestRealm;
+import org.junit.jupiter.api.Test;
+
+class UnsequencedWritesTest {
+  private final TestRealm realm = new TestRealm();
+  private final TestNode bridge = realm.start(1);
+  private final TestNode oldLeader = realm.start(2);
+  private final TestNode newLeader = realm.start(3);
+  private final UnsequencedWrites writes = new UnsequencedWrites(bridge.host, bridge.calls);
+
+  @Test
+  void aBatchForTheNewLeaderWaitsForThoseStillAtTheOldOne() {
+    realm.settle();
+    write(2, "first");
+    write(2, "second");
+    write(3, "third");
+    assertThat(oldLeader.received).hasSize(2);
+
+    answer(0);
+    assertThat(newLeader.received).isEmpty();
+    answer(1);
+    assertThat(newLeader.received).hasSize(1);
+  }
+
+  private void write(int leader, String text) {
+    Route.Builder route = Route.newBuilder().setPartition(Samples.PARTITION.packed());
+    bridge
+        .host
+        .routes()
+        .offer(route.setLeader(leader).setLeaderEpoch(leader).setVersion(leader).build());
+    writes.call(
+        Samples.PARTITION,
+        Requests.write(Entry.newBuilder().setRecords(Samples.records(text, 1))),
+        _ -> {});
+    realm.scheduler.runFor(5);
+  }
+
+  private void answer(int call) {
+    long id = oldLeader.received.get(call).getCall().getId();
+    bridge.calls.onAnswer(
+        oldLeader.host.self(), Answer.newBuilder().setId(id).setReply(Replies.OK).build());
+    realm.scheduler.runFor(5);
+  }
+}
