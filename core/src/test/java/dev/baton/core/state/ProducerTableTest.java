@@ -98,7 +98,7 @@ class ProducerTableTest {
   @Property
   void storesEachBatchOnceAndInOrderHoweverTheyArrive(
       @ForAll @Size(max = 200) List<@IntRange(max = 9) Integer> arrivals) {
-    var subject = new ProducerTable(DataState.newBuilder().addProducers().build());
+    var subject = new ProducerTable(DataState.getDefaultInstance());
     int next = 0;
     for (int batch : arrivals) {
       Reply verdict = subject.admit(batch(0, batch * 3, 3), next);
