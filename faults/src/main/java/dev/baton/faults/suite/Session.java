@@ -34,11 +34,10 @@ public final class Session {
     if (report != null && verdict.failures().isEmpty()) {
       count(
           true,
-          "%s: %d acknowledged, %d failed, %d read back, worst wait %.0f ms"
+          "%s: %d acknowledged, %d read back, worst wait %.0f ms"
               .formatted(
                   name,
                   report.traffic().acknowledged(),
-                  report.traffic().failed(),
                   report.traffic().readBack(),
                   report.worstWait().maxMs()));
     } else {

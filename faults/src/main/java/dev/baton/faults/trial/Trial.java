@@ -180,6 +180,15 @@ public final class Trial {
   private void judge(Report found) throws IOException {
     report = found;
     failures.addAll(found.failures(Limits.NONE));
+    if (found.traffic().failed() > 0) {
+      // No fault lasts as long as a stock producer keeps trying.
+      List<String> causes =
+          found.incidents().stream()
+              .filter(incident -> incident.kind().startsWith("send"))
+              .map(incident -> incident.kind() + ", first on " + incident.firstDetail())
+              .toList();
+      failures.add(found.traffic().failed() + " sends failed: " + causes);
+    }
     Files.writeString(folder.resolve("report.json"), found.toJson(Limits.NONE));
   }
 
