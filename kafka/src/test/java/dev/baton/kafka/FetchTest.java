@@ -134,6 +134,16 @@ class FetchTest extends OnFakeRealm {
         .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
   }
 
+  /** A Java consumer does this when it learns topic ids again after a new bootstrap. */
+  @Test
+  void refusesASessionThatSwitchesFromNamesToIds() throws IOException {
+    int session = ask(next(0, 0, 0).setMaxWaitMs(0)).sessionId();
+
+    var response = client.call(next(session, 1).setMaxWaitMs(0), 13, FetchResponseData.class);
+
+    assertThat(response.errorCode()).isEqualTo(Errors.FETCH_SESSION_TOPIC_ID_ERROR.code());
+  }
+
   @Test
   void reportsFactsAboutOffsetsAndPartitions() throws IOException {
     assertThat(partitions(ask(fetch(5, 0, 0))))

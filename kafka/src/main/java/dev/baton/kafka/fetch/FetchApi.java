@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * eviction. A client that reconnects starts a new one, as it does when Kafka has evicted it.
  */
 public final class FetchApi {
+  private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
+
   private final Broker broker;
   private final Directory directory;
   private final Leaders leaders;
@@ -65,6 +67,10 @@ public final class FetchApi {
     return false;
   }
 
+  private static boolean usesTopicIds(Exchange exchange) {
+    return exchange.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+  }
+
   private boolean hasRoom(FetchRequestData request) {
     long partitions = sessionPartitions;
     for (var topic : request.topics()) {
@@ -89,6 +95,9 @@ public final class FetchApi {
         refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
       } else if (session.poll() != null || !session.advance(epoch)) {
         refuse(exchange, Errors.INVALID_FETCH_SESSION_EPOCH);
+      } else if (session.usesTopicIds() != usesTopicIds(exchange)) {
+        endSession();
+        refuse(exchange, Errors.FETCH_SESSION_TOPIC_ID_ERROR);
       } else if (!hasRoom(request)) {
         endSession();
         refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
@@ -115,11 +124,12 @@ public final class FetchApi {
       }
       if (wantsSession && hasRoom(request)) {
         int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
-        var session = new FetchSession(broker, id);
+        var session = new FetchSession(broker, id, usesTopicIds(exchange));
         kept = session;
         poll(exchange, request, session, true);
       } else {
-        poll(exchange, request, new FetchSession(broker, FetchMetadata.INVALID_SESSION_ID), true);
+        int none = FetchMetadata.INVALID_SESSION_ID;
+        poll(exchange, request, new FetchSession(broker, none, usesTopicIds(exchange)), true);
       }
     }
 

@@ -20,19 +20,26 @@ import org.jspecify.annotations.Nullable;
 final class FetchSession {
   private final Broker broker;
   private final int id;
+  private final boolean usesTopicIds;
   private final Map<Cursor.Key, Cursor> cursors = new LinkedHashMap<>();
   private final Map<Integer, Integer> cursorsByTopic = new HashMap<>();
   private final Queue<Cursor> changed = new ArrayDeque<>();
   private int nextEpoch = 1;
   private @Nullable LongPoll poll;
 
-  FetchSession(Broker broker, int id) {
+  FetchSession(Broker broker, int id, boolean usesTopicIds) {
     this.broker = broker;
     this.id = id;
+    this.usesTopicIds = usesTopicIds;
   }
 
   int id() {
     return id;
+  }
+
+  /** Cursors are keyed, and answered, in the way that the first request named their topics. */
+  boolean usesTopicIds() {
+    return usesTopicIds;
   }
 
   int size() {
