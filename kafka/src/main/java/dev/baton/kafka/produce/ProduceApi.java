@@ -154,15 +154,22 @@ public final class ProduceApi {
      */
     private boolean shed(Write write, PartitionId partition) {
       Redirect redirect = redirects.of(broker.route(partition));
-      if (redirect == null || !redirects.isProducerDue(partition, exchange.client())) {
+      if (redirect == null) {
         return false;
       }
-      if (wantsAnswer && takesHints() && write.records().hasProducerId()) {
+      Usage usage = exchange.client().usage();
+      boolean resendsInOrder = wantsAnswer && write.records().hasProducerId();
+      boolean isEager = resendsInOrder && usage.isLibrdkafka;
+      if (!redirects.isProducerDue(partition, exchange.client(), isEager)) {
+        return false;
+      }
+      if (resendsInOrder && (takesHints() || isEager)) {
         fail(write.answer, Errors.NOT_LEADER_OR_FOLLOWER, null);
-        hint(write.answer, redirect);
+        if (takesHints()) {
+          hint(write.answer, redirect);
+        }
         return true;
       }
-      Usage usage = exchange.client().usage();
       if (usage.misdirectedAtMs == Usage.NEVER) {
         usage.misdirectedAtMs = broker.scheduler().nowMs();
       }

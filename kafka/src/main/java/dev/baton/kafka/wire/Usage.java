@@ -12,6 +12,7 @@ public final class Usage {
   public boolean namedItsSoftware;
 
   public boolean isJava;
+  public boolean isLibrdkafka;
   public boolean runsGroups;
   public boolean isClassicMember;
   public final CommitRhythm commits = new CommitRhythm();
