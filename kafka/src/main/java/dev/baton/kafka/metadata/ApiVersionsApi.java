@@ -4,7 +4,6 @@ import dev.baton.core.api.Broker;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Usage;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -30,11 +29,8 @@ public final class ApiVersionsApi {
       exchange.answer(response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
       return;
     }
-    String software = request.clientSoftwareName();
-    Usage usage = exchange.client().usage();
-    usage.namedItsSoftware = !software.isEmpty();
-    usage.isJava = software.equals("apache-kafka-java");
-    usage.isLibrdkafka = software.equals("librdkafka") || software.startsWith("confluent-kafka-");
+    exchange.client().usage().namedItsSoftware = !request.clientSoftwareName().isEmpty();
+    exchange.client().usage().isJava = request.clientSoftwareName().equals("apache-kafka-java");
     apis.forEach((key, api) -> response.apiKeys().add(advertise(key, api)));
     exchange.answer(response);
   }

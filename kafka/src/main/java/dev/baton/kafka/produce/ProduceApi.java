@@ -154,22 +154,15 @@ public final class ProduceApi {
      */
     private boolean shed(Write write, PartitionId partition) {
       Redirect redirect = redirects.of(broker.route(partition));
-      if (redirect == null) {
+      if (redirect == null || !redirects.isProducerDue(partition, exchange.client())) {
         return false;
       }
-      Usage usage = exchange.client().usage();
-      boolean resendsInOrder = wantsAnswer && write.records().hasProducerId();
-      boolean isEager = resendsInOrder && usage.isLibrdkafka;
-      if (!redirects.isProducerDue(partition, exchange.client(), isEager)) {
-        return false;
-      }
-      if (resendsInOrder && (takesHints() || isEager)) {
+      if (wantsAnswer && takesHints() && write.records().hasProducerId()) {
         fail(write.answer, Errors.NOT_LEADER_OR_FOLLOWER, null);
-        if (takesHints()) {
-          hint(write.answer, redirect);
-        }
+        hint(write.answer, redirect);
         return true;
       }
+      Usage usage = exchange.client().usage();
       if (usage.misdirectedAtMs == Usage.NEVER) {
         usage.misdirectedAtMs = broker.scheduler().nowMs();
       }

@@ -51,8 +51,8 @@ public final class Redirects {
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 
-  public boolean isProducerDue(PartitionId partition, Client client, boolean isEager) {
-    return leaderAgeMs(partition) >= GRACE_MS + (isEager ? 0 : client.jitterMs(PRODUCER_SPREAD_MS));
+  public boolean isProducerDue(PartitionId partition, Client client) {
+    return leaderAgeMs(partition) >= GRACE_MS + client.jitterMs(PRODUCER_SPREAD_MS);
   }
 
   /** Zero or less once the consumer's turn has come. */

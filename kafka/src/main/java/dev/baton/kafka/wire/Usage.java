@@ -12,7 +12,6 @@ public final class Usage {
   public boolean namedItsSoftware;
 
   public boolean isJava;
-  public boolean isLibrdkafka;
   public boolean runsGroups;
   public boolean isClassicMember;
   public final CommitRhythm commits = new CommitRhythm();
