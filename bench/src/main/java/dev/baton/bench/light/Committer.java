@@ -94,17 +94,18 @@ final class Committer {
     if (unanswered == 0 && !positions.isEmpty()) {
       unanswered++;
       long beganNanos = loop.nowNanos();
-      insistOn(position -> position.next != Position.UNKNOWN, beganNanos);
+      commitAuto(position -> position.next != Position.UNKNOWN, beganNanos);
     }
   }
 
   /** After a failure that may pass, the stock consumer commits again after one back-off. */
-  private void insistOn(Predicate<Position> chosen, long beganNanos) {
+  private void commitAuto(Predicate<Position> chosen, long beganNanos) {
     send(
         chosen,
         error -> {
           if (Stock.isRetriable(error)) {
-            member.client.after(Stock.RETRY_BACKOFF.backoff(0), () -> insistOn(chosen, beganNanos));
+            member.client.after(
+                Stock.RETRY_BACKOFF.backoff(0), () -> commitAuto(chosen, beganNanos));
           } else {
             finish(beganNanos, error);
           }

@@ -86,6 +86,11 @@ final class Connection {
     return socket == null && loop.nowNanos() < reconnectAtNanos;
   }
 
+  /** Whether it was lost, and nothing has been tried since. */
+  boolean hasFailed() {
+    return socket == null && failures > 0;
+  }
+
   boolean isIdleSince(long nanos) {
     return ready && inFlight.isEmpty() && usedAtNanos < nanos;
   }
@@ -217,8 +222,8 @@ final class Connection {
       if (failure == null) {
         var hello =
             new ApiVersionsRequestData()
-                .setClientSoftwareName(CLIENT_ID)
-                .setClientSoftwareVersion("1");
+                .setClientSoftwareName(Stock.SOFTWARE_NAME)
+                .setClientSoftwareVersion(CLIENT_ID);
         send(hello, ApiVersionsResponseData.class, Connection.this::greeted);
         return;
       }

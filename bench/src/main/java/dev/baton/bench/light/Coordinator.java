@@ -17,20 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class Coordinator {
   private final Client client;
   private final String group;
-  private final boolean hangsUp;
+  private final boolean classic;
   private final Queue<Consumer<Connection>> waiting = new ArrayDeque<>();
   private @Nullable Connection connection;
   private boolean searching;
   private int failedSearches;
 
   /**
-   * @param hangsUp whether to drop the connection to a former coordinator, with all that is in
-   *     flight on it, as the classic consumer does
+   * @param classic the classic consumer drops its connection to a former coordinator, with all that
+   *     is in flight on it, and looks its coordinator up again even if it loses an idle connection
    */
-  Coordinator(Client client, String group, boolean hangsUp) {
+  Coordinator(Client client, String group, boolean classic) {
     this.client = client;
     this.group = group;
-    this.hangsUp = hangsUp;
+    this.classic = classic;
   }
 
   /**
@@ -69,6 +69,9 @@ final class Coordinator {
   }
 
   void resume() {
+    if (classic && connection != null && connection.hasFailed()) {
+      connection = null;
+    }
     if (waiting.isEmpty() || searching || client.isClosed()) {
       return;
     }
@@ -91,7 +94,7 @@ final class Coordinator {
         };
     if (gone && used == connection) {
       connection = null;
-      if (hangsUp) {
+      if (classic) {
         used.drop();
       }
     }
@@ -120,6 +123,9 @@ final class Coordinator {
     // An id of its own keeps heartbeats and commits from waiting behind a fetch.
     int id = Integer.MAX_VALUE - found.nodeId();
     connection = client.connectionTo(new Node(id, found.host(), found.port()));
+    if (!connection.open() && connection.isBackingOff()) {
+      search(Stock.RETRY_BACKOFF.backoff(0));
+    }
     resume();
   }
 }

@@ -11,6 +11,9 @@ import org.apache.kafka.common.utils.internals.ExponentialBackoff;
 
 /** The defaults of the stock Java client, and the versions of the requests that it sends. */
 final class Stock {
+  /** Brokers may choose by this how to send a client elsewhere, and these behave like that one. */
+  static final String SOFTWARE_NAME = "apache-kafka-java";
+
   static final ExponentialBackoff RETRY_BACKOFF = new ExponentialBackoff(100, 2, 1_000, 0.2);
   static final ExponentialBackoff RECONNECT_BACKOFF = new ExponentialBackoff(50, 2, 1_000, 0.2);
   static final int CONNECT_TIMEOUT_MS = 10_000;
