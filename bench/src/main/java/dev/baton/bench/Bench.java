@@ -54,8 +54,10 @@ public final class Bench implements AutoCloseable {
     Bench bench = new Bench(load);
     String run = Plan.fresh(load).run();
     try {
-      for (Share each : share.amongProcesses(load)) {
-        each.of(load); // Refuses a load that cannot be split, before any process is started.
+      List<Share> shares = share.amongProcesses(load);
+      shares.getFirst().requireFits(load);
+      WorkerPart.requireMemoryFor(shares.size());
+      for (Share each : shares) {
         Part.Job job = new Part.Job(run, load, each, bootstrap, patience);
         bench.parts.add(load.light() == null ? new LocalPart(job) : new WorkerPart(job));
       }

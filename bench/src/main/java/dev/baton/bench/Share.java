@@ -45,11 +45,15 @@ public record Share(int index, int count) {
         .toList();
   }
 
-  Load of(Load load) {
+  void requireFits(Load load) {
     require(
         count <= divisibleInto(load),
         "%d processes need at least as many topics, producers, groups and messages a second"
             .formatted(count));
+  }
+
+  Load of(Load load) {
+    requireFits(load);
     Backlog backlog = load.backlog();
     return resize(load, this::of)
         .with(new Backlog(of(backlog.bytes()), Math.max(1, (int) of(backlog.partitions()))))

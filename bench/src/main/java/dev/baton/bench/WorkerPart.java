@@ -1,12 +1,15 @@
 package dev.baton.bench;
 
+import static dev.baton.bench.Load.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,8 @@ final class WorkerPart implements Part {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 
+  private static final long USUAL_BYTES = 1L << 30;
+
   private final String name;
   private final Process process;
   private final PrintWriter calls;
@@ -57,6 +62,16 @@ final class WorkerPart implements Part {
     calls = new PrintWriter(process.outputWriter(UTF_8), true);
     calls.println(Worker.JSON.<JsonNode>valueToTree(job));
     Thread.ofPlatform().daemon().name("bench-" + name).start(this::readReplies);
+  }
+
+  /** Refuses a load that would drive this host, and perhaps its brokers, out of memory. */
+  static void requireMemoryFor(int processes) {
+    long bytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    require(
+        processes == 1 || processes * USUAL_BYTES <= bytes,
+        "%d workers need about 1 GiB each, and this host has %d: use --scale or --part"
+            .formatted(processes, bytes >> 30));
   }
 
   @Override

@@ -136,12 +136,12 @@ public final class Recorder {
   }
 
   /** The application learnt how a commit went. */
-  public void committed(String group, long sentNanos, @Nullable Exception error) {
+  public void committed(String committer, long sentNanos, @Nullable Exception error) {
     if (clock.isTimed(sentNanos)) {
       commitWaits.record(error == null ? clock.nowNanos() - sentNanos : Latencies.INFINITE);
     }
     if (error != null) {
-      error("commit", group, error);
+      error("commit", committer, error);
     }
   }
 

@@ -115,7 +115,7 @@ final class Committer {
   private void finish(long beganNanos, Errors error) {
     unanswered--;
     if (error == Errors.NONE || !member.expects(error)) {
-      recorder.committed(member.groupId, beganNanos, error.exception());
+      recorder.committed(member.description, beganNanos, error.exception());
     }
   }
 

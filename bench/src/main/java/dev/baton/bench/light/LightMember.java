@@ -7,6 +7,7 @@ import dev.baton.bench.client.Recorder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ final class LightMember {
   private static final int LEAVE_TIMEOUT_MS = 5_000;
 
   final String groupId;
+  final String description;
   final @Nullable String instanceId;
   final Client client;
   final Coordinator coordinator;
@@ -46,6 +48,9 @@ final class LightMember {
     groupId = group.name();
     instanceId = plan.isStatic() && !plan.assigned() ? "instance-" + number : null;
     reader = new Reader(groupId, number);
+    String protocol = plan.assigned() ? "assign" : group.protocol().name();
+    description =
+        reader + " (%s, %s commits)".formatted(protocol, plan.commit()).toLowerCase(Locale.ROOT);
     recorder = loop.recorder;
     client = new Client(loop, group.partitions(), Stock.CONSUMER_REQUESTS_IN_FLIGHT);
     coordinator = new Coordinator(client, groupId, classic);
@@ -141,12 +146,14 @@ final class LightMember {
 
   /** Whether an error follows from comings and goings that are the bench's own doing. */
   boolean expects(Errors error) {
-    return isRebalance(error) && (stopping || plan.habit() != CrowdPlan.Habit.STEADY);
+    // A static member's id stays taken for a while if its predecessor's farewell was lost.
+    boolean explained = isRebalance(error) || error == Errors.UNRELEASED_INSTANCE_ID;
+    return explained && (stopping || plan.habit() != CrowdPlan.Habit.STEADY);
   }
 
   void reportUnlessRetriable(String operation, Errors error) {
-    if (!Stock.isRetriable(error)) {
-      recorder.error(operation, reader, error.exception());
+    if (!Stock.isRetriable(error) && !expects(error)) {
+      recorder.error(operation, description, error.exception());
     }
   }
 
