@@ -67,9 +67,9 @@ public final class Faults implements Callable<Integer> {
     Scenarios.all().forEach(each -> System.out.printf("%-17s%s%n", each.name(), each.summary()));
   }
 
-  @Command(name = "short", description = "The scenarios that CI runs.")
+  @Command(name = "short", description = "What CI runs: the scenario `sampler`.")
   int brief() throws IOException, InterruptedException {
-    return run(Scenarios.brief());
+    return run(List.of(Scenarios.sampler()));
   }
 
   @Command(description = "Every scenario.")

@@ -40,7 +40,7 @@ public final class Scenarios {
   private Scenarios() {}
 
   public static List<Scenario> all() {
-    List<Scenario> all = new ArrayList<>(brief());
+    List<Scenario> all = new ArrayList<>(List.of(sampler()));
     for (Fault fault : Fault.values()) {
       all.add(
           blows(
@@ -83,29 +83,23 @@ public final class Scenarios {
     return all;
   }
 
-  /** The short suite: every aim, every phase and every family of fault, each once or more. */
-  public static List<Scenario> brief() {
-    return List.of(
-        blows(
-            "short-outages",
-            "kills, a pause and cuts",
-            SMALL,
-            List.of(
-                new Blow(Phase.SEALED, Fault.KILL, Aim.BOTH_LEADERS),
-                new Blow(Phase.SHADOWING, Fault.FREEZE, Aim.TARGET_CONTROLLER),
-                new Blow(Phase.PLANNED, Fault.ISOLATE, Aim.COORDINATOR),
-                new Blow(Phase.RELEASED, Fault.MUTE, Aim.SOURCE_CLUSTER),
-                new Blow(Phase.DRAINING, Fault.KILL, Aim.BOTH_CLUSTERS))),
-        blows(
-            "short-disks",
-            "a failed fsync, and disks that are full, old, damaged and empty",
-            SMALL.with(Storage.FILLABLE),
-            List.of(
-                new Blow(Phase.PLANNED, Fault.FAIL_FSYNC, Aim.SOURCE_CONTROLLER),
-                new Blow(Phase.DRAINING, Fault.FILL_DISK, Aim.TARGET_LEADER),
-                new Blow(Phase.SHADOWING, Fault.RESTORE, Aim.SOURCE_LEADER),
-                new Blow(Phase.PLANNED, Fault.FLIP_STORE, Aim.SOURCE_LEADER),
-                new Blow(Phase.DRAINING, Fault.WIPE, Aim.BOTH_LEADERS))));
+  /** The short suite. It has one realm, since starting nodes is what takes time on two cores. */
+  public static Scenario sampler() {
+    return blows(
+        "sampler",
+        "ten blows that take in every role, every phase and every family of fault",
+        SMALL.with(Storage.FILLABLE),
+        List.of(
+            new Blow(Phase.SEALED, Fault.KILL, Aim.BOTH_LEADERS),
+            new Blow(Phase.SHADOWING, Fault.FREEZE, Aim.TARGET_CONTROLLER),
+            new Blow(Phase.PLANNED, Fault.ISOLATE, Aim.COORDINATOR),
+            new Blow(Phase.RELEASED, Fault.MUTE, Aim.SOURCE_CLUSTER),
+            new Blow(Phase.DRAINING, Fault.KILL, Aim.BOTH_CLUSTERS),
+            new Blow(Phase.PLANNED, Fault.FAIL_FSYNC, Aim.SOURCE_CONTROLLER),
+            new Blow(Phase.DRAINING, Fault.FILL_DISK, Aim.TARGET_LEADER),
+            new Blow(Phase.SHADOWING, Fault.RESTORE, Aim.SOURCE_LEADER),
+            new Blow(Phase.PLANNED, Fault.FLIP_STORE, Aim.SOURCE_LEADER),
+            new Blow(Phase.DRAINING, Fault.WIPE, Aim.BOTH_LEADERS)));
   }
 
   private static Storage storageFor(Fault fault) {
