@@ -42,6 +42,11 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public List<PartitionId> partitions() {
+    return store.partitions();
+  }
+
+  @Override
   public long firstMissing(PartitionId key, long offset) {
     return store.firstMissing(key, offset);
   }
