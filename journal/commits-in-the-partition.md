@@ -45,3 +45,12 @@ encoding included), and writes nothing to the shard.
 **Open.** A consumer that uses `assign` sends no heartbeat, so only an error to a commit can move it,
 and Java's async commit shows that error to the application. We do that only when its node is about
 to be switched off.
+
+## Stamping once
+
+At first the client's node repeated any commit whose outcome was unknown, to spare the client an error.
+The simulator rewound an acknowledged offset that way: 344 was stored and its answer lost, 348 was
+acknowledged over another connection, and the next coordinator gave 344 a newer token. Now a commit goes
+to the next coordinator only if no partition can have stored it: it was never sent, or that partition
+answered `FENCED`. That covers a handoff. The price is an error for commits in flight on a link that is
+reset, also when the other node was only slow.

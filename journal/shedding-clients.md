@@ -64,7 +64,38 @@ alternating runs on a busy machine:
 - **That only Metadata tells a client of the new brokers.** Consumers that had already followed a
   refusal still counted as untold, and were disconnected for nothing.
 
-## Left open
+## Java's asynchronous commits
 
-In two moves that closed its connections, an idempotent librdkafka 2.0 producer's worst wait for an
-acknowledgement was 1.05 and 1.06 s. Without idempotence it was 0.21 and 0.33 s. The cause is not known.
+A member used to be sent on by `NOT_COORDINATOR` to a heartbeat. The classic Java consumer then drops
+its connection, which fails every commit sent since that heartbeat, and `commitAsync` does not retry.
+We took that for a rare race. One move under `depot` at 4,000 messages a second, on an overloaded
+machine, failed 7 commits among its 30 asynchronous members.
+
+| Option | Verdict |
+|---|---|
+| An error on a commit | Every code that makes the client look its coordinator up also fails the commit |
+| Hold the heartbeat until the next commit has come | Answers are ordered, so the client reads the refusal first and disconnects |
+| Refuse only heartbeats that are far from a commit | The client times both, and at 3 s and 1 s they can stay in step |
+| Close the connection just after a commit's answer | Chosen. It is the one signal whose moment the broker picks |
+
+With the close, two more such moves and one at 20,000 a second failed no commit. A member that
+commits more often than every 250 ms has no safe moment, and is refused after 10 s as before.
+
+It does not work for a consumer that uses `assign`. That one looks at its coordinator's connection only
+when it commits, and has by then forgotten the close, so it connects to the same address again.
+
+## The second that idempotent librdkafka loses
+
+Its debug log shows the cause. When it learns of a new leader, the partition waits for its requests in
+flight at the old one to drain. Their answers do not wake the new broker's thread, which sleeps out its
+1 s. Forwarding keeps requests in flight, so we guessed that refusing them at once would help (b03b547).
+
+Each producer's worst wait for an acknowledgement in ms, for 27 producers of 50 messages a second over
+three moves. The two builds ran side by side, on a machine with four times more work than cores.
+
+| | librdkafka 2.0.2: least, median, most | 2.14.1 |
+|---|---|---|
+| Forward, then close | 412, 1,138, 1,749 | 381, 733, 1,421 |
+| Refuse with code 6 | 854, 1,101, 2,992 | 370, 855, 2,234 |
+
+Refusing gained nothing, so the close stays, and so does the pause.
