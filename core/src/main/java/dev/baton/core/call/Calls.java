@@ -158,6 +158,10 @@ public final class Calls {
             .setRouteVersion(route.getVersion())
             .setHoldMs((int) pending.holdLeftMs)
             .setRequest(pending.request);
+    if (pending.request.getWrite().hasRecords()
+        && pending.request.getWrite().getRecords().getReceivedBy() == 0) {
+      call.getRequestBuilder().getWriteBuilder().getRecordsBuilder().setReceivedBy(host.node());
+    }
     host.peers()
         .send(
             route.getLeader(),

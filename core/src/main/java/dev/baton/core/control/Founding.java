@@ -14,7 +14,6 @@ import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlState;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Seats;
@@ -28,7 +27,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a cluster, once. Nothing else ever creates a control partition or a catalog, so nodes that
@@ -97,7 +95,7 @@ public final class Founding {
       for (int shard = 0; shard < PartitionId.GROUP_SHARDS; shard++) {
         List<Integer> nodes =
             choose(placer, new PartitionId(PartitionId.GROUPS_TOPIC, shard), List.of());
-        groups.addFirstLegs(Placer.firstLeg(placer.seat(nodes), this::incarnation));
+        groups.addFirstLegs(Placer.firstLeg(placer.seat(nodes), host.directory()::incarnation));
       }
       replicas.create(
           ledFromHere(PartitionId.CATALOG)
@@ -156,15 +154,11 @@ public final class Founding {
     var placer = new Placer(host.cluster(), host.directory());
     Seats seats = placer.seat(choose(placer, partition, List.of(host.node())), host.node());
     return Snapshot.newBuilder()
-        .setRoute(Routes.first(partition, Placer.firstLeg(seats, this::incarnation)));
+        .setRoute(Routes.first(partition, Placer.firstLeg(seats, host.directory()::incarnation)));
   }
 
   private List<Integer> choose(Placer placer, PartitionId partition, List<Integer> kept) {
     return placer.choose(placer.replicas(partition, 0), kept, List.of(), host.directory()::isUp);
-  }
-
-  private @Nullable Member incarnation(int node) {
-    return host.directory().participant(node, PartitionId.control(host.cluster()));
   }
 
   private long realmOf(NodeInfo node) {

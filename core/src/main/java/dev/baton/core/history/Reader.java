@@ -82,15 +82,44 @@ public final class Reader {
             done.accept(failure(Status.NO_LEADER));
             return;
           }
-          DataContent data = replica.state().data();
-          long wanted =
-              timestamp != Long.MAX_VALUE
-                  ? timestamp
-                  : data.records().chunks().stream()
-                      .mapToLong(Chunk::getMaxTimestamp)
-                      .max()
-                      .orElse(0);
-          search(replica, offset, wanted, done);
+          if (timestamp == Long.MAX_VALUE) {
+            findHighest(replica, offset, Long.MIN_VALUE, offset, done);
+          } else {
+            search(replica, offset, timestamp, done);
+          }
+        });
+  }
+
+  /** A chunk's own highest timestamp counts only if none of its records has been passed over. */
+  private void findHighest(
+      Replica replica, long from, long highest, long searchFrom, Consumer<Broker.Reading> done) {
+    DataContent data = replica.state().data();
+    long offset = Math.max(from, data.startOffset());
+    List<Chunk> chunks =
+        data.records().chunks().stream().filter(c -> c.getEndOffset() > offset).toList();
+    long ofWholeChunks =
+        chunks.stream()
+            .filter(c -> c.getFirstOffset() >= offset)
+            .mapToLong(Chunk::getMaxTimestamp)
+            .reduce(highest, Math::max);
+    if (chunks.isEmpty() || chunks.getFirst().getMaxTimestamp() <= ofWholeChunks) {
+      search(replica, searchFrom, ofWholeChunks, done);
+      return;
+    }
+    fetch(
+        replica,
+        replica.id(),
+        offset,
+        SCAN_BYTES,
+        batches -> {
+          if (batches.isEmpty()) {
+            done.accept(failure(Status.NO_LEADER));
+          } else {
+            long seen =
+                batches.stream().mapToLong(Batch::getMaxTimestamp).reduce(highest, Math::max);
+            host.scheduler()
+                .soon(() -> findHighest(replica, endOf(batches), seen, searchFrom, done));
+          }
         });
   }
 

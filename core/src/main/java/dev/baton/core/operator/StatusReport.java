@@ -103,15 +103,17 @@ final class StatusReport {
     var restarted = new ArrayList<Integer>();
     for (Member named : route.getLeg().getMembersList()) {
       seats.merge(named.getNode(), 1, Integer::sum);
-      Member present = host.directory().participant(named.getNode(), item.id());
+      Member present = host.directory().incarnation(named.getNode());
       if (!named.equals(present)) {
         (present == null ? down : restarted).add(named.getNode());
       }
     }
     String name = item.name();
-    if (!Quorum.isReached(route.getLeg(), node -> host.directory().participant(node, item.id()))) {
+    if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
       unavailable.add(noQuorum(name, down, restarted));
-    } else if (!route.getOpen() || down.contains(route.getLeader())) {
+    } else if (!route.getOpen()
+        || down.contains(route.getLeader())
+        || host.directory().participant(route.getLeader(), item.id()) == null) {
       unavailable.add(new RealmStatus.Problem(name, "a leader is taking over", ""));
     } else if (!down.isEmpty()) {
       degraded.add(

@@ -85,14 +85,17 @@ public final class Directory {
     return standing(node) != null;
   }
 
+  /** The node's incarnation, if it is up. */
+  public @Nullable Member incarnation(int node) {
+    Link link = links.get(node);
+    return node == self.getNode() ? self : link != null && link.up ? link.peer : null;
+  }
+
   /** The node's incarnation, if it is up and may take part in the partition's legs. */
   public @Nullable Member participant(int node, PartitionId partition) {
-    if (node == self.getNode()) {
-      return partition.isControl() || takesPart(standing) ? self : null;
-    }
-    Link link = links.get(node);
-    return link != null && link.up && (partition.isControl() || takesPart(link.standing))
-        ? link.peer
+    Standing stands = standing(node);
+    return stands != null && (partition.isControl() || takesPart(stands))
+        ? incarnation(node)
         : null;
   }
 

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 final class DataService implements Service {
   private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
 
+  private final int node;
   private final Replica replica;
   private final Leadership term;
   private final LogService log;
@@ -37,6 +38,7 @@ final class DataService implements Service {
       ScheduleBudget scheduleBudget) {
     this.courier = courier;
     this.scheduleBudget = scheduleBudget;
+    this.node = host.node();
     this.replica = replica;
     this.term = term;
     this.retention = retention;
@@ -68,8 +70,10 @@ final class DataService implements Service {
   }
 
   private void append(Records records, Consumer<Reply> done) {
+    Records.Builder stamped = retention.stamp(records);
     term.propose(
-        Entry.newBuilder().setRecords(retention.stamp(records)),
+        Entry.newBuilder()
+            .setRecords(records.getReceivedBy() == 0 ? stamped.setReceivedBy(node) : stamped),
         reply -> {
           overtakers.answerOrPark(records, reply, done);
           retention.onAppended();

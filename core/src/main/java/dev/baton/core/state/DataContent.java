@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 
 /** The state of a user's partition: offsets, digests, producers, commits and the schedule. */
 public final class DataContent implements Content {
-  /** What a batch that holds a scheduled record is acknowledged with. */
-  private static final long NO_OFFSET = -1;
+  /** Acknowledges a batch that holds a scheduled record, or a retry whose offset is forgotten. */
+  static final long NO_OFFSET = -1;
 
   private final History records;
   private final Schedule schedule;

@@ -32,7 +32,7 @@ class ProducerTableTest {
 
     assertThat(send(0, 10, 2)).isEqualTo("already at 10");
     assertThat(send(0, 2, 2)).isEqualTo("already at 2");
-    assertThat(send(0, 0, 2)).isEqualTo("OUT_OF_SEQUENCE");
+    assertThat(send(0, 0, 2)).isEqualTo("already at -1");
     assertThat(send(0, 12, 1)).isEqualTo("stored");
   }
 
@@ -47,9 +47,22 @@ class ProducerTableTest {
     DataState.Builder state = DataState.newBuilder();
     table.writeTo(state);
 
-    assertThat(state.getProducers(0).getOffsetsList()).containsExactly(1L);
+    assertThat(state.getProducers(0).getBatchesList()).hasSize(3).startsWith(1L);
     assertThat(send(0, 1, 1)).isEqualTo("already at 1");
     assertThat(send(0, 2, 1)).isEqualTo("stored");
+  }
+
+  @Test
+  void batchesStuckAtTheOldLeaderOutliveAnyNumberSentToTheNewOne() {
+    for (int sequence = 0; sequence < 100; sequence++) {
+      Records.Builder batch =
+          Records.newBuilder().setProducerId(PRODUCER).setCount(1).setFirstSequence(sequence);
+      table.admit(batch.setReceivedBy(sequence < 8 ? 1001 : 2001).build(), endOffset++);
+    }
+
+    assertThat(send(0, 3, 1)).isEqualTo("already at 3");
+    assertThat(send(0, 7, 1)).isEqualTo("already at 7");
+    assertThat(send(0, 95, 1)).isEqualTo("already at 95");
   }
 
   @Test
@@ -106,7 +119,7 @@ class ProducerTableTest {
       if (verdict == null) {
         next++;
       } else if (Replies.isOk(verdict)) {
-        assertThat(verdict.getOffset()).isEqualTo(batch);
+        assertThat(verdict.getOffset()).isEqualTo(next - batch <= 5 ? batch : -1);
       }
     }
   }
