@@ -42,7 +42,7 @@ final class Recovery {
     demand("every request is answered", () -> firstOf(scenario.checks().answers.owed()));
     scenario.insist("list topics", new TopicAdmin(clients)::list, Replies::isOk);
     clients.partitions().forEach(partition -> scenario.write(partition, 1));
-    demand("the move ends", this::unfinishedMove);
+    demandThatTheMoveEnds();
     demand("status is clean", this::problem);
     demandDeliveries();
     clients.partitions().forEach(this::readBackFromEveryMember);
@@ -52,6 +52,10 @@ final class Recovery {
         scenario.insist("commit", committer::commit, Committer.Result::isOk);
       }
     }
+  }
+
+  void demandThatTheMoveEnds() {
+    demand("the move ends", this::unfinishedMove);
   }
 
   /** All that was due at the start, by the clock of whichever node leads, must be in the log. */

@@ -4,23 +4,22 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
-import dev.baton.sim.world.Realm;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Histories that break a protocol which lacks one of the less obvious safety rules. */
-class CounterexamplesTest {
-  private Scenario scenario;
-  private Realm realm;
-  private PartitionId partition;
-
+class CounterexamplesTest extends Stories {
   @Test
   void aRetryIsNotAcknowledgedBeforeItsOriginalHasCommitted() {
     start(3, 0, 1);
@@ -122,9 +121,73 @@ class CounterexamplesTest {
     assertThat(Routes.hasHistoryOn(scenario.route(partition), OLD)).isFalse();
   }
 
-  private void start(int oldNodes, int newNodes, int partitions) {
-    scenario = Scenario.start(1, oldNodes, newNodes);
-    realm = scenario.realm();
-    partition = scenario.createTopic("orders", partitions);
+  @Test
+  void theSourceIsKeptUntilEveryTargetMemberHoldsThePendingPayloads() {
+    start(3, 3);
+    scenario.schedule(partition, List.of(86_400_000L));
+    wires.drop((from, _, message) -> from == 13 && message.hasHistoryRequest());
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(10_000);
+
+    assertThat(isOn(NEW)).isTrue();
+    assertThat(Routes.hasHistoryOn(route(), OLD)).isTrue();
+    wires.heal();
+    retireTheOldCluster();
+    scenario.skipAhead();
+    assertThat(scenario.readAll(partition)).isNotEmpty();
+  }
+
+  @Test
+  void controlChangesMembersAndStillRestartsThoughNoNodeKnowsItsFloorsYet() {
+    start(7, 0);
+    scenario.write(partition, 1);
+    PartitionId control = PartitionId.control(OLD);
+    Machine replaced = scenario.followers(control).getFirst();
+    replaced.powerOff();
+    scenario.runUntil(
+        "control lets a member go", () -> !Routes.names(scenario.route(control), replaced.id()));
+
+    // Floors are read through control's quorum, so control cannot wait for them.
+    realm.machines().forEach(Machine::powerOff);
+    scenario.recover();
+
+    assertThat(scenario.readAll(partition)).hasSize(2);
+  }
+
+  @Test
+  void theLateNewsOfAnEarlierReleaseDropsNothingThatALaterLegKeeps() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    changeLeader(Change.HANDOFF);
+    awaitRelease();
+    var earlierRelease = PeerMessage.newBuilder().setRoute(route()).build();
+    scenario.order("move back", Operator::moveBack);
+    awaitOpenOn(OLD);
+    awaitRelease();
+    scenario.runFor(3_000);
+    long dropped = count(Event.REPLICA_DROPPED);
+
+    members().forEach(member -> wires.slipIn(realm.machine(11), member, earlierRelease));
+    scenario.runFor(1_000);
+
+    assertThat(count(Event.REPLICA_DROPPED)).isEqualTo(dropped);
+    assertThat(members()).allSatisfy(member -> assertThat(readFrom(member)).hasSize(10));
+  }
+
+  @Test
+  void historyThatOnlyASealedLegHoldsOutlivesALostDiskAndIsThenCopiedUnthrottled() {
+    start(3, 3, 3);
+    scenario.clients().partitions().forEach(each -> scenario.write(each, 50));
+    Machine source = leader();
+    var crawl = new MoveRequest(OLD, NEW, List.of(), 0, 10);
+    scenario.order("start move", (operator, done) -> operator.startMove(crawl, done));
+    scenario.runFor(10_000);
+    assertThat(Routes.hasHistoryOn(route(), OLD)).isTrue();
+
+    // The sealed leg is still within its fault bound, but has no disk to spare.
+    source.wipe();
+    awaitRelease();
+
+    assertThat(members()).allSatisfy(member -> assertThat(readFrom(member)).hasSize(50));
   }
 }

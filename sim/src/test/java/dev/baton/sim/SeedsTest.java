@@ -35,6 +35,12 @@ class SeedsTest {
             "SNAPSHOT_INSTALLED",
             "HISTORY_COPIED",
             "CHECKPOINTED",
+            "DELIVERED",
+            "DIGEST_MISMATCH",
+            "DAMAGE_FOUND",
+            "SCRUBBED",
+            "REBALANCED",
+            "client: batches found by time",
             "client: commits acknowledged",
             "operator: retire");
   }

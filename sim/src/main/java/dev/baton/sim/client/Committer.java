@@ -53,6 +53,10 @@ public final class Committer {
     return register.partition();
   }
 
+  public PartitionId shard() {
+    return PartitionId.shardOf(register.group());
+  }
+
   /** Commits an offset that is higher than any before it. */
   public void commit(Connection through, Consumer<Optional<Result>> next) {
     long offset = clients.nextSerial();

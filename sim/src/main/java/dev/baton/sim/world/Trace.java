@@ -102,7 +102,7 @@ public final class Trace {
     if (log.heartbeats) {
       print(log, wire, fate + text(envelope.toBuilder().clearMessages()));
     }
-    for (PeerMessage message : envelope.getMessagesList()) {
+    for (PeerMessage message : Wires.messagesIn(envelope)) {
       PartitionId partition = PartitionId.unpack(message.getPartition());
       if (log.showsPartition(partition)) {
         print(log, wire, fate + partition + " " + text(message.toBuilder().clearPartition()));

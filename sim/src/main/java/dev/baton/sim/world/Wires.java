@@ -1,8 +1,10 @@
 package dev.baton.sim.world;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ public final class Wires {
   /** One direction between two machines. */
   private static final class Wire {
     final List<Object> cuts = new ArrayList<>();
+    final List<PeerMessage> stowaways = new ArrayList<>();
     long lastArrivalMicros;
   }
 
@@ -45,6 +48,21 @@ public final class Wires {
     this.trace = trace;
     this.dice = dice;
     this.layout = layout;
+  }
+
+  /** An envelope's messages, with the snapshots and history that travel in one piece. */
+  public static List<PeerMessage> messagesIn(Envelope envelope) {
+    List<PeerMessage> messages = new ArrayList<>(envelope.getMessagesList());
+    for (Piece piece : envelope.getPiecesList()) {
+      if (piece.getOffset() == 0 && piece.getLast()) {
+        try {
+          messages.add(PeerMessage.parseFrom(piece.getBytes()));
+        } catch (InvalidProtocolBufferException e) {
+          throw new Violation("NoException", "a whole piece is no message", e);
+        }
+      }
+    }
+    return messages;
   }
 
   public void setWeather(Weather weather) {
@@ -92,6 +110,11 @@ public final class Wires {
     return () -> filters.remove(filter);
   }
 
+  /** Adds a message to the next envelope, such as an old fact that any node might still send. */
+  public void slipIn(Machine from, Machine to, PeerMessage message) {
+    wire(from, to).stowaways.add(message);
+  }
+
   /** Ends every cut, filter and bad weather. What is already on its way still arrives. */
   public void heal() {
     wires.values().forEach(wire -> wire.cuts.clear());
@@ -107,8 +130,11 @@ public final class Wires {
     }
   }
 
-  void send(Machine from, Machine to, Envelope envelope) {
+  void send(Machine from, Machine to, Envelope sent) {
     Wire wire = wire(from, to);
+    Envelope envelope =
+        wire.stowaways.isEmpty() ? sent : sent.toBuilder().addAllMessages(wire.stowaways).build();
+    wire.stowaways.clear();
     if (!wire.cuts.isEmpty() || dice.chance(weather.lost) || isFiltered(from, to, envelope)) {
       trace.envelope(to.id(), envelope, "LOST ");
       return;
@@ -123,7 +149,7 @@ public final class Wires {
 
   private boolean isFiltered(Machine from, Machine to, Envelope envelope) {
     for (Filter filter : filters) {
-      for (PeerMessage message : envelope.getMessagesList()) {
+      for (PeerMessage message : messagesIn(envelope)) {
         if (filter.matches(from.id(), to.id(), message)) {
           return true;
         }

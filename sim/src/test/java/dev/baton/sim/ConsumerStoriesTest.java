@@ -1,0 +1,213 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Broker.Reading;
+import dev.baton.core.api.Operator;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.client.Committer;
+import dev.baton.sim.client.Producer;
+import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What other brokers did to consumers and commits. The numbers are rows in docs/guarantees.md. */
+class ConsumerStoriesTest extends Stories {
+  @ParameterizedTest // 11
+  @EnumSource
+  void aLaggingReaderWithAOneByteLimitSkipsNothing(Change change) {
+    start(3, 3);
+    scenario.write(partition, 10);
+    changeLeader(change);
+    scenario.write(partition, 10);
+
+    List<Batch> read = new ArrayList<>();
+    while (read.size() < 20) {
+      long offset = read.isEmpty() ? 0 : read.getLast().getBaseOffset() + read.getLast().getCount();
+      Reading reading =
+          scenario.insist(
+              "read on",
+              (via, next) -> errands.read(via, partition, offset, 1, next),
+              it -> !it.batches().isEmpty());
+      assertThat(reading.batches()).hasSize(1);
+      read.addAll(reading.batches());
+    }
+
+    assertThat(read).isEqualTo(scenario.readAll(partition));
+  }
+
+  @ParameterizedTest // 12
+  @EnumSource
+  void theEndOffsetNeverFallsOnAnyNodeWhileTheLeaderChanges(Change change) {
+    start(3, 3);
+    var producer = new Producer(scenario.clients(), partition);
+    List<Long> ends = new ArrayList<>();
+    Machine first = leader();
+    for (int round = 0; round < 40; round++) {
+      if (round == 20 && change == Change.HANDOFF) {
+        scenario.startMove(OLD, NEW);
+      } else if (round == 20) {
+        isolate(first);
+      }
+      producer.produce(2);
+      Machine asked = realm.machines().get(round % 6);
+      bounds(asked).filter(Replies::isOk).ifPresent(reply -> ends.add(reply.getOffset()));
+      scenario.runFor(50);
+    }
+
+    assertThat(leader()).isNotEqualTo(first);
+    assertThat(ends).hasSizeGreaterThan(30).isSorted();
+    assertThat(ends.getLast()).isGreaterThan(ends.get(20));
+  }
+
+  @ParameterizedTest // 12
+  @EnumSource
+  void aLeaderThatSleptThroughItsDeposalConfirmsNoEndOffset(Change change) {
+    start(3, 3);
+    scenario.write(partition, 1);
+    Machine sleeper = depose(Machine::pause);
+    isolate(sleeper);
+    drainIf(change);
+    scenario.write(partition, 1);
+
+    sleeper.resume();
+
+    assertThat(bounds(sleeper)).map(Reply::getStatus).contains(Status.NO_LEADER);
+    scenario.recover();
+  }
+
+  @Test // 13
+  void aHighLeaderEpochKeepsRisingThroughAMoveAndAMoveBack() {
+    start(3, 3);
+    for (int i = 0; i < 5; i++) {
+      depose(Machine::kill);
+      scenario.recover();
+    }
+    scenario.startMove(OLD, NEW);
+    scenario.recover();
+    scenario.order("move back", Operator::moveBack);
+    scenario.recover();
+
+    awaitOpenOn(OLD);
+    scenario.write(partition, 1);
+    List<Integer> epochs = scenario.readAll(partition).stream().map(Batch::getLeaderEpoch).toList();
+    assertThat(epochs).hasSize(8).isSorted();
+    assertThat(epochs.get(4)).isGreaterThanOrEqualTo(5);
+    assertThat(epochs.getLast()).isGreaterThanOrEqualTo(epochs.get(4) + 2);
+  }
+
+  @ParameterizedTest // 14
+  @EnumSource
+  void aCommitThatAnOldCoordinatorSendsLateDoesNotUndoANewerOne(Change change) {
+    start(3, 3);
+    Committer committer = committerWhoseCoordinatorDoesNotLead();
+    Machine coordinator = scenario.leader(committer.shard());
+    scenario.insist("commit", committer::commit, Committer.Result::isOk);
+    BooleanSupplier stamped =
+        sent(message -> message.getCall().getRequest().getWrite().hasCommit());
+    wires.stall(List.of(coordinator), realm.allBut(List.of(coordinator)), 10_000);
+    committer.commit(scenario.clients().connectTo(coordinator.process()), _ -> {});
+    scenario.runUntil("the commit is on its way", stamped);
+    coordinator.pause();
+
+    drainIf(change);
+    long newer = scenario.insist("commit", committer::commit, Committer.Result::isOk).offset();
+    scenario.leader(PartitionId.control(NEW)).kill();
+    realm.heal();
+    scenario.runFor(11_000);
+
+    assertThat(scenario.insist("fetch", committer::fetch, Committer.Result::isOk).offset())
+        .isEqualTo(newer);
+  }
+
+  @ParameterizedTest // 23
+  @EnumSource
+  void readersThatWaitOnAnEmptyPartitionHearOfItsNextLeader(Change change) {
+    start(3, 3);
+    Broker broker = follower(0).process().broker();
+    List<Integer> leadersHeardOf = new ArrayList<>();
+    broker.watch(partition, () -> leadersHeardOf.add(broker.route(partition).getLeader()));
+
+    changeLeader(change);
+    scenario.runFor(200);
+
+    assertThat(leadersHeardOf).last().isEqualTo(leader().id());
+    scenario.write(partition, 1);
+    assertThat(readFrom(leader())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLookupByTimeFindsEveryBatchUnderTheNextLeader(Change change) {
+    start(3, 3);
+    scenario.write(partition, 20);
+    List<Batch> batches = scenario.readAll(partition);
+    changeLeader(change);
+
+    for (Batch batch : batches) {
+      long time = batch.getMaxTimestamp();
+      Batch first = batches.stream().filter(it -> it.getMaxTimestamp() >= time).findFirst().get();
+      assertThat(lookUp(time)).containsExactly(first);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recordsExpireByTheirAgeWhicheverLeaderTookThem(Change change) {
+    start(3, 3);
+    limitRetention(TopicSetting.RETENTION_MS, 8_000);
+    scenario.write(partition, 5);
+    scenario.runFor(4_000);
+    changeLeader(change);
+    scenario.write(partition, 2);
+    assertThat(scenario.readAll(partition)).hasSize(7);
+
+    scenario.runFor(5_000);
+
+    assertThat(scenario.readAll(partition)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSizeLimitKeepsAtLeastThatMuchAndNotMuchMore(Change change) {
+    start(3, 3);
+    limitRetention(TopicSetting.RETENTION_BYTES, 10_000);
+    scenario.write(partition, 200);
+    changeLeader(change);
+    scenario.write(partition, 300);
+
+    int kept = scenario.readAll(partition).stream().mapToInt(it -> it.getPayload().size()).sum();
+
+    assertThat(kept).isBetween(10_000, 30_000);
+  }
+
+  private List<Batch> lookUp(long time) {
+    return scenario
+        .<Reading>insist(
+            "look up",
+            (via, next) -> errands.lookUp(via, partition, time, next),
+            reading -> reading.status() == Status.OK)
+        .batches();
+  }
+
+  private Committer committerWhoseCoordinatorDoesNotLead() {
+    return IntStream.range(0, 10)
+        .mapToObj(group -> new Committer(scenario.clients(), partition, group))
+        .filter(committer -> !scenario.leader(committer.shard()).equals(leader()))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,181 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.client.Producer;
+import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What other brokers did to producers. The numbers are rows in docs/guarantees.md. */
+class ProducerStoriesTest extends Stories {
+  @ParameterizedTest // 1
+  @EnumSource
+  void fiveBatchesWhoseRepliesWereLostGetTheirFirstOffsetsFromTheNextLeader(Change change) {
+    start(3, 3);
+    var producer = new ScriptedProducer(scenario, partition);
+    List<Long> offsets = IntStream.range(0, 5).mapToObj(producer::store).toList();
+
+    changeLeader(change);
+
+    assertThat(IntStream.range(0, 5).mapToObj(producer::store)).isEqualTo(offsets);
+    assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @ParameterizedTest // 2
+  @EnumSource
+  void aSecondBatchCannotTakeThePlaceOfAFirstThatWasRefusedWhileThePartitionOpened(Change change) {
+    start(3, 3);
+    var producer = new ScriptedProducer(scenario, partition);
+    drop(appending(Entry::hasOpen));
+    Machine first = leader();
+    if (change == Change.HANDOFF) {
+      scenario.startMove(OLD, NEW);
+      scenario.runUntil("the seal", () -> isOn(NEW));
+    } else {
+      isolate(first);
+      scenario.runFor(1_000);
+    }
+    wires.cut(realm.machines(), realm.machines());
+    scenario.runFor(1_000);
+    assertThat(producer.send(0, first)).map(Reply::getStatus).contains(Status.NO_LEADER);
+
+    wires.heal();
+    scenario.runFor(3_000);
+
+    assertThat(producer.send(1, leader())).map(Reply::getStatus).contains(Status.SEQUENCE_GAP);
+    assertThat(List.of(producer.store(0), producer.store(1))).containsExactly(0L, 1L);
+  }
+
+  @Test // 3
+  void noProducerIdRepeatsThroughAMoveThoughBothAllocatorsLoseTheirDisks() {
+    start(3, 3);
+    List<Long> ids = new ArrayList<>();
+    Runnable drawOnEveryNode =
+        () -> realm.serving().forEach(node -> node.broker().nextProducerId().ifPresent(ids::add));
+    drawOnEveryNode.run();
+    changeLeader(Change.HANDOFF);
+    drawOnEveryNode.run();
+
+    scenario.leader(PartitionId.control(OLD)).wipe();
+    scenario.leader(PartitionId.control(NEW)).wipe();
+    scenario.recover();
+    drawOnEveryNode.run();
+    realm.machines().forEach(Machine::powerOff);
+    scenario.recover();
+    drawOnEveryNode.run();
+
+    assertThat(ids).hasSize(4 * 6).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest // 4
+  @EnumSource
+  void aRetryWhoseFirstCopyWasTruncatedIsStoredAndNotTakenForADuplicate(Change change) {
+    start(3, 3);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    Machine deposed = leader();
+    isolate(deposed);
+    assertThat(producer.send(1, deposed)).map(Reply::getStatus).contains(Status.OUTCOME_UNKNOWN);
+    scenario.write(partition, 1);
+    wires.heal();
+    scenario.runFor(1_000);
+    drainIf(change);
+
+    long offset = producer.send(1, deposed).filter(Replies::isOk).orElseThrow().getOffset();
+
+    assertThat(scenario.readAll(partition)).hasSize(3).last().returns(offset, Batch::getBaseOffset);
+  }
+
+  @ParameterizedTest // 5
+  @EnumSource
+  void retriesDuringASlowStateTransferThatArrivesTwiceAreStoredOnce(Change change) {
+    start(3, 3);
+    List<Producer> producers =
+        Stream.generate(() -> new Producer(scenario.clients(), partition)).limit(10).toList();
+    producers.forEach(producer -> producer.produce(1));
+    scenario.drain(producers);
+    scenario.clients().setFlaky(true);
+    scenario.clients().loseReplies(0.8);
+    producers.forEach(producer -> producer.produce(5));
+    wires.setWeather(new Wires.Weather(0, 1, 0, 500));
+    realm.machines().forEach(machine -> machine.drive().slowDown(50));
+    BooleanSupplier transferred = sent(message -> message.getAppend().hasSnapshot());
+
+    if (change == Change.FAILOVER) {
+      depose(Machine::wipe).start();
+    } else {
+      changeLeader(change);
+    }
+    scenario.runUntil("the state is sent", transferred);
+    scenario.runFor(3_000);
+    scenario.clients().setFlaky(false);
+    scenario.drain(producers);
+
+    assertThat(scenario.readAll(partition)).hasSize(10 * 6);
+  }
+
+  @ParameterizedTest // 6
+  @EnumSource
+  void aLeaderThatSleptThroughItsDeposalDoesNotJudgeASequence(Change change) {
+    start(3, 3);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    Machine sleeper = depose(Machine::pause);
+    isolate(sleeper);
+    drainIf(change);
+    producer.store(1);
+
+    sleeper.resume();
+
+    assertThat(producer.send(2, sleeper).orElseThrow().getStatus())
+        .isIn(Status.NO_LEADER, Status.OUTCOME_UNKNOWN);
+    assertThat(producer.store(2)).isEqualTo(2);
+  }
+
+  @ParameterizedTest // 7
+  @EnumSource
+  void aProducerCarriesOnAfterAYearInWhichAllItsRecordsExpired(Change change) {
+    start(3, 3);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    producer.store(1);
+
+    scenario.skipAhead();
+    changeLeader(change);
+    scenario.runFor(1_000);
+
+    assertThat(scenario.readAll(partition)).isEmpty();
+    assertThat(List.of(producer.store(1), producer.store(2))).containsExactly(1L, 2L);
+  }
+
+  @Test // 8
+  void fortyThousandProducersGetIdsWhileTheAllocatorIsFrozen() {
+    start(3, 0);
+    Machine allocator = scenario.leader(PartitionId.control(OLD));
+    Broker broker = realm.allBut(List.of(allocator)).getFirst().process().broker();
+    allocator.pause();
+
+    LongStream ids = LongStream.generate(() -> broker.nextProducerId().orElseThrow()).limit(40_000);
+
+    assertThat(ids.distinct().count()).isEqualTo(40_000);
+  }
+}

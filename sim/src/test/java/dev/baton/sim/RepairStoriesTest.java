@@ -1,0 +1,115 @@
+package dev.baton.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.world.Machine;
+import dev.baton.storage.disk.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a cluster does about a lost node, and what it tells its operator when it can do nothing. */
+class RepairStoriesTest extends Stories {
+  @ParameterizedTest
+  @EnumSource
+  void aDeadMemberIsReplacedWithinSecondsAndItsHistoryRestored(Change change) {
+    start(6, 6);
+    scenario.write(partition, 20);
+    drainIf(change);
+    wires.heal();
+    List<Machine> before = members();
+    Machine dead = follower(0);
+
+    dead.wipe();
+    scenario.runFor(5_000);
+
+    assertThat(members()).hasSize(3).doesNotContain(dead);
+    awaitRelease();
+    Machine heir = members().stream().filter(it -> !before.contains(it)).findFirst().orElseThrow();
+    drop(PeerMessage::hasHistoryRequest);
+    assertThat(readFrom(heir)).hasSize(20);
+  }
+
+  @Test
+  void aNodeThatReturnsTakesItsSeatsBack() {
+    start(6, 0, 12);
+    scenario.recover();
+    Machine away = follower(0);
+    int seats = seatsOf(away);
+    away.powerOff();
+    scenario.runFor(10_000);
+    assertThat(seatsOf(away)).isZero();
+
+    away.start();
+    scenario.runFor(20_000);
+
+    assertThat(seatsOf(away)).isCloseTo(seats, withinPercentage(10));
+    assertThat(count(Event.REBALANCED)).isPositive();
+    scenario.recover();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPartitionWithNoQuorumShowsItsCauseAndTheRemedyWorks(Change change) {
+    start(3, 3);
+    scenario.write(partition, 5);
+    drainIf(change);
+    Machine survivor = leader();
+    Machine gone = follower(0);
+    Machine restarted = follower(1);
+    gone.wipe();
+    restarted.kill();
+    restarted.start();
+    scenario.runFor(5_000);
+
+    RealmStatus.Problem problem = problemAsSeenBy(survivor);
+    assertThat(problem.cause()).startsWith("no quorum").contains(Integer.toString(gone.id()));
+    assertThat(problem.remedy()).contains("start a node with its id and an empty data folder");
+    assertThat(bounds(survivor)).map(Reply::getStatus).contains(Status.NO_LEADER);
+
+    gone.start();
+    scenario.write(partition, 1);
+    assertThat(scenario.readAll(partition)).hasSize(6);
+    scenario.recover();
+  }
+
+  @Test
+  void mostDisksLostStopThePartitionUntilOneOfThemIsFound() {
+    start(3, 0);
+    scenario.write(partition, 5);
+    Machine survivor = leader();
+    List<Machine> wiped = scenario.followers(partition);
+    MemoryDisk found = wiped.getFirst().drive().backup();
+    wiped.forEach(Machine::wipe);
+    realm.heal();
+    scenario.runFor(5_000);
+
+    assertThat(bounds(survivor)).map(Reply::getStatus).contains(Status.NO_LEADER);
+    assertThat(problemAsSeenBy(survivor).cause()).startsWith("no quorum");
+
+    wiped.getFirst().restore(found);
+    scenario.recover();
+    assertThat(scenario.readAll(partition)).hasSize(6);
+  }
+
+  private RealmStatus.Problem problemAsSeenBy(Machine machine) {
+    return machine.process().operator().status().problems().stream()
+        .filter(problem -> problem.partition().equals("orders-0"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private int seatsOf(Machine machine) {
+    return leader().process().operator().status().clusters().getFirst().nodes().stream()
+        .filter(node -> node.id() == machine.id())
+        .mapToInt(RealmStatus.NodeStatus::seats)
+        .sum();
+  }
+}
