@@ -17,6 +17,8 @@ import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -161,6 +163,23 @@ class ConsumerStoriesTest extends Stories {
       long time = batch.getMaxTimestamp();
       Batch first = batches.stream().filter(it -> it.getMaxTimestamp() >= time).findFirst().get();
       assertThat(lookUp(time)).containsExactly(first);
+    }
+  }
+
+  @Test
+  void theHighestTimestampIsFoundAfterEachTrimIntoAChunk() {
+    start(3, 0);
+    scenario.write(partition, 20);
+    List<Batch> batches = scenario.readAll(partition);
+
+    for (int first = 1; first < batches.size(); first++) {
+      List<Batch> kept = batches.subList(first, batches.size());
+      long before = kept.getFirst().getBaseOffset();
+      scenario.<Reply>insist(
+          "trim", (via, next) -> errands.trim(via, partition, before, next), Replies::isOk);
+
+      assertThat(lookUp(Long.MAX_VALUE))
+          .containsExactly(Collections.max(kept, Comparator.comparingLong(Batch::getMaxTimestamp)));
     }
   }
 

@@ -35,9 +35,11 @@ class ProducerStoriesTest extends Stories {
     List<Long> offsets = IntStream.range(0, 5).mapToObj(producer::store).toList();
 
     changeLeader(change);
+    // A client's limit of five is for each connection, so it may write on before it retries.
+    IntStream.range(5, 25).forEach(producer::store);
 
     assertThat(IntStream.range(0, 5).mapToObj(producer::store)).isEqualTo(offsets);
-    assertThat(scenario.readAll(partition)).hasSize(5);
+    assertThat(scenario.readAll(partition)).hasSize(25);
   }
 
   @ParameterizedTest // 2

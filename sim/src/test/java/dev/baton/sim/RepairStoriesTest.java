@@ -70,7 +70,10 @@ class RepairStoriesTest extends Stories {
     scenario.runFor(5_000);
 
     RealmStatus.Problem problem = problemAsSeenBy(survivor);
-    assertThat(problem.cause()).startsWith("no quorum").contains(Integer.toString(gone.id()));
+    assertThat(problem.cause())
+        .isEqualTo(
+            "no quorum: nodes [%d] are down, and [%d] restarted without them",
+            gone.id(), restarted.id());
     assertThat(problem.remedy()).contains("start a node with its id and an empty data folder");
     assertThat(bounds(survivor)).map(Reply::getStatus).contains(Status.NO_LEADER);
 
@@ -92,7 +95,9 @@ class RepairStoriesTest extends Stories {
     scenario.runFor(5_000);
 
     assertThat(bounds(survivor)).map(Reply::getStatus).contains(Status.NO_LEADER);
-    assertThat(problemAsSeenBy(survivor).cause()).startsWith("no quorum");
+    assertThat(problemAsSeenBy(survivor).cause()).endsWith("have lost their disks");
+    assertThat(problemAsSeenBy(survivor).remedy())
+        .isEqualTo("start them on the disks that they had");
 
     wiped.getFirst().restore(found);
     scenario.recover();

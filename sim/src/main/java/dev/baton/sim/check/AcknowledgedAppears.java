@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * A batch with scheduled messages is acknowledged without an offset. Its other records are in the
- * log by then, and each scheduled message is owed until it is there too.
+ * A batch with scheduled messages is acknowledged without an offset, and so is a stale retry. Its
+ * plain records are in the log by then, and each scheduled message is owed until it is there too.
  */
 public final class AcknowledgedAppears {
-  private static final long NO_OFFSET = -1;
+  public static final long NO_OFFSET = -1;
 
   private final Set<Sent> stored = new HashSet<>();
   private final Map<Sent, Timed> owed = new LinkedHashMap<>();
@@ -30,12 +30,12 @@ public final class AcknowledgedAppears {
     owed.remove(batch);
   }
 
-  void acknowledged(Sent rest, List<Timed> scheduled, long offset) {
+  public void acknowledged(Sent rest, List<Timed> scheduled, long offset) {
     Violation.unless(
         offset == NO_OFFSET && (rest.count() == 0 || stored.contains(rest)),
         this,
         () ->
-            "%s acknowledged the mixed batch %s at offset %d, and has stored it: %b"
+            "%s acknowledged %s at offset %d, and has stored it: %b"
                 .formatted(rest.partition(), rest, offset, stored.contains(rest)));
     scheduled.stream()
         .filter(timed -> !stored.contains(timed.message()))

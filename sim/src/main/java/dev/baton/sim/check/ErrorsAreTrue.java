@@ -19,10 +19,9 @@ public final class ErrorsAreTrue {
   }
 
   /**
-   * A sequence error is true only of a batch that came too early or too late.
+   * A sequence error is true only of a batch that came too early, or from an old epoch.
    *
-   * @param inTurn whether its predecessor had been acknowledged when it was sent, and it is still
-   *     among its producer's last five
+   * @param inTurn whether the client knows that it did neither
    */
   public void sequenceError(Sent batch, Status status, boolean inTurn) {
     Violation.unless(

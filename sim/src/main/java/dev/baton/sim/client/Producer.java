@@ -8,6 +8,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
+import dev.baton.sim.check.AcknowledgedAppears;
 import dev.baton.sim.check.Checks;
 import dev.baton.sim.check.Sent;
 import java.util.ArrayDeque;
@@ -161,12 +162,17 @@ public final class Producer {
   private void check(Flight flight, boolean followsAnAck, Reply reply) {
     Status status = reply.getStatus();
     boolean current = flight.epoch == epoch;
+    boolean recent = batches.made() - flight.batch.serial() <= MAX_IN_FLIGHT;
+    if (status == Status.OK && !recent && reply.getOffset() == AcknowledgedAppears.NO_OFFSET) {
+      // Only a late copy of a request that nobody waits for any more may go without its offset.
+      checks.schedule.acknowledged(flight.batch, flight.parcel.scheduled(), reply.getOffset());
+      return;
+    }
     switch (status) {
       case OK -> checks.acknowledged(flight.batch, flight.parcel.scheduled(), reply.getOffset());
-      case SEQUENCE_GAP, OUT_OF_SEQUENCE -> {
-        boolean recent = batches.made() - flight.batch.serial() <= MAX_IN_FLIGHT;
-        checks.errors.sequenceError(flight.batch, status, followsAnAck && recent && current);
-      }
+      case SEQUENCE_GAP ->
+          checks.errors.sequenceError(flight.batch, status, followsAnAck && current);
+      case OUT_OF_SEQUENCE -> checks.errors.sequenceError(flight.batch, status, true);
       case STALE_PRODUCER_EPOCH -> checks.errors.sequenceError(flight.batch, status, current);
       default -> checks.errors.refused(partition, status, flight.batch);
     }
