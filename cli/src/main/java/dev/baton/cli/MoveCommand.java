@@ -170,9 +170,8 @@ final class MoveCommand {
   @Command(name = "back", description = "Move everything back, from any phase.")
   static final class Back extends Step {
     @Override
-    void apply(Admin admin) throws AdminException {
-      // Never repeated, since going back twice is going forward.
-      admin.client().moveBack();
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      admin.insist(AdminClient::moveBack);
     }
   }
 }

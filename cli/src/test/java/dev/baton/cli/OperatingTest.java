@@ -84,10 +84,11 @@ class OperatingTest {
   }
 
   @Test
-  void backIsSentOnlyOnce() {
+  void backIsRepeatedUntilItIsTaken() {
     List<String> requests = node.on(Route.MOVE_BACK, Answer.notYet("no leader"), Answer.DONE);
-    run("move", "back").assertFailsWith("no leader");
-    assertThat(requests).hasSize(1);
+    node.on(Route.MOVE_STATUS, move("running", true, 9, 0, 0));
+    assertThat(run("move", "back").exitCode()).isZero();
+    assertThat(requests).hasSize(2);
   }
 
   @Test
@@ -117,7 +118,8 @@ class OperatingTest {
       String state, boolean confirmed, int sealed, int draining, int released) {
     return new Answer(
         200,
-        new MoveStatus(1, "old", "new", state, confirmed, 0, 0, 0, sealed, draining, released));
+        new MoveStatus(
+            1, "old", "new", state, confirmed, 0, 0, 0, sealed, draining, released, List.of()));
   }
 
   private Invocation startMove(String... options) {

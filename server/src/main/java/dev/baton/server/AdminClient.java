@@ -4,7 +4,6 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
-import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
@@ -88,7 +87,6 @@ public final class AdminClient {
     call(Route.CANCEL_MOVE, NO_BODY);
   }
 
-  /** Never sent twice if its outcome is unknown, as a second one could undo the first. */
   public void moveBack() throws AdminException {
     call(Route.MOVE_BACK, NO_BODY);
   }
@@ -118,11 +116,6 @@ public final class AdminClient {
         long waitMs = Math.min(search.remainingMs(), MAX_ANSWER_WAIT_MS);
         answer = HttpCall.send(node, route, secret, body, waitMs);
       } catch (IOException e) {
-        if (route == Route.MOVE_BACK) {
-          throw new AdminException(
-              Kind.TRY_AGAIN,
-              node + " did not answer, so the move may or may not have turned back");
-        }
         search.failed(node, e);
         continue;
       }
@@ -146,7 +139,7 @@ public final class AdminClient {
   private static boolean isWorthAnotherNode(Route route, int code) {
     return switch (route) {
       case INIT -> code != HTTP_UNAUTHORIZED;
-      case MOVE_BACK -> code == HTTP_UNAVAILABLE;
+
       default -> code >= HTTP_INTERNAL_ERROR;
     };
   }

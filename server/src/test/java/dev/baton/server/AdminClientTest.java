@@ -49,7 +49,9 @@ class AdminClientTest {
     assertThat(client.status()).isEqualTo(first.status());
     assertThat(client.moveStatus()).isEmpty();
 
-    first.move = Optional.of(new MoveStatus(1, "a", "b", "paused", true, 1L << 41, 2, 3, 4, 5, 6));
+    first.move =
+        Optional.of(
+            new MoveStatus(1, "a", "b", "paused", true, 1L << 41, 2, 3, 4, 5, 6, List.of(7)));
     assertThat(client.moveStatus()).isEqualTo(first.move);
   }
 
@@ -134,16 +136,16 @@ class AdminClientTest {
   }
 
   @Test
-  void anUnknownOutcomeIsTriedElsewhereExceptForMovingBack() throws AdminException {
+  void anUnknownOutcomeIsTriedElsewhere() throws AdminException {
     first.reply = Replies.of(Status.OUTCOME_UNKNOWN);
     second.whyNotReady = Optional.of("the node is starting");
     var client = client(first.port, second.port);
 
     client.pauseMove();
-    assertThat(failureOf(client::moveBack).kind()).isEqualTo(Kind.TRY_AGAIN);
+    client.moveBack();
 
     assertThat(first.asked).containsExactly("pause", "back");
-    assertThat(second.asked).containsExactly("pause");
+    assertThat(second.asked).containsExactly("pause", "back");
   }
 
   private static AdminClient client(int... ports) {

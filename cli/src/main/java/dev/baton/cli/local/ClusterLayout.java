@@ -68,11 +68,16 @@ final class ClusterLayout {
     for (LocalNode node : nodes) {
       Path nodeDraft = draft.resolve(node.folder().getFileName());
       Files.createDirectories(nodeDraft.resolve(LocalNode.DATA));
-      Files.writeString(
-          nodeDraft.resolve(LocalNode.JVM_OPTIONS), "-Xmx" + (spec.heapBytes() >> 20) + "m\n");
+      Files.writeString(nodeDraft.resolve(LocalNode.JVM_OPTIONS), jvmOptions());
       Files.writeString(nodeDraft.resolve(LocalNode.CONFIG), config(node, seeds(nodes), link));
     }
     Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Nodes share the machine, so none may size its threads as if it had all the cores. */
+  private String jvmOptions() {
+    int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / spec.nodes(), 2, 3);
+    return "-Xmx%dm\n-XX:ActiveProcessorCount=%d\n".formatted(spec.heapBytes() >> 20, cores);
   }
 
   /** Paths are relative, so that a copy of the realm's folder never uses the original's disks. */

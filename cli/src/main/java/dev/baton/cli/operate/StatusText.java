@@ -81,7 +81,7 @@ public final class StatusText {
   public static String progress(MoveStatus move) {
     int released = BAR_WIDTH * move.released() / Math.max(1, move.total());
     int opened = BAR_WIDTH * (move.released() + move.draining()) / Math.max(1, move.total());
-    return "[%s] %d planned, %d shadowing, %d sealed, %d draining, %d released%s%s"
+    return "[%s] %d planned, %d shadowing, %d sealed, %d draining, %d released%s%s%s"
         .formatted(
             "#".repeat(released) + "=".repeat(opened - released) + ".".repeat(BAR_WIDTH - opened),
             move.planned(),
@@ -90,7 +90,8 @@ public final class StatusText {
             move.draining(),
             move.released(),
             move.state().equals("running") ? "" : " (" + move.state() + ")",
-            move.confirmed() ? "" : " (unconfirmed)");
+            move.confirmed() ? "" : " (unconfirmed)",
+            move.nodesDown().isEmpty() ? "" : " (nodes " + move.nodesDown() + " are down)");
   }
 
   private static String of(ClusterStatus cluster) {

@@ -1,10 +1,13 @@
 package dev.baton.core.api;
 
+import java.util.List;
+
 /**
  * A move's progress, as counts of partitions in each phase, internal ones included.
  *
  * @param state running, paused or cancelled
  * @param confirmed false if the catalog was out of reach, so that a later move may exist
+ * @param nodesDown nodes of either cluster, for which the move may be waiting
  */
 public record MoveStatus(
     long id,
@@ -17,7 +20,8 @@ public record MoveStatus(
     int shadowing,
     int sealed,
     int draining,
-    int released) {
+    int released,
+    List<Integer> nodesDown) {
 
   public int total() {
     return planned + shadowing + sealed + draining + released;

@@ -12,10 +12,22 @@ final class Mover {
   /** Bounds the partitions that shadow at once, and so those that a cut can catch at their seal. */
   private static final int MAX_SHADOWING = 128;
 
+  /**
+   * Unless the operator sets a pace, a move starts gently and speeds up. A target's JVMs have yet
+   * to compile their code, and its first partitions should warm them up, not queue behind a
+   * thousand others.
+   */
+  private static final double FIRST_HANDOFFS_PER_SECOND = 25;
+
+  private static final double FULL_HANDOFFS_PER_SECOND = 400;
+  private static final double DOUBLING_MS = 3_000;
+
   private final Host host;
   private final Steering steering;
   private double allowance;
   private long allowanceAtMs;
+  private long pacedMoveId;
+  private long pacedSinceMs;
 
   Mover(Host host, Steering steering) {
     this.host = host;
@@ -81,7 +93,15 @@ final class Mover {
 
   private void refillAllowance(Move move) {
     long nowMs = host.scheduler().nowMs();
-    double perMs = move.getHandoffsPerSecond() / 1000.0;
+    if (pacedMoveId != move.getFirstId()) {
+      pacedMoveId = move.getFirstId();
+      pacedSinceMs = nowMs;
+    }
+    double ramp =
+        FIRST_HANDOFFS_PER_SECOND
+            * StrictMath.pow(2, (double) (nowMs - pacedSinceMs) / DOUBLING_MS);
+    int asked = move.getHandoffsPerSecond();
+    double perMs = (asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND)) / 1000.0;
     double burst = Math.max(1, perMs * 2 * Controller.INTERVAL_MS);
     allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
     allowanceAtMs = nowMs;

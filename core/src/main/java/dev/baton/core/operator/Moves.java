@@ -9,6 +9,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -16,10 +17,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Starts, steers and reports on moves. A realm has one at a time, recorded in its catalog. */
 final class Moves {
-  private static final int DEFAULT_HANDOFFS_PER_SECOND = 400;
 
   private static final int MAX_TOPIC_PATTERNS = 1_000;
 
@@ -46,10 +47,7 @@ final class Moves {
               .setFrom(request.from())
               .setTo(request.to())
               .addAllTopics(request.topics())
-              .setHandoffsPerSecond(
-                  request.handoffsPerSecond() == 0
-                      ? DEFAULT_HANDOFFS_PER_SECOND
-                      : request.handoffsPerSecond())
+              .setHandoffsPerSecond(request.handoffsPerSecond())
               .setCopyBytesPerSecond(request.copyBytesPerSecond());
       confirmed(done, current -> replace(current, next, done));
     }
@@ -108,7 +106,13 @@ final class Moves {
         counts.getOrDefault(MoveScope.Phase.SHADOWING, 0),
         counts.getOrDefault(MoveScope.Phase.SEALED, 0),
         counts.getOrDefault(MoveScope.Phase.DRAINING, 0),
-        counts.getOrDefault(MoveScope.Phase.RELEASED, 0));
+        counts.getOrDefault(MoveScope.Phase.RELEASED, 0),
+        Stream.of(move.getFrom(), move.getTo())
+            .filter(cluster -> !catalog.content().isRetired(cluster))
+            .flatMap(cluster -> host.directory().nodesOf(cluster).stream())
+            .map(NodeInfo::getId)
+            .filter(node -> !host.directory().isUp(node))
+            .toList());
   }
 
   private Map<MoveScope.Phase, Integer> countPhases(Move move) {

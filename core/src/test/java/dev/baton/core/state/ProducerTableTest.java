@@ -42,7 +42,7 @@ class ProducerTableTest {
     send(0, 1, 1);
     for (int week = 1; week <= 20; week++) {
       Records.Builder other = Records.newBuilder().setProducerId(PRODUCER + week).setCount(1);
-      table.admit(other.setAppendTimeMs(week * 7 * 24 * 3_600_000L).build(), endOffset++);
+      table.admit(other.setAppendTimeMs(week * 7L * 24 * 3_600_000L).build(), endOffset++);
     }
     DataState.Builder state = DataState.newBuilder();
     table.writeTo(state);
