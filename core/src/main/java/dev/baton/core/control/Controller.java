@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * seal or a failover.
  */
 public final class Controller {
-  static final long INTERVAL_MS = 50;
+  private static final long MIN_INTERVAL_MS = 50;
+
+  /** A round looks at every partition, so a large realm has fewer of them. */
+  private static final int PARTITIONS_PER_INTERVAL_MS = 100;
 
   private static final long NODE_CHECK_INTERVAL_MS = 500;
 
@@ -57,8 +60,12 @@ public final class Controller {
   public void wake() {
     if (!due && isInCharge()) {
       due = true;
-      host.scheduler().after(INTERVAL_MS, this::reconcile);
+      host.scheduler().after(intervalMs(), this::reconcile);
     }
+  }
+
+  private long intervalMs() {
+    return Math.max(MIN_INTERVAL_MS, host.routes().all().size() / PARTITIONS_PER_INTERVAL_MS);
   }
 
   private boolean isInCharge() {
@@ -81,7 +88,7 @@ public final class Controller {
     List<Survey.Item> ours = items.stream().filter(this::isOursToSteer).toList();
     ours.stream().takeWhile(_ -> !steering.isFull()).forEach(item -> tend(item, scope, placer));
     purgeDeletedTopics();
-    if (mover.advance(scope, items, placer) || steering.isFull()) {
+    if (mover.advance(scope, items, placer, intervalMs()) || steering.isFull()) {
       wake();
     } else if (!MoveScope.takesEverythingFrom(scope.move(), host.cluster())) {
       balancer.balance(ours, placer);

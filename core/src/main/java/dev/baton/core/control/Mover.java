@@ -35,7 +35,7 @@ final class Mover {
   }
 
   /** Returns whether partitions are left that could not be planned yet. */
-  boolean advance(MoveScope scope, List<Survey.Item> items, Placer placer) {
+  boolean advance(MoveScope scope, List<Survey.Item> items, Placer placer, long roundMs) {
     Move move = scope.move();
     if (move.getState() != Move.State.RUNNING || !move.getTo().equals(host.cluster())) {
       return false;
@@ -51,7 +51,7 @@ final class Mover {
         }
       }
     }
-    refillAllowance(move);
+    refillAllowance(move, roundMs);
     for (Survey.Item item : waiting) {
       if (allowance < 1 || shadowing >= MAX_SHADOWING) {
         break;
@@ -91,7 +91,7 @@ final class Mover {
     return true;
   }
 
-  private void refillAllowance(Move move) {
+  private void refillAllowance(Move move, long roundMs) {
     long nowMs = host.scheduler().nowMs();
     if (pacedMoveId != move.getFirstId()) {
       pacedMoveId = move.getFirstId();
@@ -102,7 +102,7 @@ final class Mover {
             * StrictMath.pow(2, (double) (nowMs - pacedSinceMs) / DOUBLING_MS);
     int asked = move.getHandoffsPerSecond();
     double perMs = (asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND)) / 1000.0;
-    double burst = Math.max(1, perMs * 2 * Controller.INTERVAL_MS);
+    double burst = Math.max(1, perMs * 2 * roundMs);
     allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
     allowanceAtMs = nowMs;
   }

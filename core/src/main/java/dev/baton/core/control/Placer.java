@@ -24,15 +24,24 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses nodes of one cluster for partitions: spread over zones and hosts, then by load. */
+/**
+ * Chooses nodes of one cluster for partitions: spread over zones and hosts, then by load.
+ *
+ * <p>The nodes stand in a ring in which the zones take turns, and a leg's members are neighbours in
+ * it. So a node replicates to a handful of peers however large the cluster is, and one send carries
+ * many partitions.
+ */
 public final class Placer {
   static final int DEFAULT_REPLICAS = 3;
   private static final int CONTROL_REPLICAS = 5;
+
+  private static final int NEIGHBOURS_EACH_WAY = 4;
 
   private final String cluster;
   private final Directory directory;
   private final List<NodeInfo> nodes;
   private final Map<String, Integer> zoneSizes = new HashMap<>();
+  private final Map<Integer, Integer> ringPlaces = new HashMap<>();
   private final Map<Integer, Integer> seats = new HashMap<>();
   private final Map<Integer, Integer> leads = new HashMap<>();
 
@@ -40,7 +49,16 @@ public final class Placer {
     this.cluster = cluster;
     this.directory = directory;
     this.nodes = directory.nodesOf(cluster);
-    nodes.forEach(node -> zoneSizes.merge(node.getZone(), 1, Integer::sum));
+    var placeInZone = new HashMap<NodeInfo, Integer>();
+    nodes.forEach(node -> placeInZone.put(node, zoneSizes.merge(node.getZone(), 1, Integer::sum)));
+    Comparator<NodeInfo> aroundRing =
+        Comparator.comparingDouble(
+            node ->
+                (placeInZone.getOrDefault(node, 0) - 0.5)
+                    / zoneSizes.getOrDefault(node.getZone(), 1));
+    nodes.stream()
+        .sorted(aroundRing)
+        .forEach(node -> ringPlaces.put(node.getId(), ringPlaces.size()));
   }
 
   /** Counts a partition where it is, or where it is planned to be. */
@@ -82,6 +100,7 @@ public final class Placer {
                       .thenComparingInt(node -> sharing(chosen, node, NodeInfo::getHost))
                       .thenComparing(node -> !directory.isUp(node.getId()))
                       .thenComparing(node -> !preferred.contains(node.getId()))
+                      .thenComparing(node -> !isNeighbour(ids, node.getId()))
                       .thenComparingInt(node -> seats(node.getId())));
       if (best.isEmpty()) {
         break;
@@ -183,6 +202,16 @@ public final class Placer {
       perZone++;
     }
     return perZone;
+  }
+
+  private boolean isNeighbour(List<Integer> members, int node) {
+    for (int member : members) {
+      int steps = Math.abs(ringPlaces.getOrDefault(member, 0) - ringPlaces.getOrDefault(node, 0));
+      if (Math.min(steps, nodes.size() - steps) > NEIGHBOURS_EACH_WAY) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private int capacity(int perZone) {

@@ -3,9 +3,8 @@ package dev.baton.server.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.port.Scheduler;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -17,22 +16,14 @@ import java.util.function.Consumer;
  * <p>Netty logs what a task throws and carries on, which would leave the core running on broken
  * state. Here it is fatal instead. Channel handlers must call the core through {@link #guard}.
  */
-public final class ProtocolLoop extends SingleThreadIoEventLoop implements Scheduler {
-  /** Netty's default lets a stream of tasks keep sockets and batches waiting for a second. */
-  private static final long TASKS_PER_TURN_MS = 1;
-
+public final class ProtocolLoop extends PacedLoop implements Scheduler {
   private final long originNanos = System.nanoTime();
   private final Queue<Runnable> afterTurn = new ArrayDeque<>();
   private final Consumer<Throwable> fatal;
 
   public ProtocolLoop(Consumer<Throwable> fatal) {
     super(
-        null,
-        new DefaultThreadFactory("protocol", /* daemon= */ true),
-        Sockets.ioHandlers(),
-        DEFAULT_MAX_PENDING_TASKS,
-        RejectedExecutionHandlers.reject(),
-        TASKS_PER_TURN_MS);
+        null, new ThreadPerTaskExecutor(new DefaultThreadFactory("protocol", /* daemon= */ true)));
     this.fatal = fatal;
   }
 

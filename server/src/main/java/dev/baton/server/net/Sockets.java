@@ -8,6 +8,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -20,6 +21,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 
 /** The one place that knows which of Netty's transports is in use: epoll, or else NIO. */
@@ -35,7 +37,12 @@ public final class Sockets {
 
   public static EventLoopGroup newLoops(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
-        threads, new DefaultThreadFactory(name, /* daemon= */ true), ioHandlers());
+        threads, new DefaultThreadFactory(name, /* daemon= */ true), ioHandlers()) {
+      @Override
+      protected IoEventLoop newChild(Executor thread, IoHandlerFactory handlers, Object... unused) {
+        return new PacedLoop(this, thread);
+      }
+    };
   }
 
   public static Class<? extends ServerChannel> serverChannelType() {
