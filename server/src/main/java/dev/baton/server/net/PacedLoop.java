@@ -23,7 +23,7 @@ class PacedLoop extends SingleThreadIoEventLoop {
   /** Tasks lead to others, such as a flush and then a send, which should not wait for a beat. */
   private static final int TASK_ROUNDS_PER_TURN = 4;
 
-  private static final long BEAT_NANOS = Long.getLong("beat", 1000) * 1000;
+  private static final long BEAT_NANOS = MILLISECONDS.toNanos(1);
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
   private static final int EVENTS_PER_SAMPLE_TO_START = 200;
   private static final int EVENTS_PER_SAMPLE_TO_GO_ON = 120;
@@ -69,7 +69,7 @@ class PacedLoop extends SingleThreadIoEventLoop {
     } else if (samplesUntilAttempt > 0) {
       samplesUntilAttempt--;
     } else if (events >= EVENTS_PER_SAMPLE_TO_START) {
-      pacing = BEAT_NANOS > 0;
+      pacing = true;
     }
     events = 0;
     sampleNanos = turnNanos;
