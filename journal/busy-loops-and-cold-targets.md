@@ -34,5 +34,9 @@ profiling code and a thousand partitions arrived at once. Each JVM also sized it
 Less inlining was kept, since it does as well as the quick compiler without giving up the optimising one. A pre-touched heap was
 not, as it slows restarts and fills an idle node's memory. A move now starts at 25 handoffs a second and speeds up.
 
-That did less than the last row suggests: the waits now come late in the ramp, as the compiler is still at work then. Warming a
-target before it takes any partition is the next thing to try.
+That did less than the last row suggests: the waits now came late in the ramp, as the compiler was still at work then. And at a
+fixed 123 a second, on a busy host, one move with no fault still made a write wait 3.3 s. So nodes now report how late their
+heartbeats run, and the mover slows down while they lag. At that pace, on 16 + 10 cores, the worst wait went from 1.63 s to 0.99 s.
+
+What is left comes in the first seconds, while targets load classes. Warming a target before it takes any partition is the next
+thing to try.

@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,11 @@ final class Mover {
 
   private static final double FULL_HANDOFFS_PER_SECOND = 400;
   private static final double DOUBLING_MS = 3_000;
+
+  /** A move yields to live traffic: it slows down while nodes lag by more than this. */
+  private static final double EASY_LAG_MS = 4;
+
+  private static final double SLOWEST_SHARE = 0.1;
 
   private final Host host;
   private final Steering steering;
@@ -101,9 +107,21 @@ final class Mover {
         FIRST_HANDOFFS_PER_SECOND
             * StrictMath.pow(2, (double) (nowMs - pacedSinceMs) / DOUBLING_MS);
     int asked = move.getHandoffsPerSecond();
-    double perMs = (asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND)) / 1000.0;
+    double perMs =
+        (asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND)) * yielding(move) / 1000.0;
     double burst = Math.max(1, perMs * 2 * roundMs);
     allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
     allowanceAtMs = nowMs;
+  }
+
+  /** The share of its pace that the move may use now. */
+  private double yielding(Move move) {
+    double lagMs =
+        Math.max(EASY_LAG_MS, Math.max(meanLagMs(move.getFrom()), meanLagMs(move.getTo())));
+    return Math.max(SLOWEST_SHARE, (EASY_LAG_MS / lagMs) * (EASY_LAG_MS / lagMs));
+  }
+
+  private double meanLagMs(String cluster) {
+    return host.directory().standingsOf(cluster).mapToInt(Standing::getLagMs).average().orElse(0);
   }
 }

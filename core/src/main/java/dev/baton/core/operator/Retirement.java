@@ -12,7 +12,6 @@ import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Decides whether a cluster may be switched off for good.
@@ -81,7 +80,8 @@ final class Retirement {
           : Replies.of(
               Status.NOT_YET, partitions + " partitions are not yet released from " + cluster);
     }
-    int clients = standings(cluster).mapToInt(Standing::getDependentClients).sum();
+    int clients =
+        host.directory().standingsOf(cluster).mapToInt(Standing::getDependentClients).sum();
     return clients == 0
         ? Replies.OK
         : Replies.of(Status.NOT_YET, clients + " client connections still depend on " + cluster);
@@ -89,7 +89,9 @@ final class Retirement {
 
   /** Waits until the cluster's running nodes have their retirement on disk. */
   private void awaitNodes(String cluster, int pollsLeft, Consumer<Reply> done) {
-    if (standings(cluster).allMatch(standing -> standing.getStage() == Standing.Stage.RETIRED)) {
+    if (host.directory()
+        .standingsOf(cluster)
+        .allMatch(standing -> standing.getStage() == Standing.Stage.RETIRED)) {
       done.accept(Replies.OK);
     } else if (pollsLeft == 0) {
       done.accept(
@@ -98,10 +100,5 @@ final class Retirement {
     } else {
       host.scheduler().after(POLL_MS, () -> awaitNodes(cluster, pollsLeft - 1, done));
     }
-  }
-
-  private Stream<Standing> standings(String cluster) {
-    return host.directory().nodesOf(cluster).stream()
-        .flatMap(node -> Stream.ofNullable(host.directory().standing(node.getId())));
   }
 }

@@ -80,6 +80,11 @@ public final class Directory {
     return node == self.getNode() ? standing : link != null && link.up ? link.standing : null;
   }
 
+  /** The standings of a cluster's nodes that are up. */
+  public Stream<Standing> standingsOf(String cluster) {
+    return nodesOf(cluster).stream().flatMap(node -> Stream.ofNullable(standing(node.getId())));
+  }
+
   /** Whether messages now pass both ways. */
   public boolean isUp(int node) {
     return standing(node) != null;

@@ -33,6 +33,7 @@ public final class Peers {
   static final int SILENT_BEATS = 5;
 
   private static final int BEATS_BETWEEN_GREETINGS = 3;
+  private static final int BEATS_IN_LAG = 4;
 
   private final Member self;
   private final Network network;
@@ -42,6 +43,8 @@ public final class Peers {
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
   private long beats;
+  private long beatDueMs;
+  private double lagMs;
   private boolean aside;
 
   public Peers(
@@ -59,6 +62,7 @@ public final class Peers {
   }
 
   public void start() {
+    beatDueMs = scheduler.nowMs();
     beat();
   }
 
@@ -194,6 +198,7 @@ public final class Peers {
   }
 
   private void beat() {
+    measureLag();
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     for (Link link : List.copyOf(directory.links())) {
       if (link.isHeard()) {
@@ -212,6 +217,14 @@ public final class Peers {
       }
     }
     scheduler.after(HEARTBEAT_MS, this::beat);
+  }
+
+  /** A moving average, in which one pause of the collector or the process counts for little. */
+  private void measureLag() {
+    long nowMs = scheduler.nowMs();
+    lagMs += (Math.clamp(nowMs - beatDueMs, 0, HEARTBEAT_MS) - lagMs) / BEATS_IN_LAG;
+    beatDueMs = nowMs + HEARTBEAT_MS;
+    directory.setStanding(directory.standing().toBuilder().setLagMs((int) lagMs));
   }
 
   private void flushSoon(Link link) {
