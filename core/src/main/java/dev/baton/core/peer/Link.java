@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's conversation with one other node. */
 final class Link {
+  private static final int SILENT_BEATS = 5;
+
+  /**
+   * A peer that has said that it is short of CPU gets longer, as a failover would only add work.
+   */
+  private static final int MAX_SILENT_BEATS = 15;
+
+  private static final int LAG_MS_PER_EXTRA_BEAT = 5;
   NodeInfo info;
 
   /** The incarnation last heard from, if any. */
@@ -20,7 +28,7 @@ final class Link {
   long changedAtMs;
 
   /** Counted in this node's own heartbeats, so that a pause here is not taken for silence there. */
-  int silentBeats = Peers.SILENT_BEATS;
+  int silentBeats = MAX_SILENT_BEATS;
 
   boolean hearsUs;
   long sentSequence;
@@ -41,7 +49,12 @@ final class Link {
   }
 
   boolean isHeard() {
-    return silentBeats < Peers.SILENT_BEATS;
+    return silentBeats
+        < Math.min(SILENT_BEATS + standing.getLagMs() / LAG_MS_PER_EXTRA_BEAT, MAX_SILENT_BEATS);
+  }
+
+  void fallSilent() {
+    silentBeats = MAX_SILENT_BEATS;
   }
 
   void meet(Member incarnation) {

@@ -29,9 +29,6 @@ public final class Peers {
 
   public static final long HEARTBEAT_MS = 120;
 
-  /** A peer is down after this many heartbeats of silence. */
-  static final int SILENT_BEATS = 5;
-
   private static final int BEATS_BETWEEN_GREETINGS = 3;
   private static final int BEATS_IN_LAG = 4;
 
@@ -137,7 +134,7 @@ public final class Peers {
   public void connectionLost(Member peer) {
     Link link = directory.link(peer.getNode());
     if (link != null && peer.equals(link.peer)) {
-      link.silentBeats = SILENT_BEATS;
+      link.fallSilent();
       update(link, false, false);
     }
   }
