@@ -32,5 +32,8 @@ when any one of its first seven rules was removed.
 - **A snapshot must not discard the tail.** A follower can hold an acknowledged entry without knowing that it committed. If a
   snapshot replaces its log, the entry is left on one disk. So snapshots say where each term began, and the receiver stores
   whatever they vouch for.
+- **A digest for each chunk is not enough.** Ten seeds in 100,000 ended with a move stuck in `draining`: one member's silently wrong
+  batch had been copied to the others, until no node had that whole chunk right. Each batch now keeps its checksum, and a node
+  passes on none that fails it.
 - **A member named while it is down has no disk to lose.** The first version counted it as being on a wrong disk. One wiped disk
   then stopped a new partition for good, which the simulator found within its first thousand seeds.

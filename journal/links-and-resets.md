@@ -22,3 +22,6 @@ Silence is counted in the node's own heartbeats, so a node that was paused does 
 With no timers, a message that is ignored is a hang. The simulator found two in its first 3,000 seeds, both as a move stuck in
 `shadowing`: a snapshot that was refused in silence, and an acknowledgement dropped for coming from a later leg. The rule now is
 that every append that asks for an answer gets one.
+
+A reset at every gap was wrong too. Under heavy loss and reordering, each reset's traffic made more than one new gap, and three
+seeds in 100,000 drowned in them. Gaps now reset a link once for each heartbeat.

@@ -28,6 +28,7 @@ final class Samples {
         .setBaseOffset(offset)
         .setCount(count)
         .setLeaderEpoch((int) offset / 50)
+        .setChecksum((int) offset * 31)
         .setMaxTimestamp(timestamp)
         .setPayload(payload)
         .build();

@@ -2,6 +2,7 @@ package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Batch;
@@ -86,7 +87,7 @@ public final class HistoryPeers {
               key,
               request.getOffset(),
               request.getMaxBytes(),
-              batches -> send.accept(reply.addAllBatches(batches)));
+              batches -> send.accept(reply.addAllBatches(Digests.intactPrefix(batches))));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -83,7 +84,20 @@ public final class Reader {
             return;
           }
           if (timestamp == Long.MAX_VALUE) {
-            findHighest(replica, offset, Long.MIN_VALUE, offset, done);
+            long start = replica.state().data().startOffset();
+            findHighest(
+                replica,
+                offset,
+                Long.MIN_VALUE,
+                offset,
+                found -> {
+                  // The highest timestamp may have expired during the search.
+                  if (found.status() == Status.OK && found.startOffset() != start) {
+                    readByTime(partition, offset, timestamp, done);
+                  } else {
+                    done.accept(found);
+                  }
+                });
           } else {
             search(replica, offset, timestamp, done);
           }
@@ -175,7 +189,11 @@ public final class Reader {
             key,
             offset,
             maxBytes,
-            batches -> {
+            stored -> {
+              // Consumers check what they read, but a delivery would hand a wrong payload to every
+              // replica.
+              List<Batch> batches =
+                  key.equals(replica.id()) ? stored : Digests.intactPrefix(stored);
               if (batches.isEmpty()) {
                 host.observer().on(Observer.Event.HISTORY_PROXIED, replica.id());
                 peers.fetch(replica, key, offset, maxBytes, 0, done);

@@ -2,6 +2,7 @@ package dev.baton.core.model;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.proto.Batch;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Fingerprints of history that do not depend on a store format. */
@@ -12,6 +13,13 @@ public final class Digests {
     var crc = new CRC32C();
     crc.update(payload.asReadOnlyByteBuffer());
     return (int) crc.getValue();
+  }
+
+  /** The batches before the first one whose payload is not what its producer sent. */
+  public static List<Batch> intactPrefix(List<Batch> batches) {
+    return batches.stream()
+        .takeWhile(batch -> checksum(batch.getPayload()) == batch.getChecksum())
+        .toList();
   }
 
   /** A batch's share of its chunk's digest. Shares are added, so their order does not matter. */

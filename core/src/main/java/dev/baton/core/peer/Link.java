@@ -33,6 +33,7 @@ final class Link {
   boolean hearsUs;
   long sentSequence;
   long receivedSequence;
+  int gapsInBeat;
   long resets;
   long peerResets;
 

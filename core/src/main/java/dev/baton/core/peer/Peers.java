@@ -115,7 +115,12 @@ public final class Peers {
       update(link, lost, false);
       return;
     }
-    lost |= envelope.getSequence() != link.receivedSequence + 1;
+    if (envelope.getSequence() != link.receivedSequence + 1) {
+      // A reset makes traffic, which on a bad link makes more gaps. So there is one for each beat.
+      link.pieces.clear();
+      link.gapsInBeat++;
+      lost |= link.gapsInBeat == 1;
+    }
     // A node ignores most legs until it is admitted, so that counts as a loss too.
     lost |= Directory.takesPart(link.standing) != Directory.takesPart(envelope.getStanding());
     boolean resetByPeer = envelope.getResets() != link.peerResets;
@@ -198,9 +203,11 @@ public final class Peers {
     measureLag();
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     for (Link link : List.copyOf(directory.links())) {
+      boolean gapUnanswered = link.gapsInBeat > 1;
+      link.gapsInBeat = 0;
       if (link.isHeard()) {
         link.silentBeats++;
-        update(link, false, false);
+        update(link, gapUnanswered, false);
       }
       if (link.isHeard() || (greet && !directory.isGoneForGood(link))) {
         flushSoon(link);

@@ -1,6 +1,5 @@
 package dev.baton.core.state;
 
-import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
@@ -92,8 +91,9 @@ public final class DataContent implements Content {
               .setCount(immediate)
               .setLeaderEpoch(leaderEpoch)
               .setMaxTimestamp(sent.getMaxTimestamp())
-              .setPayload(sent.getPayload());
-      records.append(batch, sent.getChecksum(), sent.getAppendTimeMs(), store);
+              .setPayload(sent.getPayload())
+              .setChecksum(sent.getChecksum());
+      records.append(batch, sent.getAppendTimeMs(), store);
     }
     for (int i = 0; i < sent.getScheduledCount(); i++) {
       schedule.add(sent.getScheduled(i), sent.getAppendTimeMs(), store);
@@ -109,8 +109,7 @@ public final class DataContent implements Content {
     for (Deliver.Message message : deliver.getMessagesList()) {
       if (schedule.remove(message.getLane(), message.getBatch().getBaseOffset())) {
         Batch.Builder batch = message.getBatch().toBuilder().setLeaderEpoch(leaderEpoch);
-        records.append(
-            batch, Digests.checksum(batch.getPayload()), deliver.getAppendTimeMs(), store);
+        records.append(batch, deliver.getAppendTimeMs(), store);
       }
     }
     schedule.dropDelivered();

@@ -74,8 +74,7 @@ public final class History {
   }
 
   /** Gives the batch the next offsets, passes it to the store, and returns its base offset. */
-  long append(
-      Batch.Builder unplaced, int checksum, long nowMs, BiConsumer<PartitionId, Batch> store) {
+  long append(Batch.Builder unplaced, long nowMs, BiConsumer<PartitionId, Batch> store) {
     Batch batch = unplaced.setBaseOffset(endOffset).build();
     if (open == null) {
       open =
@@ -91,7 +90,7 @@ public final class History {
         .setBytes(open.getBytes() + size)
         .setMaxTimestamp(Math.max(open.getMaxTimestamp(), batch.getMaxTimestamp()))
         .setLastAppendMs(Math.max(open.getLastAppendMs(), nowMs))
-        .setDigest(open.getDigest() + Digests.of(batch, checksum));
+        .setDigest(open.getDigest() + Digests.of(batch, batch.getChecksum()));
     store.accept(key, batch);
     return batch.getBaseOffset();
   }

@@ -125,9 +125,9 @@ public final class Schedule {
         Batch.newBuilder()
             .setCount(1)
             .setMaxTimestamp(message.getTimestamp())
-            .setPayload(message.getPayload());
-    long offset =
-        lane.history().append(batch, Digests.checksum(message.getPayload()), nowMs, store);
+            .setPayload(message.getPayload())
+            .setChecksum(Digests.checksum(message.getPayload()));
+    long offset = lane.history().append(batch, nowMs, store);
     lane.dueTimes().add(offset, message.getDueMs());
   }
 

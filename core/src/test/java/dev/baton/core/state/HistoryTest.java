@@ -71,11 +71,27 @@ class HistoryTest {
     assertThat(append("d", 1, 0)).isEqualTo(2);
   }
 
+  @Test
+  void aWrongPayloadAndAllAfterItAreHeldBack() {
+    append("first", 1, 0);
+    append("second", 1, 0);
+    append("third", 1, 0);
+    List<Batch> stored = List.copyOf(store.batches(history.key()).values());
+    Batch wrong = stored.get(1).toBuilder().setPayload(ByteString.copyFromUtf8("secont")).build();
+
+    assertThat(Digests.intactPrefix(stored)).isEqualTo(stored);
+    assertThat(Digests.intactPrefix(List.of(stored.get(0), wrong, stored.get(2))))
+        .containsExactly(stored.get(0));
+  }
+
   private long append(String text, int count, long timeMs) {
     ByteString payload = ByteString.copyFromUtf8(text);
     return history.append(
-        Batch.newBuilder().setCount(count).setMaxTimestamp(timeMs).setPayload(payload),
-        Digests.checksum(payload),
+        Batch.newBuilder()
+            .setCount(count)
+            .setMaxTimestamp(timeMs)
+            .setPayload(payload)
+            .setChecksum(Digests.checksum(payload)),
         timeMs,
         store::add);
   }

@@ -135,9 +135,8 @@ final class Saboteur {
         });
   }
 
-  /** Not a pending message: its leader would deliver it as it finds it, as guarantees.md says. */
   private static void garbleRecord(Machine victim) {
-    victim.drive().garbleNext(key -> key.equals(key.owner()));
+    victim.drive().garbleNext(_ -> true);
   }
 
   /** The node sleeps through its own deposal, and on waking hears only from clients. */

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * block: firstOffset:8 endOffset:8 maxTimestamp:8 plainBytes:4 bodyBytes:4 bodyCrc:4 crc:4 body
- * body:  (count:4 leaderEpoch:4 maxTimestamp:8 payloadBytes:4 payload)*
+ * body:  (count:4 leaderEpoch:4 maxTimestamp:8 payloadCrc:4 payloadBytes:4 payload)*
  * </pre>
  *
  * The body is compressed with zstd if it is shorter than {@code plainBytes}.
  */
 public record Block(Header header, ByteBuffer body) {
   static final int HEADER_BYTES = 40;
-  private static final int BATCH_HEADER_BYTES = 20;
+  private static final int BATCH_HEADER_BYTES = 24;
   private static final int ZSTD_LEVEL = 1;
 
   public record Header(
@@ -54,7 +54,9 @@ public record Block(Header header, ByteBuffer body) {
     long maxTimestamp = Long.MIN_VALUE;
     for (Batch batch : batches) {
       body.putInt(batch.getCount()).putInt(batch.getLeaderEpoch());
-      body.putLong(batch.getMaxTimestamp()).putInt(batch.getPayload().size());
+      body.putLong(batch.getMaxTimestamp())
+          .putInt(batch.getChecksum())
+          .putInt(batch.getPayload().size());
       batch.getPayload().copyTo(body);
       maxTimestamp = Math.max(maxTimestamp, batch.getMaxTimestamp());
     }
@@ -92,6 +94,7 @@ public record Block(Header header, ByteBuffer body) {
       int count = in.getInt();
       int leaderEpoch = in.getInt();
       long maxTimestamp = in.getLong();
+      int checksum = in.getInt();
       int length = in.getInt();
       if (offset + count > from) {
         int start = in.arrayOffset() + in.position();
@@ -101,6 +104,7 @@ public record Block(Header header, ByteBuffer body) {
                 .setCount(count)
                 .setLeaderEpoch(leaderEpoch)
                 .setMaxTimestamp(maxTimestamp)
+                .setChecksum(checksum)
                 .setPayload(UnsafeByteOperations.unsafeWrap(in.array(), start, length))
                 .build());
       }
