@@ -103,7 +103,12 @@ final class Copier {
   }
 
   private void store(Job job, Verifier.Hole hole, List<Batch> batches) {
-    History history = hole.history();
+    // A snapshot may have replaced the state during the read.
+    History history =
+        job.replica().state().content().histories().stream()
+            .filter(current -> current.key().equals(hole.history().key()))
+            .findFirst()
+            .orElseThrow();
     if (batches.isEmpty()) {
       long chunkEnd =
           history.chunks().stream()

@@ -317,7 +317,8 @@ public final class Replica {
   private void afterAdvancing(Route before) {
     Route route = route();
     if (route.getVersion() != before.getVersion()) {
-      if (leadership != null) {
+      // No later leader will speak for a deleted partition, so whoever learns of it does.
+      if (leadership != null || route.getDeleted()) {
         host.routes().announce(route);
       }
       if (route.getLeg().getNumber() != before.getLeg().getNumber() || route.getDeleted()) {
