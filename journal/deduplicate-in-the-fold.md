@@ -23,3 +23,10 @@ Judge in the fold. A retry storm writes up to five batches a producer to the jou
 
 A batch that the fold finds ahead of its sequence is parked for 500 ms, and appended again when its predecessor is in. After
 that it gets a retriable code, and only a gap that has lasted 10 s is called out of order.
+
+## A wrong guess: five batches are enough
+
+Kafka remembers a producer's last five batches, and so did this table. But the Java client's limit of five is for each connection.
+With five stuck at an old leader that had forwarded them, it sent any number to the new one. The retries then fell outside the
+table: a cut between the clusters failed stored sends in three runs of three, and a retry storm in a move stored six batches twice.
+The table now keeps five for each node that the producer has sent to, and acknowledges anything older with no offset.

@@ -19,4 +19,5 @@ core needs no lock.
 ## Choice
 
 One loop. Only this side was built, so the comparison is reasoned. The limit is plain: a node's protocol work cannot use more
-than one core. `Replicas` is keyed by partition and could be split if that limit is met.
+than one core. Under `depot`, with three nodes each leading 6,700 messages a second and following twice that, the loop is about 65%
+busy. `Replicas` is keyed by partition and could be split if that limit is met.
