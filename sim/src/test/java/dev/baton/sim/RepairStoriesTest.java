@@ -3,11 +3,13 @@ package dev.baton.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
 import dev.baton.sim.world.Machine;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.List;
@@ -116,5 +118,22 @@ class RepairStoriesTest extends Stories {
         .filter(node -> node.id() == machine.id())
         .mapToInt(RealmStatus.NodeStatus::seats)
         .sum();
+  }
+
+  @Test
+  void aDeletionEndsThoughItsLeaderDiesBeforeItCanTellTheRealm() {
+    start(5, 3);
+    Machine leader = leader();
+    Broker witness = scenario.anyServer().broker();
+    Topic topic = witness.catalog().topic(partition.topic());
+    wires.drop((from, _, message) -> from == leader.id() && message.hasRoute());
+    witness.topics().delete(topic, _ -> {});
+    scenario.runUntil(
+        "the final seal", () -> leader.process().broker().route(partition).getDeleted());
+
+    leader.powerOff();
+
+    scenario.runUntil(
+        "the name is free", () -> scenario.anyServer().broker().route(partition) == null);
   }
 }

@@ -98,7 +98,16 @@ public final class Watch {
 
   /** Waits until, besides, no node sees a degraded partition. Only then may a disk be damaged. */
   public void awaitClean() throws IOException, InterruptedException {
-    await("status is clean", () -> inEveryView(status -> status.unavailable() + status.degraded()));
+    await("status is clean", this::gapToClean);
+  }
+
+  /**
+   * A move degrades ever more partitions before it releases them, so its steps count as progress.
+   */
+  private Gap gapToClean() throws AdminException {
+    Gap unclean = inEveryView(status -> status.unavailable() + status.degraded());
+    long steps = unclean.size() == 0 ? 0 : move().map(Watch::stepsLeft).orElse(Gap.NONE).size();
+    return new Gap((steps << Integer.SIZE) + unclean.size(), unclean.why());
   }
 
   /**
