@@ -9,9 +9,9 @@ import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Topic;
 import dev.baton.sim.world.Machine;
 import dev.baton.storage.disk.MemoryDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,19 +121,26 @@ class RepairStoriesTest extends Stories {
   }
 
   @Test
-  void aDeletionEndsThoughItsLeaderDiesBeforeItCanTellTheRealm() {
+  void theRealmHearsOfADeletionThoughItsLeaderDiesBeforeItCanTell() {
     start(5, 3);
     Machine leader = leader();
-    Broker witness = scenario.anyServer().broker();
-    Topic topic = witness.catalog().topic(partition.topic());
+    Machine follower = follower(0);
+    Broker outsider = realm.machine(11).process().broker();
     wires.drop((from, _, message) -> from == leader.id() && message.hasRoute());
-    witness.topics().delete(topic, _ -> {});
+    List<Integer> heard = new ArrayList<>();
+    wires.drop(
+        (from, to, message) -> {
+          if (to == 11 && from != leader.id() && message.getRoute().getDeleted()) {
+            heard.add(from);
+          }
+          return false;
+        });
+    outsider.topics().delete(outsider.catalog().topic(partition.topic()), _ -> {});
     scenario.runUntil(
-        "the final seal", () -> leader.process().broker().route(partition).getDeleted());
+        "the final seal", () -> follower.process().broker().route(partition).getDeleted());
 
     leader.powerOff();
 
-    scenario.runUntil(
-        "the name is free", () -> scenario.anyServer().broker().route(partition) == null);
+    scenario.runUntil("a node that is no member hears of the seal", () -> !heard.isEmpty());
   }
 }

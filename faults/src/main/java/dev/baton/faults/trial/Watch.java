@@ -98,7 +98,15 @@ public final class Watch {
 
   /** Waits until, besides, no node sees a degraded partition. Only then may a disk be damaged. */
   public void awaitClean() throws IOException, InterruptedException {
+    await("only copies of history are left", () -> inEveryView(Watch::problemsBesideCopying));
     await("status is clean", this::gapToClean);
+  }
+
+  private static int problemsBesideCopying(RealmStatus status) {
+    return (int)
+        status.problems().stream()
+            .filter(problem -> !problem.cause().startsWith("history is being copied"))
+            .count();
   }
 
   /**
