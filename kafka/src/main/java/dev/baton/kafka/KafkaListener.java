@@ -2,6 +2,7 @@ package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Invariants;
+import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.wire.Acceptor;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -74,6 +75,11 @@ public final class KafkaListener implements AutoCloseable {
 
   public InetSocketAddress address() {
     return (InetSocketAddress) port.localAddress();
+  }
+
+  /** Call it on the protocol loop. */
+  public void addVitals(Vitals.Builder vitals) {
+    services.addVitals(vitals);
   }
 
   /** Drops all clients. Call it off the event loops, while they still run. */

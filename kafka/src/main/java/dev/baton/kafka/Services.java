@@ -1,6 +1,7 @@
 package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.proto.Vitals;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.admin.ConfigsApi;
 import dev.baton.kafka.admin.DeleteRecordsApi;
@@ -65,6 +66,11 @@ final class Services implements AutoCloseable {
 
   Clients clients() {
     return clients;
+  }
+
+  void addVitals(Vitals.Builder vitals) {
+    vitals.setConnections(clients.all().size());
+    shedder.addVitals(vitals);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.baton.server;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.KafkaListener;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Sockets;
@@ -45,6 +46,14 @@ final class KafkaPort {
       throw new StartupException(String.valueOf(e.getMessage()));
     }
     LOG.info("Serving Kafka clients on port {}", address.getPort());
+  }
+
+  /** For the protocol loop. */
+  void addVitals(Vitals.Builder vitals) {
+    KafkaListener open = listener;
+    if (open != null) {
+      open.addVitals(vitals);
+    }
   }
 
   void close() {

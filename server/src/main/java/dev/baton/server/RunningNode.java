@@ -7,6 +7,9 @@ import dev.baton.core.node.Node;
 import dev.baton.core.proto.Standing.Stage;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminListener;
+import dev.baton.server.monitor.Meters;
+import dev.baton.server.monitor.Monitor;
+import dev.baton.server.monitor.NodeLog;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
@@ -121,12 +124,20 @@ final class RunningNode implements AutoCloseable {
 
   private void open(Secret secret) throws StartupException {
     var network = new PeerNetwork(loop, secret, config.peerConnectFrom());
-    var log = new NodeLog(loop, this::stageChanged, reason -> turns.add(new Turn.Refused(reason)));
+    var meters = new Meters();
+    var log =
+        new NodeLog(
+            loop,
+            meters,
+            kafka::addVitals,
+            this::stageChanged,
+            reason -> turns.add(new Turn.Refused(reason)));
     var format = StoreFormat.valueOf(config.store().toUpperCase(Locale.ROOT));
     try {
       storage =
           NodeStorage.open(
               config.dataDir(), config.nodeId(), config.cluster(), format, loop, loop::fail);
+      storage.onJournalSync(meters::journalSynced);
       core = recover(new Recovery(config, storage, loop, network, log));
     } catch (IOException e) {
       throw new StartupException("cannot use data.dir " + config.dataDir(), e);
@@ -136,7 +147,15 @@ final class RunningNode implements AutoCloseable {
     loop.execute(node::start);
     var peers = new PeerListener(loop, secret, node::receive, node::connectionLost);
     awaitBound("peer.listen", config.peer().listen(), peers.bind(config.peer().listen()));
-    var api = new AdminApi(loop, node.operator(), () -> whyNotReady(node));
+    var subject =
+        new Monitor.Subject(
+            node.broker().self(),
+            config.dataDir(),
+            meters,
+            dev.baton.server.monitor.Unwired.lookout(node),
+            () -> whyNotReady(node).isEmpty());
+    var monitor = new Monitor(subject, loop, adminLoop);
+    var api = new AdminApi(loop, node.operator(), monitor, () -> whyNotReady(node));
     var admin = new AdminListener(adminLoop.next(), secret, api);
     awaitBound("admin.listen", config.admin().listen(), admin.bind(config.admin().listen()));
     LOG.info(

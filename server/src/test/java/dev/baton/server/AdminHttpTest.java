@@ -35,9 +35,7 @@ class AdminHttpTest {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      names = {"HEALTH", "READY"},
-      mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(names = "HEALTH|READY|METRICS|PAGE.*", mode = EnumSource.Mode.MATCH_NONE)
   void allElseNeedsTheSecret(Route route) throws IOException {
     for (String header : List.of(ANONYMOUS, "Authorization: Bearer", AUTHORIZED + "x")) {
       assertThat(send(route.method + " " + route.path, header, ""))

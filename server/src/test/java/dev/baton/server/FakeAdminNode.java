@@ -30,7 +30,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   private final EventLoopGroup loop = Sockets.newLoops("fake-node", 1);
 
   FakeAdminNode() {
-    var api = new AdminApi(loop, this, () -> whyNotReady);
+    var api = new AdminApi(loop, this, new FakeLookout().monitor(loop), () -> whyNotReady);
     var listener = new AdminListener(loop.next(), new Secret(Loopback.SECRET), api);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT));
   }

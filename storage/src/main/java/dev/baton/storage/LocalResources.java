@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** What storage holds in a real process: the lock on its folder, and its threads. */
 final class LocalResources implements Closeable {
@@ -30,6 +31,8 @@ final class LocalResources implements Closeable {
   private final ExecutorService background = pool("storage", 5);
 
   private final ExecutorService readers = pool("reader", 4);
+
+  private volatile LongConsumer journalSyncNanos = _ -> {};
 
   private LocalResources(FileChannel lock) {
     this.lock = lock;
@@ -49,7 +52,11 @@ final class LocalResources implements Closeable {
         (delayMs, action) ->
             CompletableFuture.delayedExecutor(delayMs, MILLISECONDS, Runnable::run).execute(action);
     return new StorageHost(
-        protocolLoop, journalWriter, background, readers, delay, new SecureRandom(), fatal);
+        protocolLoop, this::writeJournal, background, readers, delay, new SecureRandom(), fatal);
+  }
+
+  void onJournalSync(LongConsumer nanos) {
+    journalSyncNanos = nanos;
   }
 
   /** Threads are never interrupted, since that would close the file that they are using. */
@@ -68,6 +75,16 @@ final class LocalResources implements Closeable {
       throw new IOException("interrupted, so the folder stays locked", interrupted);
     }
     lock.close();
+  }
+
+  /** Each of the writer's tasks is one write and its sync. */
+  private void writeJournal(Runnable task) {
+    journalWriter.execute(
+        () -> {
+          long startNanos = System.nanoTime();
+          task.run();
+          journalSyncNanos.accept(System.nanoTime() - startNanos);
+        });
   }
 
   private static boolean tryLock(FileChannel file) throws IOException {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,6 +139,13 @@ public final class NodeStorage implements AutoCloseable {
     identity = startBlank(disk, identity, settings, random);
     journal = openJournal();
     LOG.warn("Starting as a blank disk. {} in {} is unused now and may be deleted", setAside, disk);
+  }
+
+  /** In a real folder, gives how long each of the journal's syncs took, on the writer's thread. */
+  public void onJournalSync(LongConsumer nanos) {
+    if (resources instanceof LocalResources local) {
+      local.onJournalSync(nanos);
+    }
   }
 
   public Journal journal() {

@@ -45,7 +45,11 @@ public final class Calls {
     long minRouteVersion;
     long holdLeftMs = MAX_HOLD_MS;
     long heldSinceMs;
+    long heldForMs;
     boolean mayHaveRun;
+
+    /** When a producer's batch reached this node. Negative for any other call. */
+    long producedAtMs = -1;
 
     Pending(long id, PartitionId partition, Request request, Consumer<Reply> done) {
       this.id = id;
@@ -74,7 +78,15 @@ public final class Calls {
   }
 
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
-    admit(new Pending(++lastId, partition, request, done));
+    var pending = new Pending(++lastId, partition, request, done);
+    if (request.getWrite().hasRecords()) {
+      pending.producedAtMs = host.scheduler().nowMs();
+    }
+    admit(pending);
+  }
+
+  public int heldCalls() {
+    return heldCalls;
   }
 
   /** Sends the partition's requests to the service for as long as the term takes writes. */
@@ -183,7 +195,13 @@ public final class Calls {
     }
   }
 
-  private static void finish(Pending pending, Reply reply) {
+  private void finish(Pending pending, Reply reply) {
+    if (pending.producedAtMs >= 0) {
+      host.observer().timed(Observer.Timing.WRITE, host.scheduler().nowMs() - pending.producedAtMs);
+    }
+    if (pending.heldForMs > 0) {
+      host.observer().timed(Observer.Timing.HOLD, pending.heldForMs);
+    }
     boolean untouched =
         reply.getStatus() == Status.NO_LEADER || reply.getStatus() == Status.OVERLOADED;
     pending.done.accept(
@@ -223,6 +241,7 @@ public final class Calls {
     var expired = new ArrayList<Pending>();
     for (Pending pending = calls.poll(); pending != null; pending = calls.poll()) {
       pending.holdLeftMs -= nowMs - pending.heldSinceMs;
+      pending.heldForMs += nowMs - pending.heldSinceMs;
       if (pending.holdLeftMs <= 0) {
         expired.add(pending);
       } else if (held.containsKey(partition) || !dispatch(pending)) {

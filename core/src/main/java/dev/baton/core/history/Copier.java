@@ -127,6 +127,7 @@ final class Copier {
       }
       bytes += batch.getPayload().size();
     }
+    host.observer().copied(bytes);
     if (!isUrgent(job.replica())) {
       pace.spend(bytes);
     }

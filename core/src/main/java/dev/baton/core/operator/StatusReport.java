@@ -1,5 +1,6 @@
 package dev.baton.core.operator;
 
+import dev.baton.core.api.Census.Health;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
@@ -24,7 +25,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Puts together a {@link RealmStatus} from one node's routes and links. */
-final class StatusReport {
+public final class StatusReport {
   private static final int MAX_PROBLEMS = 100;
 
   private final Host host;
@@ -34,12 +35,18 @@ final class StatusReport {
   private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
   private final List<RealmStatus.Problem> degraded = new ArrayList<>();
 
-  StatusReport(Host host, CatalogCopy catalog) {
+  public StatusReport(Host host, CatalogCopy catalog) {
     this.host = host;
     this.catalog = catalog;
   }
 
   RealmStatus build() {
+    items().forEach(this::examine);
+    return summary();
+  }
+
+  /** Of the partitions that have been examined so far. */
+  public RealmStatus summary() {
     var stores = new LinkedHashMap<String, String>();
     catalog
         .content()
@@ -48,7 +55,6 @@ final class StatusReport {
     host.directory()
         .nodes()
         .forEach(node -> stores.putIfAbsent(node.getCluster(), node.getStore()));
-    items().forEach(this::examine);
     Collection<Topic> topics = catalog.topics();
     return new RealmStatus(
         host.node(),
@@ -95,9 +101,8 @@ final class StatusReport {
         .filter(item -> !item.route().getDeleted());
   }
 
-  private void examine(Survey.Item item) {
+  public Health examine(Survey.Item item) {
     Route route = item.route();
-
     leads.merge(route.getLeader(), 1, Integer::sum);
     var down = new ArrayList<Integer>();
     var restarted = new ArrayList<Integer>();
@@ -111,21 +116,27 @@ final class StatusReport {
     String name = item.name();
     if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
       unavailable.add(noQuorum(name, down, restarted));
+      return Health.UNAVAILABLE;
     } else if (!route.getOpen()
         || down.contains(route.getLeader())
         || host.directory().participant(route.getLeader(), item.id()) == null) {
       unavailable.add(new RealmStatus.Problem(name, "a leader is taking over", ""));
+      return Health.UNAVAILABLE;
     } else if (!down.isEmpty()) {
       degraded.add(
           new RealmStatus.Problem(
               name, "nodes " + down + " are down", "start them, or add a node to their zone"));
+      return Health.MEMBER_DOWN;
     } else if (!restarted.isEmpty()) {
       degraded.add(
           new RealmStatus.Problem(
               name, "nodes " + restarted + " are catching up after a restart", ""));
+      return Health.RECOVERING;
     } else if (route.getUnreleased()) {
       degraded.add(new RealmStatus.Problem(name, "history is being copied or checked", ""));
+      return Health.RECOVERING;
     }
+    return Health.WELL;
   }
 
   private static RealmStatus.Problem noQuorum(

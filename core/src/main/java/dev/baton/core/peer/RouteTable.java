@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ public final class RouteTable {
   private final Map<PartitionId, Route> unannounced = new LinkedHashMap<>();
   private final Set<Integer> uninformed = new LinkedHashSet<>();
   private IntPredicate purgedTopics = _ -> false;
+  private BiConsumer<Route, Route> replacementListener = (_, _) -> {};
   private boolean announceDue;
 
   public RouteTable(Directory directory, Peers peers, Scheduler scheduler) {
@@ -57,12 +59,20 @@ public final class RouteTable {
     listeners.add(listener);
   }
 
+  /** The one listener gets the route that was known, and the one that replaces it. */
+  public void onReplaced(BiConsumer<Route, Route> listener) {
+    replacementListener = listener;
+  }
+
   /** Keeps the route if it is the latest. */
   public void offer(Route route) {
     PartitionId partition = Routes.partition(route);
     Route known = routes.get(partition);
     if (known == null ? !isPurged(partition) : route.getVersion() > known.getVersion()) {
       routes.put(partition, route);
+      if (known != null) {
+        replacementListener.accept(known, route);
+      }
       listeners.forEach(listener -> listener.accept(route));
     }
   }

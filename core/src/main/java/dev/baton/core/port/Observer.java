@@ -3,6 +3,7 @@ package dev.baton.core.port;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Vitals;
 
 /** Hears what the core does, for logs, metrics and the simulator's checks. It changes nothing. */
 public interface Observer {
@@ -34,7 +35,29 @@ public interface Observer {
     CHECKPOINTED
   }
 
+  /** A duration worth a histogram. Those from a seal compare two nodes' wall clocks. */
+  enum Timing {
+    /** From a producer's batch reaching this node until its answer, wherever it was stored. */
+    WRITE,
+    /** How long a request was held here for want of a leader. */
+    HOLD,
+    /** From a seal's append until this node, as the next leader, has committed its Open. */
+    SEAL_TO_OPEN,
+    /** From a seal's append until this node hears that another has opened the next leg. */
+    SEAL_TO_ROUTE,
+    /** From a scheduled message's due time until its delivery has committed. */
+    LATENESS
+  }
+
   default void on(Event event, PartitionId partition) {}
+
+  default void timed(Timing timing, long ms) {}
+
+  /** History has been copied to this node. */
+  default void copied(long bytes) {}
+
+  /** Fills in the figures that the host keeps. */
+  default void addVitals(Vitals.Builder vitals) {}
 
   /** Something that an operator would want in the log. */
   default void log(String message) {}

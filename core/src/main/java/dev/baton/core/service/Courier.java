@@ -4,6 +4,7 @@ import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Batch;
@@ -166,10 +167,20 @@ final class Courier {
       host.observer().on(Observer.Event.DELIVERED, replica.id());
       term.propose(
           Entry.newBuilder().setDeliver(deliver),
-          _ -> {
+          reply -> {
+            if (Replies.isOk(reply)) {
+              timeLateness(due.subList(0, deliver.getMessagesCount()));
+            }
             retention.onAppended();
             resume();
           });
+    }
+
+    private void timeLateness(List<Schedule.Ticket> delivered) {
+      long nowMs = host.scheduler().wallClockMs();
+      for (Schedule.Ticket ticket : delivered) {
+        host.observer().timed(Observer.Timing.LATENESS, nowMs - ticket.dueMs());
+      }
     }
   }
 }

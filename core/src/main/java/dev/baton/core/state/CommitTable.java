@@ -7,6 +7,8 @@ import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +35,10 @@ public final class CommitTable {
 
   public @Nullable Commit of(String group) {
     return byGroup.get(group);
+  }
+
+  public Collection<Commit> all() {
+    return Collections.unmodifiableCollection(byGroup.values());
   }
 
   /** The lowest epoch of the shard that may still commit. */

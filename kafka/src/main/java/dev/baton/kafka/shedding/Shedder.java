@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
@@ -78,6 +79,17 @@ public final class Shedder implements AutoCloseable {
     timer.cancel();
   }
 
+  /** Counts the clients that depend on this node now, and names a few. */
+  public void addVitals(Vitals.Builder vitals) {
+    if (broker.isVacating()) {
+      List<Client> dependents = dependents(broker.scheduler().nowMs());
+      vitals.setDependentClients(dependents.size());
+      dependents.stream()
+          .limit(REPORTED_CLIENTS)
+          .forEach(client -> vitals.addDependentExamples(explain(client)));
+    }
+  }
+
   private void sweep() {
     timer = broker.scheduler().after(SWEEP_MS, this::sweep);
     long nowMs = broker.scheduler().nowMs();
@@ -119,14 +131,28 @@ public final class Shedder implements AutoCloseable {
     if (leaders.leadsAnything()) {
       lastLedAtMs = nowMs;
     }
-    List<Client> dependents =
-        clients.all().stream().filter(client -> isDependent(client.usage(), nowMs)).toList();
+    List<Client> dependents = dependents(nowMs);
     if (lastLedAtMs < nowMs) {
       dependents.forEach(client -> dismissIfDue(client, nowMs));
       report(dependents, nowMs);
     }
     boolean refreshing = nowMs - lastDismissalMs < REFRESH_MS;
     broker.setDependentClients(Math.max(dependents.size(), refreshing ? 1 : 0));
+  }
+
+  private List<Client> dependents(long nowMs) {
+    return clients.all().stream().filter(client -> isDependent(client.usage(), nowMs)).toList();
+  }
+
+  private static String explain(Client client) {
+    Usage usage = client.usage();
+    if (usage.misdirectedAtMs != Usage.NEVER && !usage.namedItsSoftware) {
+      return client.describe()
+          + " is too busy to be disconnected safely: restart it, or wait for its own metadata"
+          + " refresh, which kafkajs makes every 5 minutes";
+    }
+    return client.describe()
+        + (usage.toldOfNewBrokers ? " is still at work here" : " has not asked for the new nodes");
   }
 
   private static boolean isDependent(Usage usage, long nowMs) {
@@ -158,6 +184,6 @@ public final class Shedder implements AutoCloseable {
     LOG.info(
         "This node leads nothing, but {} client connections hold up its retirement, among them {}",
         dependents.size(),
-        dependents.stream().limit(REPORTED_CLIENTS).map(Client::describe).collect(joining(", ")));
+        dependents.stream().limit(REPORTED_CLIENTS).map(Shedder::explain).collect(joining("; ")));
   }
 }

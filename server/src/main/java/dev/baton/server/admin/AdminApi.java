@@ -9,6 +9,8 @@ import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
+import dev.baton.server.monitor.Document;
+import dev.baton.server.monitor.Monitor;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,11 +26,16 @@ public final class AdminApi {
 
   private final Executor protocolLoop;
   private final Operator operator;
+  private final Monitor monitor;
   private final Supplier<Optional<String>> whyNotReady;
 
   /** {@code whyNotReady} gives nothing while the node serves clients. It runs on the loop too. */
   public AdminApi(
-      Executor protocolLoop, Operator operator, Supplier<Optional<String>> whyNotReady) {
+      Executor protocolLoop,
+      Operator operator,
+      Monitor monitor,
+      Supplier<Optional<String>> whyNotReady) {
+    this.monitor = monitor;
     this.protocolLoop = protocolLoop;
     this.operator = operator;
     this.whyNotReady = whyNotReady;
@@ -36,7 +43,20 @@ public final class AdminApi {
 
   /** A malformed body is refused here, with an {@link IllegalArgumentException}. */
   CompletableFuture<Answer> ask(Route route, byte[] body) {
-    Action action = action(route, body);
+    return switch (route) {
+      case METRICS -> monitor.metrics().thenApply(text -> new Answer(OK, text));
+      case OVERVIEW -> monitor.overview().thenApply(overview -> new Answer(OK, overview));
+      case PAGE -> pageFile("/index.html");
+      case PAGE_SCRIPT, PAGE_MAP_SCRIPT, PAGE_FIGURES_SCRIPT, PAGE_STYLE -> pageFile(route.path);
+      default -> askCore(action(route, body));
+    };
+  }
+
+  private static CompletableFuture<Answer> pageFile(String path) {
+    return CompletableFuture.completedFuture(new Answer(OK, Document.ofPage(path)));
+  }
+
+  private CompletableFuture<Answer> askCore(Action action) {
     var answer = new CompletableFuture<Answer>();
     protocolLoop.execute(
         () -> {
@@ -68,6 +88,8 @@ public final class AdminApi {
         String cluster = new RequestFields(body, "cluster").name("cluster");
         yield change(done -> operator.retire(cluster, done));
       }
+      case METRICS, OVERVIEW, PAGE, PAGE_SCRIPT, PAGE_MAP_SCRIPT, PAGE_FIGURES_SCRIPT, PAGE_STYLE ->
+          throw new IllegalStateException(route + " is not for the core");
     };
   }
 

@@ -10,6 +10,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Status;
+import dev.baton.server.monitor.Document;
 import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Secret;
 import io.netty.buffer.ByteBufUtil;
@@ -113,7 +114,14 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static FullHttpResponse response(Answer answer) {
     var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, answer.code());
     response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    if (answer.body() != null) {
+    if (answer.body() instanceof Document document) {
+      response.content().writeBytes(document.bytes());
+      response
+          .headers()
+          .set(HttpHeaderNames.CONTENT_TYPE, document.contentType())
+          .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, Document.SECURITY_POLICY)
+          .setInt(HttpHeaderNames.CONTENT_LENGTH, document.bytes().length);
+    } else if (answer.body() != null) {
       response.content().writeBytes(Bodies.write(answer.body())).writeByte('\n');
       response
           .headers()

@@ -7,6 +7,13 @@ import org.jspecify.annotations.Nullable;
 public enum Route {
   HEALTH("GET", "/healthz"),
   READY("GET", "/readyz"),
+  METRICS("GET", "/metrics"),
+  PAGE("GET", "/"),
+  PAGE_SCRIPT("GET", "/watch.js"),
+  PAGE_MAP_SCRIPT("GET", "/map.js"),
+  PAGE_FIGURES_SCRIPT("GET", "/figures.js"),
+  PAGE_STYLE("GET", "/watch.css"),
+  OVERVIEW("GET", "/v1/overview"),
   INIT("POST", "/v1/init"),
   STATUS("GET", "/v1/status"),
   PARTITIONS("GET", "/v1/partitions"),
@@ -37,6 +44,6 @@ public enum Route {
   }
 
   boolean needsSecret() {
-    return this != HEALTH && this != READY;
+    return path.startsWith("/v1/");
   }
 }

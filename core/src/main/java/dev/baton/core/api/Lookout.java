@@ -1,0 +1,16 @@
+package dev.baton.core.api;
+
+import dev.baton.core.proto.Vitals;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What monitoring can ask of any node. Each answer takes many short turns of the loop. */
+public interface Lookout {
+  /** This node's present view of every partition. It asks nobody. */
+  void census(Consumer<Census> done);
+
+  void ownVitals(Consumer<Vitals> done);
+
+  /** Asks every node that is up, and leaves out those that take over a second. */
+  void allVitals(Consumer<List<Vitals>> done);
+}

@@ -1,0 +1,65 @@
+package dev.baton.server.monitor;
+
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.port.Observer.Timing;
+import dev.baton.core.proto.Vitals;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** A node's running counts. Any thread may read them, even while the protocol loop is stuck. */
+@SuppressWarnings("EnumOrdinal")
+public final class Meters {
+  private final AtomicLongArray events = new AtomicLongArray(Event.values().length);
+  private final Map<Timing, Histogram> timings = new EnumMap<>(Timing.class);
+  private final Histogram journalSyncs = new Histogram();
+  private final AtomicLong copiedBytes = new AtomicLong();
+
+  public Meters() {
+    for (Timing timing : Timing.values()) {
+      timings.put(timing, new Histogram());
+    }
+  }
+
+  /** For the journal's writer. The rest is recorded on the protocol loop. */
+  public void journalSynced(long nanos) {
+    journalSyncs.record(nanos / 1_000);
+  }
+
+  void count(Event event) {
+    events.setOpaque(event.ordinal(), events.getPlain(event.ordinal()) + 1);
+  }
+
+  void time(Timing timing, long ms) {
+    of(timing).record(ms * 1_000);
+  }
+
+  void copied(long bytes) {
+    copiedBytes.addAndGet(bytes);
+  }
+
+  long of(Event event) {
+    return events.get(event.ordinal());
+  }
+
+  Histogram of(Timing timing) {
+    return Objects.requireNonNull(timings.get(timing));
+  }
+
+  Histogram journalSyncs() {
+    return journalSyncs;
+  }
+
+  long copiedBytes() {
+    return copiedBytes.get();
+  }
+
+  void addTo(Vitals.Builder vitals) {
+    vitals.setCopiedBytes(copiedBytes()).setForwardedRequests(of(Event.CALL_FORWARDED));
+    Arrays.stream(of(Timing.WRITE).counts()).forEach(vitals::addWriteWaits);
+    Arrays.stream(of(Timing.SEAL_TO_OPEN).counts()).forEach(vitals::addSealToOpen);
+  }
+}

@@ -1,0 +1,193 @@
+package dev.baton.server.monitor;
+
+import dev.baton.core.api.Census;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.port.Observer.Timing;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Vitals;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/** The node's metrics in Prometheus's text format. None has a label for a user's topic or group. */
+final class Metrics {
+  /** What only the protocol loop can tell. */
+  record Reading(boolean ready, Census census, Vitals vitals) {}
+
+  private static final double MICROS_PER_SECOND = 1e6;
+  private static final double[] BOUNDS_SECONDS =
+      DoubleStream.concat(
+              Arrays.stream(Histogram.BOUNDS_MICROS).mapToDouble(us -> us / MICROS_PER_SECOND),
+              DoubleStream.of(Double.POSITIVE_INFINITY))
+          .toArray();
+  private static final List<String> PHASES =
+      List.of("planned", "shadowing", "sealed", "draining", "released");
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private @Nullable Reading reading;
+
+  Metrics(NodeInfo self, Path dataDir, Meters meters) {
+    Gauge.builder("baton.node.info", () -> 1)
+        .description("Who this node is")
+        .tags("node", String.valueOf(self.getId()), "baton_cluster", self.getCluster())
+        .tags("zone", self.getZone(), "store", self.getStore())
+        .register(registry);
+    addHistograms(meters);
+    addCounters(meters);
+    addNodeGauges();
+    addRealmGauges();
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmGcMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics(),
+            new UptimeMetrics(),
+            new DiskSpaceMetrics(dataDir.toFile()))
+        .forEach(binder -> binder.bindTo(registry));
+  }
+
+  /** With no reading, the node counts as not ready, and its other gauges are NaN. */
+  String scrape(@Nullable Reading latest) {
+    reading = latest;
+    return registry.scrape();
+  }
+
+  private void addHistograms(Meters meters) {
+    for (Timing timing : Timing.values()) {
+      Histogram counts = meters.of(timing);
+      switch (timing) {
+        case WRITE -> histogram("write_wait", "From a batch's arrival to its answer", counts);
+        case HOLD -> histogram("request_hold", "How long requests waited for a leader", counts);
+        case SEAL_TO_OPEN ->
+            histogram(
+                "seal_to_open", "From a seal until this node had opened the next leg", counts);
+        case SEAL_TO_ROUTE ->
+            histogram(
+                "seal_to_route", "From a seal until this node knew the next leg open", counts);
+        case LATENESS ->
+            histogram("scheduled_lateness", "From a message's due time to its delivery", counts);
+      }
+    }
+    histogram("journal_sync", "One write and fsync of the journal", meters.journalSyncs());
+  }
+
+  private void addCounters(Meters meters) {
+    for (Event event : Event.values()) {
+      FunctionCounter.builder("baton.events", meters, each -> each.of(event))
+          .description("Steps of the protocol")
+          .tag("event", NodeLog.label(event))
+          .register(registry);
+    }
+    FunctionCounter.builder("baton.history.copied.bytes", meters, Meters::copiedBytes)
+        .description("History copied to this node")
+        .register(registry);
+  }
+
+  private void addNodeGauges() {
+    Gauge.builder("baton.ready", () -> reading != null && reading.ready() ? 1 : 0)
+        .description("Whether this node serves clients")
+        .register(registry);
+    vital("connections", "Open client connections", Vitals::getConnections);
+    vital("dependent.connections", "Those that hold up retirement", Vitals::getDependentClients);
+    vital("requests.held", "Requests that await a leader", Vitals::getHeldRequests);
+    vital("history.missing.bytes", "History left to copy here", Vitals::getMissingBytes);
+    vital("scheduled.pending", "Scheduled messages where this node leads", Vitals::getScheduled);
+    vital(
+        "consumer.lag", "Uncommitted records where this node leads", Vitals::getConsumerLagRecords);
+    vital("loop.lag.seconds", "How late the protocol loop runs", own -> own.getLoopLagMs() / 1e3);
+    gauge("partitions.led", "Partitions that this node leads", now -> own(now, true));
+    gauge("replicas", "Partitions that this node is a member of", now -> own(now, false));
+  }
+
+  private void addRealmGauges() {
+    status("realm.partitions", "The users' partitions", RealmStatus::partitions);
+    status("realm.partitions.unavailable", "Partitions with no leader", RealmStatus::unavailable);
+    status("realm.partitions.degraded", "Partitions below full strength", RealmStatus::degraded);
+    status(
+        "realm.nodes.down",
+        "Nodes that this one cannot reach",
+        status -> nodes(status).stream().filter(node -> node.stage().equals("down")).count());
+    for (String phase : PHASES) {
+      ToDoubleFunction<Reading> count = now -> now.census().phases().getOrDefault(phase, 0);
+      gauge("move.partitions", "Partitions of the latest move", count, "phase", phase);
+    }
+    gauge(
+        "move.paused",
+        "Whether the latest move is paused",
+        now -> now.census().move().getState() == Move.State.PAUSED ? 1 : 0);
+    gauge(
+        "move.running",
+        "Whether the latest move runs, and has partitions left to release",
+        now -> now.census().move().getState() == Move.State.RUNNING && isUnfinished(now) ? 1 : 0);
+  }
+
+  private static boolean isUnfinished(Reading now) {
+    return now.census().phases().entrySet().stream()
+        .anyMatch(phase -> phase.getValue() > 0 && !phase.getKey().equals(PHASES.getLast()));
+  }
+
+  private static int own(Reading now, boolean led) {
+    RealmStatus status = now.census().status();
+    return nodes(status).stream()
+        .filter(node -> node.id() == status.node())
+        .mapToInt(node -> led ? node.leads() : node.seats())
+        .sum();
+  }
+
+  private static List<RealmStatus.NodeStatus> nodes(RealmStatus status) {
+    return status.clusters().stream().flatMap(cluster -> cluster.nodes().stream()).toList();
+  }
+
+  private void vital(String name, String help, ToDoubleFunction<Vitals> value) {
+    gauge(name, help, now -> value.applyAsDouble(now.vitals()));
+  }
+
+  private void status(String name, String help, ToDoubleFunction<RealmStatus> value) {
+    gauge(name, help, now -> value.applyAsDouble(now.census().status()));
+  }
+
+  private void gauge(String name, String help, ToDoubleFunction<Reading> value, String... tags) {
+    Gauge.builder(
+            "baton." + name, () -> reading == null ? Double.NaN : value.applyAsDouble(reading))
+        .description(help)
+        .tags(tags)
+        .register(registry);
+  }
+
+  /** Micrometer has no meter that reads ready-made buckets, but its Prometheus registry has. */
+  private void histogram(String name, String help, Histogram histogram) {
+    Collector collector =
+        () ->
+            HistogramSnapshot.builder()
+                .name("baton_" + name + "_seconds")
+                .help(help)
+                .dataPoint(
+                    HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(
+                            ClassicHistogramBuckets.of(BOUNDS_SECONDS, histogram.counts()))
+                        .sum(histogram.sumMicros() / MICROS_PER_SECOND)
+                        .build())
+                .build();
+    registry.getPrometheusRegistry().register(collector);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.baton.server.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.core.api.Census;
+import dev.baton.core.api.Lookout;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Vitals;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers scrapes and the web page, on the admin loop. However many ask, the protocol loop gathers
+ * each kind of figure at most twice a second, and does none of the formatting.
+ */
+public final class Monitor {
+  /** What a running node offers. {@code lookout} and {@code ready} are for the protocol loop. */
+  public record Subject(
+      NodeInfo self, Path dataDir, Meters meters, Lookout lookout, BooleanSupplier ready) {}
+
+  private static final long FRESH_NANOS = MILLISECONDS.toNanos(500);
+  private static final long SCRAPE_PATIENCE_MS = 2_000;
+
+  private final Subject node;
+  private final Executor protocolLoop;
+  private final Executor adminLoop;
+  private final Shared<Census> census;
+  private final Shared<Vitals> ownVitals;
+  private final Shared<List<Vitals>> allVitals;
+  private final Shared<Boolean> ready;
+
+  /** Made by the first scrape, so that a node that nobody scrapes does not load Micrometer. */
+  private @Nullable Metrics metrics;
+
+  public Monitor(Subject node, Executor protocolLoop, Executor adminLoop) {
+    this.node = node;
+    this.protocolLoop = protocolLoop;
+    this.adminLoop = adminLoop;
+    census = new Shared<>(node.lookout()::census);
+    ownVitals = new Shared<>(node.lookout()::ownVitals);
+    allVitals = new Shared<>(node.lookout()::allVitals);
+    ready = new Shared<>(done -> done.accept(node.ready().getAsBoolean()));
+  }
+
+  /** It answers even while the protocol loop is stuck, with the counts that need no reading. */
+  public CompletableFuture<Document> metrics() {
+    var isReady = ready.get();
+    var vitals = ownVitals.get();
+    var partitions = census.get();
+    return CompletableFuture.allOf(isReady, vitals, partitions)
+        .thenApply(_ -> new Metrics.Reading(isReady.join(), partitions.join(), vitals.join()))
+        .orTimeout(SCRAPE_PATIENCE_MS, MILLISECONDS)
+        .handleAsync((reading, _) -> scrape(reading), adminLoop);
+  }
+
+  public CompletableFuture<Overview> overview() {
+    return census.get().thenCombineAsync(allVitals.get(), Overview::of, adminLoop);
+  }
+
+  private Document scrape(Metrics.@Nullable Reading reading) {
+    if (metrics == null) {
+      metrics = new Metrics(node.self(), node.dataDir(), node.meters());
+    }
+    byte[] text = metrics.scrape(reading).getBytes(UTF_8);
+    return new Document("text/plain; version=0.0.4; charset=utf-8", text);
+  }
+
+  /** A question to the protocol loop, whose answer is shared for as long as it is fresh. */
+  private final class Shared<T> {
+    private final Consumer<Consumer<T>> question;
+    private @Nullable CompletableFuture<T> answer;
+    private long askedAtNanos;
+
+    Shared(Consumer<Consumer<T>> question) {
+      this.question = question;
+    }
+
+    CompletableFuture<T> get() {
+      if (answer == null || (answer.isDone() && System.nanoTime() - askedAtNanos > FRESH_NANOS)) {
+        var next = new CompletableFuture<T>();
+        protocolLoop.execute(() -> question.accept(next::complete));
+        askedAtNanos = System.nanoTime();
+        answer = next;
+      }
+      return answer;
+    }
+  }
+}

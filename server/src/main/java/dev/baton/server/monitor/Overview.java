@@ -1,0 +1,85 @@
+package dev.baton.server.monitor;
+
+import dev.baton.core.api.Census;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Vitals;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the web page shows. Counts run from each node's start, and the page makes rates of them.
+ *
+ * @param cells see {@link Census}
+ * @param bucketsMs the upper bounds of the histograms' buckets, without the last, which has none
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Overview(
+    RealmStatus status,
+    @Nullable Intent move,
+    Map<String, Integer> phases,
+    List<Census.Run> topics,
+    byte[] cells,
+    List<Double> bucketsMs,
+    List<Node> vitals) {
+
+  /** The latest move. */
+  public record Intent(long id, String from, String to, String state, long startedMs) {}
+
+  /** One node's {@link Vitals}. */
+  public record Node(
+      int id,
+      long uptimeMs,
+      int connections,
+      int dependentClients,
+      List<String> dependentExamples,
+      List<Long> writeWaits,
+      List<Long> sealToOpen,
+      int heldRequests,
+      long forwardedRequests,
+      long copiedBytes,
+      long missingBytes,
+      long consumerLag,
+      Lag worstLag,
+      int loopLagMs) {}
+
+  /** How far a group is behind on a partition. */
+  public record Lag(String group, String partition, long records) {}
+
+  static Overview of(Census census, List<Vitals> vitals) {
+    return new Overview(
+        census.status(),
+        census.move().getId() == 0 ? null : intent(census.move()),
+        census.phases(),
+        census.topics(),
+        census.cells(),
+        Arrays.stream(Histogram.BOUNDS_MICROS).mapToObj(micros -> micros / 1e3).toList(),
+        vitals.stream().map(Overview::node).toList());
+  }
+
+  private static Intent intent(Move move) {
+    String state = NodeLog.label(move.getState());
+    return new Intent(move.getFirstId(), move.getFrom(), move.getTo(), state, move.getStartedMs());
+  }
+
+  private static Node node(Vitals vitals) {
+    Vitals.Lag worst = vitals.getWorstLag();
+    return new Node(
+        vitals.getNode(),
+        vitals.getUptimeMs(),
+        vitals.getConnections(),
+        vitals.getDependentClients(),
+        vitals.getDependentExamplesList(),
+        vitals.getWriteWaitsList(),
+        vitals.getSealToOpenList(),
+        vitals.getHeldRequests(),
+        vitals.getForwardedRequests(),
+        vitals.getCopiedBytes(),
+        vitals.getMissingBytes(),
+        vitals.getConsumerLagRecords(),
+        new Lag(worst.getGroup(), worst.getPartition(), worst.getRecords()),
+        vitals.getLoopLagMs());
+  }
+}

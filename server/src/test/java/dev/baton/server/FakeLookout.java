@@ -1,0 +1,30 @@
+package dev.baton.server;
+
+import dev.baton.core.api.Census;
+import dev.baton.core.api.Lookout;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Vitals;
+import dev.baton.server.monitor.Meters;
+import dev.baton.server.monitor.Monitor;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** A node whose protocol loop never answers. */
+final class FakeLookout implements Lookout {
+  Monitor monitor(Executor loop) {
+    var self = NodeInfo.getDefaultInstance();
+    var subject = new Monitor.Subject(self, Path.of("."), new Meters(), this, () -> true);
+    return new Monitor(subject, loop, loop);
+  }
+
+  @Override
+  public void census(Consumer<Census> done) {}
+
+  @Override
+  public void ownVitals(Consumer<Vitals> done) {}
+
+  @Override
+  public void allVitals(Consumer<List<Vitals>> done) {}
+}
