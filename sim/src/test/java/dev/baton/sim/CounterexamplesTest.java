@@ -77,6 +77,26 @@ class CounterexamplesTest extends Stories {
   }
 
   @Test
+  void aFirstLeaderThatHearsOfItsLegFromAnElectedOneDoesNotLeadBesideIt() {
+    start(3, 3);
+    scenario.write(partition, 1);
+    scenario.startMove(OLD, NEW);
+    scenario.runUntil("the seal is sent", sent(appending(Entry::hasSeal)));
+    Machine first = realm.machine(route().getPlanned().getNodes(0));
+    Wires.Mend isolation = isolate(first);
+    // So the elected leader's facts end with the seal, and its Open comes in the same message.
+    drop(message -> message.getAck().getTerm() > 1 && !message.getAck().getRefused());
+    scenario.runFor(3_000);
+    long steppedDown = count(Event.STEPPED_DOWN);
+
+    isolation.mend();
+    scenario.runFor(1_000);
+
+    assertThat(count(Event.STEPPED_DOWN)).isGreaterThan(steppedDown);
+    scenario.recover();
+  }
+
+  @Test
   void allMembersOfAReleasedLegComeBackOnOldDisksAndTheFloorKeepsThemOut() {
     start(7, 3, 14);
     scenario.recover();

@@ -129,8 +129,13 @@ public final class Reader {
           if (batches.isEmpty()) {
             done.accept(failure(Status.NO_LEADER));
           } else {
+            // Another node may give batches that no chunk here has yet, which a search would not
+            // find.
             long seen =
-                batches.stream().mapToLong(Batch::getMaxTimestamp).reduce(highest, Math::max);
+                batches.stream()
+                    .filter(batch -> batch.getBaseOffset() < data.endOffset())
+                    .mapToLong(Batch::getMaxTimestamp)
+                    .reduce(highest, Math::max);
             host.scheduler()
                 .soon(() -> findHighest(replica, endOf(batches), seen, searchFrom, done));
           }

@@ -90,6 +90,8 @@ final class Election {
 
   void follow(Member sender, long term) {
     if (term > ledger.term()) {
+      // The sender's own facts may just have made this node the first leader of the leg.
+      replica.stepDown();
       ledger.enterTerm(term, null);
       settleOn(sender);
     } else if (!sender.equals(leader)) {

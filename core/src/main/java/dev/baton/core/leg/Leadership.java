@@ -1,5 +1,7 @@
 package dev.baton.core.leg;
 
+import static dev.baton.core.model.Invariants.check;
+
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
@@ -197,6 +199,7 @@ public final class Leadership {
   }
 
   private long append(Entry.Builder entry) {
+    check(term == ledger.term(), "only the latest term's leader appends", replica.id());
     long last = ledger.log().lastIndex();
     ledger.add(last, List.of(entry.setLeg(leg).setTerm(term).build()), ledger.commitIndex());
     replica.flushSoon();
