@@ -9,6 +9,7 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.peer.HandoffTimes;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlChange;
@@ -54,6 +55,8 @@ public final class Lifecycle {
     this.shared = shared;
     this.catalog = catalog;
     this.onServing = onServing;
+    var times = new HandoffTimes(host.directory(), host.scheduler(), host.observer());
+    host.routes().onReplaced(times::onReplaced);
   }
 
   /** Returns false if the node must not run. */

@@ -63,7 +63,7 @@ final class Handoff {
     }
     boolean planned = Routes.seats(next).equals(replica.route().getPlanned());
     replica.report(planned ? Observer.Event.SEALED : Observer.Event.RENEWED);
-    return Optional.of(next);
+    return Optional.of(next.toBuilder().setSealedAtMs(host.scheduler().wallClockMs()).build());
   }
 
   private void startLap() {
