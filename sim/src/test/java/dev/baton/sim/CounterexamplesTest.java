@@ -14,6 +14,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
