@@ -30,6 +30,8 @@ import picocli.CommandLine.TypeConversionException;
       StatusCommand.class,
       MoveCommand.class,
       RetireCommand.class,
+      AuditCommand.class,
+      OperatorCommand.class,
       LocalBenchCommand.class
     })
 public final class Baton {

@@ -1,14 +1,17 @@
 package dev.baton.cli;
 
 import dev.baton.bench.BenchCommand;
+import dev.baton.bench.Load;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
+import dev.baton.cli.local.RealmSecurity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
@@ -22,6 +25,19 @@ final class LocalBenchCommand extends BenchCommand {
   @Nullable Path local;
 
   @Spec @Nullable CommandSpec command;
+
+  /** A secured realm's client settings apply, unless the user gives others. */
+  @Override
+  protected Load load() {
+    OptionSpec clientConfig = Objects.requireNonNull(command).findOption("--client-config");
+    if (local != null && clientConfig.getValue() == null) {
+      RealmSecurity security = RealmFolder.existing(local).security();
+      if (security.isOn()) {
+        clientConfig.setValue(security.clientProperties());
+      }
+    }
+    return super.load();
+  }
 
   /** Like applications that were deployed before a move, the clients know only the old nodes. */
   @Override

@@ -85,6 +85,11 @@ final class LocalCommand {
     boolean ownAddresses;
 
     @Option(
+        names = "--secure",
+        description = "Give a new realm its own CA, TLS on every port, and credentials.")
+    boolean secure;
+
+    @Option(
         names = "--base-port",
         paramLabel = "PORT",
         description = "The first Kafka port to try. Default: ${DEFAULT-VALUE}.")
@@ -103,6 +108,9 @@ final class LocalCommand {
 
     @Override
     List<LocalNode> apply(LocalRealm realm) throws IOException, InterruptedException {
+      if (secure) {
+        realm.secure();
+      }
       return realm.up(
           new ClusterSpec(cluster, nodes, store, link, zones, ownAddresses, basePort, heap.bytes()),
           Deadline.after(timeout));

@@ -4,6 +4,7 @@ import dev.baton.cli.console.Failure;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
 import dev.baton.cli.operate.Admin;
+import dev.baton.server.AdminAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,8 +24,16 @@ final class Target {
       names = "--secret-file",
       paramLabel = "FILE",
       defaultValue = "${env:BATON_SECRET_FILE}",
-      description = "The realm's secret, for --admin. Default: the file in BATON_SECRET_FILE.")
+      description = "Your secret, for --admin. Default: the file in BATON_SECRET_FILE.")
   @Nullable Path secretFile;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:BATON_CA_FILE}",
+      description =
+          "Use TLS, and trust these PEM certificates. Default: the file in BATON_CA_FILE.")
+  @Nullable Path caFile;
 
   @Option(
       names = "--local",
@@ -35,7 +44,7 @@ final class Target {
   Admin connect() throws IOException {
     if (local != null) {
       RealmFolder realm = RealmFolder.existing(local);
-      return Admin.connect(addresses == null ? addressesIn(realm) : addresses, realm.secretFile());
+      return Admin.connect(addresses == null ? addressesIn(realm) : addresses, realm.access());
     }
     if (addresses == null) {
       throw new Failure("name the realm with --admin HOST:PORT or --local DIR");
@@ -43,7 +52,7 @@ final class Target {
     if (secretFile == null) {
       throw new Failure("--admin needs the secret: use --secret-file or set BATON_SECRET_FILE");
     }
-    return Admin.connect(addresses, secretFile);
+    return Admin.connect(addresses, AdminAccess.read(secretFile, caFile));
   }
 
   /** The newest cluster comes first, as the one least likely to be on its way out. */

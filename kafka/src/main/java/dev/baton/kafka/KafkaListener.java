@@ -17,6 +17,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 
 /**
  * A node's Kafka port. Sockets, parsing, the checking of batches and encoding run on the client
@@ -39,6 +40,7 @@ public final class KafkaListener implements AutoCloseable {
   /**
    * Binds the port. Call it off the protocol loop, once the node may serve.
    *
+   * @param encrypt puts TLS on an accepted socket, if the port has it
    * @throws UncheckedIOException if the address cannot be bound
    */
   public static KafkaListener start(
@@ -46,7 +48,8 @@ public final class KafkaListener implements AutoCloseable {
       EventLoop protocolLoop,
       EventLoopGroup clientLoops,
       Class<? extends ServerChannel> channelType,
-      InetSocketAddress bind) {
+      InetSocketAddress bind,
+      Consumer<Channel> encrypt) {
     Invariants.check(!protocolLoop.inEventLoop(), "the listener starts off the protocol loop");
     Services services =
         protocolLoop
@@ -60,7 +63,8 @@ public final class KafkaListener implements AutoCloseable {
             .channel(channelType)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
-            .childHandler(new Acceptor(services.apis(), services.clients(), protocolLoop, sockets))
+            .childHandler(
+                new Acceptor(services.apis(), services.clients(), protocolLoop, sockets, encrypt))
             .bind(bind)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -71,6 +75,16 @@ public final class KafkaListener implements AutoCloseable {
           new IOException(bound.cause()));
     }
     return new KafkaListener(protocolLoop, services, bound.channel(), sockets);
+  }
+
+  /** A port without TLS. */
+  public static KafkaListener start(
+      Broker broker,
+      EventLoop protocolLoop,
+      EventLoopGroup clientLoops,
+      Class<? extends ServerChannel> channelType,
+      InetSocketAddress bind) {
+    return start(broker, protocolLoop, clientLoops, channelType, bind, _ -> {});
   }
 
   public InetSocketAddress address() {

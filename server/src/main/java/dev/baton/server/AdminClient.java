@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
+import dev.baton.core.api.Audit;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
@@ -17,7 +18,6 @@ import dev.baton.server.admin.HttpCall.Response;
 import dev.baton.server.admin.NodeSearch;
 import dev.baton.server.admin.Route;
 import dev.baton.server.net.Address;
-import dev.baton.server.net.Secret;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -39,23 +39,27 @@ public final class AdminClient {
   private static final long MAX_ANSWER_WAIT_MS = 12_000;
 
   private final List<Address> nodes;
-  private final String secret;
+  private final AdminAccess access;
   private final Duration timeout;
 
   /**
-   * Throws {@link IllegalArgumentException} for a malformed address or secret.
+   * Throws {@link IllegalArgumentException} for a malformed address.
    *
    * @param addresses admin ports, each as HOST:PORT
    * @param timeout for one whole call, over all nodes
    */
-  public AdminClient(List<String> addresses, String secret, Duration timeout) {
+  public AdminClient(List<String> addresses, AdminAccess access, Duration timeout) {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("no admin address was given");
     }
     this.nodes = addresses.stream().map(String::strip).map(Address::parse).distinct().toList();
-    this.secret = secret.strip();
+    this.access = access;
     this.timeout = timeout;
-    Secret.check(this.secret);
+  }
+
+  /** For admin ports without TLS. */
+  public AdminClient(List<String> addresses, String secret, Duration timeout) {
+    this(addresses, new AdminAccess(secret, null), timeout);
   }
 
   /** Only a cluster's first seed accepts this, so it goes on after a refusal too. */
@@ -69,6 +73,10 @@ public final class AdminClient {
 
   public List<PartitionStatus> partitions() throws AdminException {
     return read(call(Route.PARTITIONS, NO_BODY), PartitionStatus.All.class).partitions();
+  }
+
+  public Audit.Trail audit() throws AdminException {
+    return read(call(Route.AUDIT, NO_BODY), Audit.Trail.class);
   }
 
   public void startMove(MoveRequest request) throws AdminException {
@@ -103,7 +111,7 @@ public final class AdminClient {
   }
 
   private Response call(Route route, byte[] body) throws AdminException {
-    var search = new NodeSearch(nodes, timeout.toMillis());
+    var search = new NodeSearch(nodes, access.tls(), timeout.toMillis());
     AdminException failure = null;
     int opinions = 0;
     while (opinions < MAX_OPINIONS || route == Route.INIT) {
@@ -114,7 +122,7 @@ public final class AdminClient {
       Response answer;
       try {
         long waitMs = Math.min(search.remainingMs(), MAX_ANSWER_WAIT_MS);
-        answer = HttpCall.send(node, route, secret, body, waitMs);
+        answer = HttpCall.send(node, access.tls(), route, access.secret(), body, waitMs);
       } catch (IOException e) {
         search.failed(node, e);
         continue;

@@ -3,6 +3,7 @@ package dev.baton.server;
 import dev.baton.core.api.Broker;
 import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.KafkaListener;
+import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Sockets;
 import io.netty.channel.EventLoopGroup;
@@ -20,12 +21,18 @@ final class KafkaPort {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaPort.class);
 
   private final InetSocketAddress address;
+  private final Encryption encryption;
   private final ProtocolLoop protocolLoop;
   private final EventLoopGroup clientLoops;
   private volatile @Nullable KafkaListener listener;
 
-  KafkaPort(InetSocketAddress address, ProtocolLoop protocolLoop, EventLoopGroup clientLoops) {
+  KafkaPort(
+      InetSocketAddress address,
+      Encryption encryption,
+      ProtocolLoop protocolLoop,
+      EventLoopGroup clientLoops) {
     this.address = address;
+    this.encryption = encryption;
     this.protocolLoop = protocolLoop;
     this.clientLoops = clientLoops;
   }
@@ -41,7 +48,12 @@ final class KafkaPort {
     try {
       listener =
           KafkaListener.start(
-              broker, protocolLoop, clientLoops, Sockets.serverChannelType(), address);
+              broker,
+              protocolLoop,
+              clientLoops,
+              Sockets.serverChannelType(),
+              address,
+              encryption::accepted);
     } catch (UncheckedIOException e) {
       throw new StartupException(String.valueOf(e.getMessage()));
     }

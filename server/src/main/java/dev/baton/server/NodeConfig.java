@@ -5,6 +5,8 @@ import static dev.baton.server.Settings.number;
 
 import dev.baton.server.net.Address;
 import dev.baton.server.net.Secret;
+import dev.baton.server.net.SmallFiles;
+import dev.baton.server.security.TlsFiles.Port;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,6 +36,7 @@ public record NodeConfig(
     List<Address> seeds,
     List<Address> link,
     Path secretFile,
+    SecurityConfig security,
     int clientThreads,
     long checkpointBytes) {
 
@@ -59,6 +62,12 @@ public record NodeConfig(
           "seeds",
           "link",
           "secret.file",
+          "operators.file",
+          "tls.cert.file",
+          "tls.key.file",
+          "tls.ca.file",
+          "tls.ports",
+          "allow.unencrypted",
           "client.threads",
           "checkpoint.bytes");
 
@@ -86,6 +95,7 @@ public record NodeConfig(
             settings.optional("seeds", NodeConfig::addresses).orElse(List.of(peer.advertise())),
             settings.optional("link", NodeConfig::addresses).orElse(List.of()),
             settings.required("secret.file", settings::path),
+            SecurityConfig.from(settings),
             settings.optional("client.threads", number(0, 1024)).orElse(cores).intValue(),
             settings
                 .optional("checkpoint.bytes", number(1 << 16, 1L << 40))
@@ -96,7 +106,7 @@ public record NodeConfig(
 
   Secret readSecret() throws StartupException {
     try {
-      return new Secret(Settings.readText(secretFile).strip());
+      return new Secret(SmallFiles.read(secretFile).strip());
     } catch (IOException | IllegalArgumentException e) {
       throw new StartupException("secret.file", e);
     }
@@ -112,6 +122,9 @@ public record NodeConfig(
           "kafka.listen is beyond loopback, and clients are not authenticated;"
               + " to accept that, set kafka.allow.unauthenticated=true");
     }
+    security.checkExposure(Port.KAFKA, kafka.listen(), settings);
+    security.checkExposure(Port.PEER, peer.listen(), settings);
+    security.checkExposure(Port.ADMIN, admin.listen(), settings);
     if (Set.copyOf(List.of(kafka.listen(), peer.listen(), admin.listen())).size() < 3) {
       throw settings.error("kafka.listen, peer.listen and admin.listen must all differ");
     }

@@ -7,6 +7,7 @@ import dev.baton.core.node.Node;
 import dev.baton.core.proto.Standing.Stage;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminListener;
+import dev.baton.server.admin.Gate;
 import dev.baton.server.monitor.Meters;
 import dev.baton.server.monitor.Monitor;
 import dev.baton.server.monitor.NodeLog;
@@ -15,6 +16,7 @@ import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
 import dev.baton.server.peer.PeerListener;
 import dev.baton.server.peer.PeerNetwork;
+import dev.baton.server.security.TlsFiles.Port;
 import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
 import io.netty.channel.ChannelFuture;
@@ -49,6 +51,7 @@ final class RunningNode implements AutoCloseable {
   private static final long STOP_TIMEOUT_MS = 1_000;
 
   private final NodeConfig config;
+  private final NodeSecurity security;
   private final ProtocolLoop loop;
   private final EventLoopGroup adminLoop = Sockets.newLoops("admin", 1);
   private final EventLoopGroup clientLoops;
@@ -60,17 +63,17 @@ final class RunningNode implements AutoCloseable {
   /** Belongs to the protocol loop. */
   private Stage stage = Stage.STARTING;
 
-  private RunningNode(NodeConfig config, Consumer<Throwable> fatal) {
+  private RunningNode(NodeConfig config, NodeSecurity security, Consumer<Throwable> fatal) {
     this.config = config;
+    this.security = security;
     loop = new ProtocolLoop(fatal);
     clientLoops =
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
-    kafka = new KafkaPort(config.kafka().listen(), loop, clientLoops);
+    kafka = new KafkaPort(config.kafka().listen(), security.on(Port.KAFKA), loop, clientLoops);
   }
 
   /** Returns once the journal is replayed, and the peer and admin ports are open. */
   static RunningNode start(NodeConfig config, Consumer<Throwable> fatal) throws StartupException {
-    Secret secret = config.readSecret();
     // These come first, so that a mistake shows at once and before the node has said anything.
     checkFree("kafka.listen", config.kafka().listen());
     checkFree("peer.listen", config.peer().listen());
@@ -78,9 +81,9 @@ final class RunningNode implements AutoCloseable {
     if (config.peerConnectFrom().isPresent()) {
       checkFree("peer.connect.from", new InetSocketAddress(config.peerConnectFrom().get(), 0));
     }
-    var node = new RunningNode(config, fatal);
+    var node = new RunningNode(config, new NodeSecurity(config), fatal);
     try {
-      node.open(secret);
+      node.open();
     } catch (StartupException e) {
       node.close();
       throw e;
@@ -117,13 +120,15 @@ final class RunningNode implements AutoCloseable {
   @Override
   public void close() {
     stop();
+    security.close();
     if (storage != null) {
       storage.close();
     }
   }
 
-  private void open(Secret secret) throws StartupException {
-    var network = new PeerNetwork(loop, secret, config.peerConnectFrom());
+  private void open() throws StartupException {
+    Secret secret = security.secret();
+    var network = new PeerNetwork(loop, secret, security.on(Port.PEER), config.peerConnectFrom());
     var meters = new Meters();
     var log =
         new NodeLog(
@@ -145,7 +150,8 @@ final class RunningNode implements AutoCloseable {
     Node node = core;
     // The loop runs tasks in order, so the core has started before either port is bound.
     loop.execute(node::start);
-    var peers = new PeerListener(loop, secret, node::receive, node::connectionLost);
+    var peers =
+        new PeerListener(loop, secret, security.on(Port.PEER), node::receive, node::connectionLost);
     awaitBound("peer.listen", config.peer().listen(), peers.bind(config.peer().listen()));
     var subject =
         new Monitor.Subject(
@@ -156,7 +162,8 @@ final class RunningNode implements AutoCloseable {
             () -> whyNotReady(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);
     var api = new AdminApi(loop, node.operator(), monitor, () -> whyNotReady(node));
-    var admin = new AdminListener(adminLoop.next(), secret, api);
+    var gate = new Gate(security::holderOf, api, loop, new NoAudit());
+    var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate);
     awaitBound("admin.listen", config.admin().listen(), admin.bind(config.admin().listen()));
     LOG.info(
         "Started node {} of cluster {}: {} in {}, peers at {}, admin at {}, using {}",

@@ -1,8 +1,8 @@
 package dev.baton.server;
 
+import dev.baton.server.net.SmallFiles;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -19,8 +19,6 @@ final class Settings {
   interface Parser<T> {
     T parse(String value) throws IOException;
   }
-
-  private static final long MAX_FILE_BYTES = 1 << 20;
 
   /** The format would take these as part of the value, which nobody means. */
   private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"']|(^|\\s)#");
@@ -45,25 +43,24 @@ final class Settings {
           }
         };
     try {
-      reader.load(new StringReader(readText(file)));
-    } catch (IOException | IllegalArgumentException e) {
+      reader.load(new StringReader(SmallFiles.read(file)));
+    } catch (IOException e) {
+      throw new StartupException(String.valueOf(e.getMessage()));
+    } catch (IllegalArgumentException e) {
       throw new StartupException(file.toString(), e);
     }
     return settings;
   }
 
-  /** A small UTF-8 file, without its byte order mark. */
-  static String readText(Path file) throws IOException {
-    if (Files.size(file) > MAX_FILE_BYTES) {
-      throw new IOException("the file is larger than " + MAX_FILE_BYTES + " bytes");
-    }
-    return Files.readString(file).replaceFirst("^\uFEFF", "");
-  }
-
   private void add(String spelling, String value, Set<String> knownKeys) {
     String key = spelling.toLowerCase(Locale.ROOT);
     if (!knownKeys.contains(key)) {
-      throw new IllegalArgumentException("unknown setting '" + spelling + "'");
+      // A word by itself may be a secret, in a file that was given by mistake.
+      boolean mayBeSecret = value.replace("=", "").isEmpty() && !key.matches("[a-z.]{0,15}");
+      throw new IllegalArgumentException(
+          mayBeSecret
+              ? "entry " + (values.size() + 1) + " is not NAME=VALUE"
+              : "unknown setting '" + spelling + "'");
     }
     if (values.put(key, value) != null) {
       throw new IllegalArgumentException(key + " is set twice");
@@ -81,6 +78,11 @@ final class Settings {
     } catch (IOException | IllegalArgumentException e) {
       throw new StartupException(file + ": " + key, e);
     }
+  }
+
+  boolean anySetUnder(String prefix) {
+    return values.entrySet().stream()
+        .anyMatch(setting -> setting.getKey().startsWith(prefix) && !setting.getValue().isEmpty());
   }
 
   <T> T required(String key, Parser<T> parser) throws StartupException {

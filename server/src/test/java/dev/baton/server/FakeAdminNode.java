@@ -11,16 +11,28 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminListener;
-import dev.baton.server.net.Secret;
+import dev.baton.server.admin.Gate;
+import dev.baton.server.net.Encryption;
 import dev.baton.server.net.Sockets;
+import dev.baton.server.security.Caller;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** A real admin port, before an operator that notes what it is asked and answers as it is told. */
 final class FakeAdminNode implements Operator, AutoCloseable {
+  static final String VIEWERS_SECRET = "look-but-do-not-touch";
+  private static final Map<String, Caller> CALLERS =
+      Map.of(
+          Loopback.SECRET,
+          new Caller("alice", Caller.Role.OPERATOR),
+          VIEWERS_SECRET,
+          new Caller("dashboard", Caller.Role.VIEWER));
+
+  final FakeAudit audit = new FakeAudit();
   final List<Object> asked = new CopyOnWriteArrayList<>();
   final int port;
   volatile Reply reply = Replies.OK;
@@ -31,7 +43,8 @@ final class FakeAdminNode implements Operator, AutoCloseable {
 
   FakeAdminNode() {
     var api = new AdminApi(loop, this, new FakeLookout().monitor(loop), () -> whyNotReady);
-    var listener = new AdminListener(loop.next(), new Secret(Loopback.SECRET), api);
+    var gate = new Gate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
+    var listener = new AdminListener(loop.next(), Encryption.NONE, gate);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT));
   }
 

@@ -49,6 +49,7 @@ class NodeConfigTest {
             kafka.listen=0.0.0.0:1
             kafka.advertise=Kafka_7.example:11
             kafka.allow.unauthenticated=true
+            allow.unencrypted=true
             peer.listen=[::1]:2
             peer.connect.from=127.0.0.9
             admin.listen=127.0.0.2:3
@@ -105,6 +106,10 @@ class NodeConfigTest {
           link=127.0.0.1:9192            | link: 127.0.0.1:9192 is in this node's own cluster
           kafka.listen=192.0.2.1:1       | set kafka.allow.unauthenticated=true
           kafka.allow.unauthenticated=ja | 'ja' is neither true nor false
+          peer.listen=192.0.2.1:1        | peer.listen is beyond loopback, and has no TLS
+          admin.listen=192.0.2.1:1       | or to accept that, allow.unencrypted=true
+          tls.ports=peer                 | tls.cert.file is not set
+          tls.cert.file=node.pem         | tls.key.file is not set
           zone=a # the first             | zone: a value takes no quotes and no comment
           zone="a"                       | zone: a value takes no quotes and no comment
           zone=a\\nb                     | zone: 'a?b' is not a name
@@ -131,7 +136,7 @@ class NodeConfigTest {
   void refusesAnotherEncoding() throws IOException {
     Path file = Files.writeString(dir.resolve("wide"), MINIMAL, UTF_16);
 
-    assertThatThrownBy(() -> NodeConfig.load(file)).hasMessageEndingWith("not UTF-8");
+    assertThatThrownBy(() -> NodeConfig.load(file)).hasMessageEndingWith("not UTF-8 text");
   }
 
   @Test

@@ -83,7 +83,7 @@ public final class Demo {
     ClusterSpec targetSpec = spec("new", 5, "packs", "old");
     List<LocalNode> target = realm.up(targetSpec, deadline());
     Admin admin =
-        Admin.connect(target.stream().map(LocalNode::admin).toList(), realm.folder().secretFile());
+        Admin.connect(target.stream().map(LocalNode::admin).toList(), realm.folder().access());
 
     announce(
         "Starting stock Kafka clients on old: %d producers, %,d messages/s, %d groups, %d far behind"

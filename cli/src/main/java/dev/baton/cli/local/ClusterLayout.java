@@ -69,7 +69,9 @@ final class ClusterLayout {
       Path nodeDraft = draft.resolve(node.folder().getFileName());
       Files.createDirectories(nodeDraft.resolve(LocalNode.DATA));
       Files.writeString(nodeDraft.resolve(LocalNode.JVM_OPTIONS), jvmOptions());
-      Files.writeString(nodeDraft.resolve(LocalNode.CONFIG), config(node, seeds(nodes), link));
+      String security = realm.security().equip(nodeDraft, node.id(), address(node.id()));
+      Files.writeString(
+          nodeDraft.resolve(LocalNode.CONFIG), config(node, seeds(nodes), link) + security);
     }
     Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
   }

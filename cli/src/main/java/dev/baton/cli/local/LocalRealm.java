@@ -25,6 +25,20 @@ public final class LocalRealm implements AutoCloseable {
     return folder;
   }
 
+  /** Gives a new realm TLS and credentials, which all its clusters will then use. */
+  public void secure() throws IOException {
+    Files.createDirectories(folder.path());
+    try (var _ = folder.lock()) {
+      if (folder.security().isOn()) {
+        return;
+      }
+      if (!folder.nodes().isEmpty()) {
+        throw new Failure(folder.path() + " has clusters that were made without --secure");
+      }
+      folder.security().create();
+    }
+  }
+
   /** Creates the cluster if it is new, starts what is stopped, and waits until all is served. */
   public List<LocalNode> up(ClusterSpec spec, Deadline deadline)
       throws IOException, InterruptedException {

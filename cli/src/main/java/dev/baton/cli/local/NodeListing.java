@@ -1,10 +1,10 @@
 package dev.baton.cli.local;
 
 import dev.baton.cli.console.Table;
+import dev.baton.server.AdminAccess;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -30,9 +30,9 @@ public record NodeListing(
 
   /** Asks all the nodes at once, so that silent ones cost one short timeout between them. */
   public static List<NodeListing> of(RealmFolder folder, List<LocalNode> nodes) throws IOException {
-    String secret = Files.readString(folder.secretFile());
+    AdminAccess access = folder.access();
     return nodes.stream()
-        .gather(Gatherers.mapConcurrent(Math.max(1, nodes.size()), node -> of(node, secret)))
+        .gather(Gatherers.mapConcurrent(Math.max(1, nodes.size()), node -> of(node, access)))
         .toList();
   }
 
@@ -51,21 +51,21 @@ public record NodeListing(
     return table;
   }
 
-  private static NodeListing of(LocalNode node, String secret) {
+  private static NodeListing of(LocalNode node, AdminAccess access) {
     return new NodeListing(
         node.cluster(),
         node.id(),
         node.process().pid().orElse(null),
         node.data().toString(),
-        node.process().isAwake() && saysItControls(node, secret),
+        node.process().isAwake() && saysItControls(node, access),
         node.kafka(),
         node.peer(),
         node.admin());
   }
 
-  private static boolean saysItControls(LocalNode node, String secret) {
+  private static boolean saysItControls(LocalNode node, AdminAccess access) {
     try {
-      return new AdminClient(List.of(node.admin()), secret, REQUEST_TIMEOUT)
+      return new AdminClient(List.of(node.admin()), access, REQUEST_TIMEOUT)
           .status().clusters().stream().anyMatch(cluster -> cluster.controller() == node.id());
     } catch (AdminException silent) {
       return false;

@@ -4,12 +4,12 @@ import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
+import dev.baton.server.AdminAccess;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,12 +22,12 @@ final class Readiness {
 
   private final List<LocalNode> nodes;
   private final Deadline deadline;
-  private final String secret;
+  private final AdminAccess access;
 
   Readiness(RealmFolder folder, List<LocalNode> nodes, Deadline deadline) throws IOException {
     this.nodes = nodes;
     this.deadline = deadline;
-    this.secret = Files.readString(folder.secretFile());
+    this.access = folder.access();
   }
 
   /** A cluster starts on the nodes that its first seed sees, so that must be all of them. */
@@ -96,7 +96,7 @@ final class Readiness {
   }
 
   private void await(LocalNode node, Check check) throws IOException, InterruptedException {
-    AdminClient client = new AdminClient(List.of(node.admin()), secret, REQUEST_TIMEOUT);
+    AdminClient client = new AdminClient(List.of(node.admin()), access, REQUEST_TIMEOUT);
     while (true) {
       Optional<String> obstacle;
       try {

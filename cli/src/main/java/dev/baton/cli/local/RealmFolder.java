@@ -4,16 +4,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.baton.cli.console.Failure;
+import dev.baton.cli.console.PrivateFiles;
+import dev.baton.server.AdminAccess;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,13 +19,11 @@ import java.util.stream.Stream;
  * The folder of a local realm, which is all that is known of it between commands.
  *
  * <pre>
- * DIR/secret
+ * DIR/secret, and in a secured realm what {@link RealmSecurity} adds
  * DIR/CLUSTER/ID/node.properties, jvm.options, node.log, process, data/
  * </pre>
  */
 public record RealmFolder(Path path) {
-  private static final int SECRET_BYTES = 32;
-
   public RealmFolder {
     path = path.toAbsolutePath().normalize();
   }
@@ -42,6 +38,15 @@ public record RealmFolder(Path path) {
 
   public Path secretFile() {
     return path.resolve("secret");
+  }
+
+  public RealmSecurity security() {
+    return new RealmSecurity(path);
+  }
+
+  /** What commands use on this realm's admin ports. */
+  public AdminAccess access() throws IOException {
+    return security().isOn() ? security().access() : AdminAccess.read(secretFile(), null);
   }
 
   /** Every node, in order of id, and so of its cluster's age. */
@@ -98,19 +103,9 @@ public record RealmFolder(Path path) {
   }
 
   void createSecretIfMissing() throws IOException {
-    if (Files.exists(secretFile())) {
-      return;
+    if (!Files.exists(secretFile())) {
+      PrivateFiles.write(secretFile(), PrivateFiles.newSecret() + "\n");
     }
-    byte[] secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
-    Path draft =
-        Files.createTempFile(
-            path,
-            ".secret",
-            "",
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(draft, HexFormat.of().formatHex(secret) + "\n");
-    Files.move(draft, secretFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Leaves out hidden folders, which are drafts, and others' folders such as lost+found. */

@@ -3,12 +3,10 @@ package dev.baton.cli.operate;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
 import dev.baton.core.api.MoveStatus;
+import dev.baton.server.AdminAccess;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import dev.baton.server.AdminException.Kind;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,8 +21,8 @@ public record Admin(AdminClient client) {
     void send(AdminClient client) throws AdminException;
   }
 
-  public static Admin connect(List<String> addresses, Path secretFile) throws IOException {
-    return new Admin(new AdminClient(addresses, Files.readString(secretFile), REQUEST_TIMEOUT));
+  public static Admin connect(List<String> addresses, AdminAccess access) {
+    return new Admin(new AdminClient(addresses, access, REQUEST_TIMEOUT));
   }
 
   /** Repeats the request for a while if nodes say to try again, as when a leader changes. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,16 +25,22 @@ public final class Acceptor extends ChannelInitializer<Channel> {
   private final Clients clients;
   private final EventLoop protocolLoop;
   private final ChannelGroup sockets;
+  private final Consumer<Channel> encrypt;
   private final Map<EventLoop, Lanes> lanes = new ConcurrentHashMap<>();
   private final AtomicLong nodeBytesInFlight = new AtomicLong();
   private volatile boolean full;
 
   public Acceptor(
-      Map<ApiKeys, Api> apis, Clients clients, EventLoop protocolLoop, ChannelGroup sockets) {
+      Map<ApiKeys, Api> apis,
+      Clients clients,
+      EventLoop protocolLoop,
+      ChannelGroup sockets,
+      Consumer<Channel> encrypt) {
     this.apis = apis;
     this.clients = clients;
     this.protocolLoop = protocolLoop;
     this.sockets = sockets;
+    this.encrypt = encrypt;
   }
 
   @Override
@@ -48,6 +55,7 @@ public final class Acceptor extends ChannelInitializer<Channel> {
       return;
     }
     sockets.add(socket);
+    encrypt.accept(socket);
     Lanes pair = lanes.computeIfAbsent(socket.eventLoop(), this::lanesOf);
     String host = remote.getAddress().getHostAddress();
     var allowance = new Allowance(nodeBytesInFlight);

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -276,9 +277,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void shutOutput() {
     state = State.MUTE;
-    socket
-        .writeAndFlush(Unpooled.EMPTY_BUFFER)
-        .addListener(_ -> ((DuplexChannel) socket).shutdownOutput());
+    SslHandler tls = socket.pipeline().get(SslHandler.class);
+    var written = tls == null ? socket.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound();
+    written.addListener(_ -> ((DuplexChannel) socket).shutdownOutput());
     socket.eventLoop().schedule(() -> socket.close(), LINGER_MS, MILLISECONDS);
   }
 

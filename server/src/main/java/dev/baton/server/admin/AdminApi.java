@@ -75,6 +75,7 @@ public final class AdminApi {
       case STATUS -> done -> done.accept(new Answer(OK, operator.status()));
       case PARTITIONS -> done -> done.accept(new Answer(OK, operator.partitions()));
       case MOVE_STATUS -> done -> operator.moveStatus(move -> done.accept(report(move)));
+      case AUDIT -> throw new IllegalStateException("the gate answers for its own record");
       case INIT -> change(operator::init);
       case START_MOVE -> {
         var request = moveRequest(body);

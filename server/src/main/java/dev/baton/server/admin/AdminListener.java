@@ -1,7 +1,7 @@
 package dev.baton.server.admin;
 
 import dev.baton.server.net.Complaints;
-import dev.baton.server.net.Secret;
+import dev.baton.server.net.Encryption;
 import dev.baton.server.net.Sockets;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,16 +21,16 @@ public final class AdminListener {
   private static final long MAX_CONNECTION_MS = 20_000;
 
   private final EventLoop loop;
-  private final Secret secret;
-  private final AdminApi api;
+  private final Encryption encryption;
+  private final Gate gate;
   private final Complaints complaints =
       new Complaints(LoggerFactory.getLogger(AdminListener.class));
   private int connections;
 
-  public AdminListener(EventLoop loop, Secret secret, AdminApi api) {
+  public AdminListener(EventLoop loop, Encryption encryption, Gate gate) {
     this.loop = loop;
-    this.secret = secret;
-    this.api = api;
+    this.encryption = encryption;
+    this.gate = gate;
   }
 
   /** The port stays open until the loop ends. */
@@ -54,7 +54,8 @@ public final class AdminListener {
     connections++;
     var _ = Sockets.closeAfter(channel, MAX_CONNECTION_MS);
     channel.closeFuture().addListener(_ -> connections--);
-    var exchange = new Exchange(secret, api, complaints, channel.remoteAddress().getHostString());
+    encryption.accepted(channel);
+    var exchange = new Exchange(gate, complaints, channel.remoteAddress().getHostString());
     var wholeRequests =
         new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true) {
           @Override

@@ -3,16 +3,12 @@ package dev.baton.server.admin;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
-import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.baton.core.model.Replies;
-import dev.baton.core.proto.Status;
 import dev.baton.server.monitor.Document;
 import dev.baton.server.net.Complaints;
-import dev.baton.server.net.Secret;
+import dev.baton.server.security.Caller;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,24 +21,19 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Optional;
 
 /** One connection to the admin port, which carries one request and its answer. */
 final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
-  private static final Logger LOG = LoggerFactory.getLogger(AdminListener.class);
-  private static final long CORE_TIMEOUT_SECONDS = 10;
   private static final String BEARER = "Bearer ";
 
-  private final Secret secret;
-  private final AdminApi api;
+  private final Gate gate;
   private final Complaints complaints;
   private final String remoteHost;
   private boolean asked;
 
-  Exchange(Secret secret, AdminApi api, Complaints complaints, String remoteHost) {
-    this.secret = secret;
-    this.api = api;
+  Exchange(Gate gate, Complaints complaints, String remoteHost) {
+    this.gate = gate;
     this.complaints = complaints;
     this.remoteHost = remoteHost;
   }
@@ -54,10 +45,12 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
     asked = true;
     Route route = Route.at(request.uri());
+    Optional<Caller> caller = bearerToken(request).flatMap(gate::holderOf);
     if (request.decoderResult().isFailure()) {
       send(context, response(Answer.refusal(BAD_REQUEST, "this is not a valid HTTP request")));
-    } else if ((route == null || route.needsSecret()) && !hasSecret(request)) {
-      complaints.warn("Refused an admin request from " + remoteHost + ", which lacks the secret");
+    } else if ((route == null || route.needsSecret()) && caller.isEmpty()) {
+      complaints.warn(
+          "Refused an admin request from " + remoteHost + ", which has no known secret");
       var response = response(Answer.refusal(UNAUTHORIZED, "the secret is missing or wrong"));
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, BEARER.strip());
       send(context, response);
@@ -68,7 +61,9 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
       response.headers().set(HttpHeaderNames.ALLOW, route.method);
       send(context, response);
     } else {
-      ask(context, route, ByteBufUtil.getBytes(request.content()));
+      var _ =
+          gate.ask(caller, remoteHost, route, ByteBufUtil.getBytes(request.content()))
+              .thenAcceptAsync(answer -> send(context, response(answer)), context.executor());
     }
   }
 
@@ -86,29 +81,11 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     send(context, response(Answer.refusal(REQUEST_ENTITY_TOO_LARGE, reason)));
   }
 
-  private boolean hasSecret(FullHttpRequest request) {
+  private static Optional<String> bearerToken(FullHttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     return header.regionMatches(/* ignoreCase= */ true, 0, BEARER, 0, BEARER.length())
-        && secret.matches(header.substring(BEARER.length()).strip());
-  }
-
-  private void ask(ChannelHandlerContext context, Route route, byte[] body) {
-    Answer tooLate = Answer.of(Replies.of(Status.OUTCOME_UNKNOWN));
-    try {
-      var _ =
-          api.ask(route, body)
-              .completeOnTimeout(tooLate, CORE_TIMEOUT_SECONDS, SECONDS)
-              .thenAcceptAsync(answer -> answered(context, route, answer), context.executor());
-    } catch (IllegalArgumentException e) {
-      send(context, response(Answer.refusal(BAD_REQUEST, String.valueOf(e.getMessage()))));
-    }
-  }
-
-  private void answered(ChannelHandlerContext context, Route route, Answer answer) {
-    if (route.isChange() && answer.code().equals(OK)) {
-      LOG.info("Carried out {} for {}", route.path, remoteHost);
-    }
-    send(context, response(answer));
+        ? Optional.of(header.substring(BEARER.length()).strip())
+        : Optional.empty();
   }
 
   private static FullHttpResponse response(Answer answer) {

@@ -7,6 +7,8 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URL;
 import java.util.Objects;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +25,19 @@ public final class HttpCall {
   private HttpCall() {}
 
   public static Response send(
-      Address node, Route route, @Nullable String secret, byte[] body, long timeoutMs)
+      Address node,
+      @Nullable SSLSocketFactory tls,
+      Route route,
+      @Nullable String secret,
+      byte[] body,
+      long timeoutMs)
       throws IOException {
     @SuppressWarnings("deprecation") // A URI would refuse a host name with an underscore.
-    var url = new URL("http", node.host(), node.port(), route.path);
+    var url = new URL(tls == null ? "http" : "https", node.host(), node.port(), route.path);
     var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(tls);
+    }
     try {
       connection.setRequestMethod(route.method);
       connection.setInstanceFollowRedirects(false);

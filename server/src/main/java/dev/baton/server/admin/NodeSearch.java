@@ -5,7 +5,10 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.server.net.Address;
+import dev.baton.server.security.Tls;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -16,6 +19,8 @@ import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,7 @@ public final class NodeSearch {
   private record Probe(Address node, boolean serving, @Nullable String failure) {}
 
   private final Queue<Address> unprobed;
+  private final @Nullable SSLSocketFactory tls;
   private final long deadlineNanos;
   private final BlockingQueue<Probe> finished = new LinkedBlockingQueue<>();
   private final Queue<Address> notServing = new ArrayDeque<>();
@@ -42,7 +48,8 @@ public final class NodeSearch {
   private int running;
   private boolean anyAnswered;
 
-  public NodeSearch(List<Address> nodes, long timeoutMs) {
+  public NodeSearch(List<Address> nodes, @Nullable SSLSocketFactory tls, long timeoutMs) {
+    this.tls = tls;
     unprobed = new ArrayDeque<>(nodes);
     deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
     nodes.forEach(node -> failures.put(node, "no answer in time"));
@@ -103,7 +110,7 @@ public final class NodeSearch {
 
   private Probe probe(Address node) {
     try {
-      int code = HttpCall.send(node, Route.READY, null, new byte[0], remainingMs()).code();
+      int code = HttpCall.send(node, tls, Route.READY, null, new byte[0], remainingMs()).code();
       boolean isNode = code == HTTP_OK || code == HTTP_UNAVAILABLE;
       return new Probe(node, code == HTTP_OK, isNode ? null : "not a Baton admin port");
     } catch (IOException e) {
@@ -111,9 +118,14 @@ public final class NodeSearch {
     }
   }
 
-  private static String describe(IOException cause) {
-    return cause instanceof UnknownHostException
-        ? "unknown host"
-        : String.valueOf(cause.getMessage());
+  private String describe(IOException cause) {
+    String message = String.valueOf(cause.getMessage());
+    return switch (cause) {
+      case UnknownHostException _ -> "unknown host";
+      case SSLException _ -> "TLS failed: " + Tls.rootCause(cause);
+      case ConnectException _ -> message;
+      case SocketException _ when tls == null -> message + "; if it uses TLS, give --ca-file";
+      default -> message;
+    };
   }
 }

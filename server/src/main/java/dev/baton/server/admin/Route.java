@@ -17,6 +17,7 @@ public enum Route {
   INIT("POST", "/v1/init"),
   STATUS("GET", "/v1/status"),
   PARTITIONS("GET", "/v1/partitions"),
+  AUDIT("GET", "/v1/audit"),
   MOVE_STATUS("GET", "/v1/move"),
   START_MOVE("POST", "/v1/move/start"),
   PAUSE_MOVE("POST", "/v1/move/pause"),
@@ -39,6 +40,7 @@ public enum Route {
     return Arrays.stream(values()).filter(r -> r.path.equals(path)).findAny().orElse(null);
   }
 
+  /** The {@link Gate} lets only operators make a change, and records it. */
   boolean isChange() {
     return method.equals("POST");
   }

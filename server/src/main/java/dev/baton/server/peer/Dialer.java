@@ -1,6 +1,7 @@
 package dev.baton.server.peer;
 
 import dev.baton.server.net.Address;
+import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
@@ -45,12 +46,15 @@ final class Dialer {
 
   private final ProtocolLoop loop;
   private final Secret secret;
+  private final Encryption encryption;
   private final @Nullable InetSocketAddress local;
   private final Bootstrap bootstrap;
 
-  Dialer(ProtocolLoop loop, Secret secret, Optional<InetAddress> localAddress) {
+  Dialer(
+      ProtocolLoop loop, Secret secret, Encryption encryption, Optional<InetAddress> localAddress) {
     this.loop = loop;
     this.secret = secret;
+    this.encryption = encryption;
     local = localAddress.map(address -> new InetSocketAddress(address, 0)).orElse(null);
     bootstrap =
         Sockets.dialer(loop, UNACKNOWLEDGED_TIMEOUT_MS)
@@ -68,8 +72,9 @@ final class Dialer {
     LOOKUPS.execute(
         () -> {
           try {
-            InetSocketAddress remote = Address.parse(address).resolve();
-            loop.execute(() -> connect(remote, ready));
+            Address name = Address.parse(address);
+            InetSocketAddress remote = name.resolve();
+            loop.execute(() -> connect(name, remote, ready));
           } catch (UnknownHostException | IllegalArgumentException _) {
             ready.tryFailure(new PeerException("no such host is known"));
           }
@@ -77,11 +82,12 @@ final class Dialer {
     return ready;
   }
 
-  private void connect(InetSocketAddress remote, Promise<Channel> ready) {
+  private void connect(Address name, InetSocketAddress remote, Promise<Channel> ready) {
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
+            encryption.dialled(channel, name);
             var handshake = new Handshake(Role.DIALER, secret, Versions.CURRENT);
             channel.pipeline().addLast(handshake, new Outgoing(ready));
           }

@@ -121,7 +121,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   private void readHello(ChannelHandlerContext context, ByteBuf in) throws PeerException {
     if (in.readableBytes() >= Integer.BYTES && in.getInt(in.readerIndex()) != MAGIC) {
-      throw new PeerException("it does not speak Baton's peer protocol");
+      throw new PeerException("it does not speak Baton's peer protocol, or only it uses TLS");
     }
     if (in.readableBytes() < HELLO_BYTES) {
       return;

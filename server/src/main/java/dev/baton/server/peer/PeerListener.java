@@ -3,6 +3,7 @@ package dev.baton.server.peer;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.server.net.Complaints;
+import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
@@ -30,6 +31,7 @@ public final class PeerListener {
 
   private final ProtocolLoop loop;
   private final Secret secret;
+  private final Encryption encryption;
   private final Consumer<Envelope> receive;
   private final Consumer<Member> connectionLost;
   private final Frames frames = new Frames();
@@ -41,10 +43,12 @@ public final class PeerListener {
   public PeerListener(
       ProtocolLoop loop,
       Secret secret,
+      Encryption encryption,
       Consumer<Envelope> receive,
       Consumer<Member> connectionLost) {
     this.loop = loop;
     this.secret = secret;
+    this.encryption = encryption;
     this.receive = receive;
     this.connectionLost = connectionLost;
   }
@@ -69,6 +73,7 @@ public final class PeerListener {
     }
     var connection = new Connection(accepted++, channel.remoteAddress().getHostString());
     unauthenticated.add(connection);
+    encryption.accepted(channel);
     channel
         .pipeline()
         .addLast(

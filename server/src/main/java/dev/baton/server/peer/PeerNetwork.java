@@ -3,6 +3,7 @@ package dev.baton.server.peer;
 import dev.baton.core.port.Network;
 import dev.baton.core.proto.Envelope;
 import dev.baton.server.net.Complaints;
+import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import io.netty.channel.Channel;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -32,9 +34,10 @@ public final class PeerNetwork implements Network {
   private final Map<String, Link> links = new HashMap<>();
 
   /** Connections start from {@code localAddress}, or else from the one that the system picks. */
-  public PeerNetwork(ProtocolLoop loop, Secret secret, Optional<InetAddress> localAddress) {
+  public PeerNetwork(
+      ProtocolLoop loop, Secret secret, Encryption encryption, Optional<InetAddress> localAddress) {
     this.loop = loop;
-    this.dialer = new Dialer(loop, secret, localAddress);
+    this.dialer = new Dialer(loop, secret, encryption, localAddress);
   }
 
   @Override
@@ -109,7 +112,7 @@ public final class PeerNetwork implements Network {
       if (opened != null) {
         backoffMs = 0;
         queue.forEach(envelope -> write(opened, envelope));
-      } else if (failure instanceof PeerException) {
+      } else if (failure instanceof PeerException || failure instanceof SSLException) {
         complaints.warn("Cannot use the peer at " + address + ": " + failure.getMessage());
         backoffMs = MISTAKE_BACKOFF_MS;
       } else {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.server.Loopback;
+import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import io.netty.buffer.ByteBufUtil;
@@ -178,7 +179,7 @@ class PeerTransportTest {
   }
 
   private int listen(ProtocolLoop loop, int port, Consumer<Envelope> receive) {
-    var listener = new PeerListener(loop, new Secret(SECRET), receive, lost::add);
+    var listener = new PeerListener(loop, new Secret(SECRET), Encryption.NONE, receive, lost::add);
     return portOf(listener.bind(Loopback.at(port)));
   }
 
@@ -187,7 +188,7 @@ class PeerTransportTest {
     final PeerNetwork network;
 
     Sender(Optional<InetAddress> from) {
-      network = new PeerNetwork(loop, new Secret(SECRET), from);
+      network = new PeerNetwork(loop, new Secret(SECRET), Encryption.NONE, from);
     }
 
     void send(int port, Envelope envelope) {

@@ -1,0 +1,50 @@
+package dev.baton.server;
+
+import dev.baton.server.net.Secret;
+import dev.baton.server.net.SmallFiles;
+import dev.baton.server.security.Pem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What it takes to be heard on a realm's admin ports.
+ *
+ * @param secret an operator's, a viewer's or the realm's
+ * @param tls null if the ports have none
+ */
+public record AdminAccess(String secret, @Nullable SSLSocketFactory tls) {
+  /** Throws {@link IllegalArgumentException} for a malformed secret. */
+  public AdminAccess {
+    secret = secret.strip();
+    Secret.check(secret);
+  }
+
+  /** With a file of certificate authorities, it uses TLS and trusts only those. */
+  public static AdminAccess read(Path secretFile, @Nullable Path caFile) throws IOException {
+    try {
+      return new AdminAccess(SmallFiles.read(secretFile), caFile == null ? null : trusting(caFile));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(secretFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static SSLSocketFactory trusting(Path caFile) throws IOException {
+    try {
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[] {Pem.read(caFile).trust()}, null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has TLS", e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "(secret)";
+  }
+}

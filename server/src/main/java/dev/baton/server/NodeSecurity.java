@@ -1,0 +1,81 @@
+package dev.baton.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.server.net.Encryption;
+import dev.baton.server.net.Secret;
+import dev.baton.server.security.Caller;
+import dev.baton.server.security.Caller.Role;
+import dev.baton.server.security.Certificates;
+import dev.baton.server.security.Operators;
+import dev.baton.server.security.Tls;
+import dev.baton.server.security.TlsFiles;
+import dev.baton.server.security.TlsFiles.Port;
+import dev.baton.server.security.Watched;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** A node's secret, certificates and operators. It keeps the last two up to date until closed. */
+final class NodeSecurity implements AutoCloseable {
+  private static final long LOOK_EVERY_MS = 500;
+
+  /** No operator can have this name. */
+  private static final String SECRET_HOLDER = "(realm secret)";
+
+  private final Secret secret;
+  private final Map<Port, Encryption> encryption = new EnumMap<>(Port.class);
+  private final ScheduledExecutorService watcher =
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("security-files", /* daemon= */ true));
+  private @Nullable Watched<Operators> operators;
+
+  NodeSecurity(NodeConfig config) throws StartupException {
+    secret = config.readSecret();
+    try {
+      if (config.security().tls().isPresent()) {
+        TlsFiles files = config.security().tls().get();
+        Watched<Certificates> certificates = keepWatching(Certificates.watch(files));
+        files.ports().forEach(port -> encryption.put(port, new Tls(port, certificates)));
+      }
+      if (config.security().operatorsFile().isPresent()) {
+        operators = keepWatching(Operators.watch(config.security().operatorsFile().get()));
+      }
+    } catch (IOException e) {
+      watcher.shutdownNow();
+      throw new StartupException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  Secret secret() {
+    return secret;
+  }
+
+  Encryption on(Port port) {
+    return encryption.getOrDefault(port, Encryption.NONE);
+  }
+
+  /** Once operators have names, the realm's secret only reads, so that no change is anonymous. */
+  Optional<Caller> holderOf(String presented) {
+    if (secret.matches(presented)) {
+      return Optional.of(
+          new Caller(SECRET_HOLDER, operators == null ? Role.OPERATOR : Role.VIEWER));
+    }
+    return operators == null ? Optional.empty() : operators.get().holderOf(presented);
+  }
+
+  @Override
+  public void close() {
+    watcher.shutdownNow();
+  }
+
+  private <T> Watched<T> keepWatching(Watched<T> files) {
+    var _ = watcher.scheduleWithFixedDelay(files::look, LOOK_EVERY_MS, LOOK_EVERY_MS, MILLISECONDS);
+    return files;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.baton.server;
+
+import static dev.baton.server.Settings.either;
+
+import dev.baton.server.security.TlsFiles;
+import dev.baton.server.security.TlsFiles.Port;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** The settings for TLS and operators. */
+public record SecurityConfig(
+    Optional<TlsFiles> tls, Optional<Path> operatorsFile, boolean allowUnencrypted) {
+
+  static SecurityConfig from(Settings settings) throws StartupException {
+    return new SecurityConfig(
+        tls(settings),
+        settings.optional("operators.file", settings::path),
+        settings
+            .optional("allow.unencrypted", either("true", "false", Boolean::valueOf))
+            .orElse(false));
+  }
+
+  /** Without TLS, secrets and records could be read on the way, and connections taken over. */
+  void checkExposure(Port port, InetSocketAddress listen, Settings settings)
+      throws StartupException {
+    boolean encrypted = tls.isPresent() && tls.get().ports().contains(port);
+    if (!encrypted && !allowUnencrypted && !listen.getAddress().isLoopbackAddress()) {
+      throw settings.error(
+          port.name().toLowerCase(Locale.ROOT)
+              + ".listen is beyond loopback, and has no TLS; set "
+              + (tls.isPresent() ? "tls.ports" : "tls.cert.file, tls.key.file and tls.ca.file")
+              + ", or to accept that, allow.unencrypted=true");
+    }
+  }
+
+  /** Any one of the settings asks for TLS, so that a forgotten one never means plaintext. */
+  private static Optional<TlsFiles> tls(Settings settings) throws StartupException {
+    if (!settings.anySetUnder("tls.")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new TlsFiles(
+            settings.required("tls.cert.file", settings::path),
+            settings.required("tls.key.file", settings::path),
+            settings.required("tls.ca.file", settings::path),
+            settings
+                .optional("tls.ports", SecurityConfig::ports)
+                .orElse(EnumSet.allOf(Port.class))));
+  }
+
+  private static Set<Port> ports(String value) {
+    Set<Port> ports = EnumSet.noneOf(Port.class);
+    for (String item : value.split(",", -1)) {
+      if (!item.strip().matches("(?i)kafka|peer|admin")) {
+        throw new IllegalArgumentException("'" + item.strip() + "' is not kafka, peer or admin");
+      }
+      ports.add(Port.valueOf(item.strip().toUpperCase(Locale.ROOT)));
+    }
+    return ports;
+  }
+}

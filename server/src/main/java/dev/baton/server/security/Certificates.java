@@ -1,0 +1,119 @@
+package dev.baton.server.security;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.server.security.TlsFiles.Port;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * One reading of a node's PEM files, which has been checked to work.
+ *
+ * @param server for clients and operators, who prove who they are inside the connection
+ */
+public record Certificates(
+    X509Certificate own, SslContext server, SslContext peerServer, SslContext peerClient) {
+
+  private static final SslProvider PROVIDER =
+      SslProvider.valueOf(System.getProperty("baton.tls.provider", "OPENSSL"));
+
+  public static Watched<Certificates> watch(TlsFiles files) throws IOException {
+    return new Watched<>(
+        List.of(files.certificate(), files.key(), files.authorities()),
+        texts -> parse(files, texts));
+  }
+
+  private static Certificates parse(TlsFiles files, Map<Path, String> texts) throws IOException {
+    var chain = pem(files.certificate(), texts).certificates().toArray(X509Certificate[]::new);
+    PrivateKey key = pem(files.key(), texts).privateKey();
+    X509TrustManager trust = pem(files.authorities(), texts).trust();
+    checkPair(files, chain[0], key);
+    checkUsable(files, chain, trust);
+    return new Certificates(
+        chain[0],
+        build(SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2")),
+        build(
+            SslContextBuilder.forServer(key, chain)
+                .protocols("TLSv1.3")
+                .trustManager(trust)
+                .clientAuth(ClientAuth.REQUIRE)),
+        build(
+            SslContextBuilder.forClient()
+                .protocols("TLSv1.3")
+                .trustManager(trust)
+                .keyManager(key, chain)
+                .endpointIdentificationAlgorithm("HTTPS")));
+  }
+
+  private static Pem pem(Path file, Map<Path, String> texts) throws IOException {
+    return new Pem(file, requireNonNull(texts.get(file)));
+  }
+
+  private static SslContext build(SslContextBuilder builder) throws IOException {
+    return builder.sslProvider(PROVIDER).build();
+  }
+
+  /** A renewal replaces two files, so for a moment they may not belong together. */
+  private static void checkPair(TlsFiles files, X509Certificate certificate, PrivateKey key)
+      throws IOException {
+    String algorithm =
+        switch (key.getAlgorithm()) {
+          case "RSA" -> "SHA256withRSA";
+          case "EC" -> "SHA256withECDSA";
+          default -> throw new IOException(files.key() + " holds a key that is neither RSA nor EC");
+        };
+    String mismatch = files.key() + " is not the key of the first certificate in ";
+    try {
+      var signature = Signature.getInstance(algorithm);
+      signature.initSign(key);
+      byte[] signed = signature.sign();
+      signature.initVerify(certificate.getPublicKey());
+      if (!signature.verify(signed)) {
+        throw new IOException(mismatch + files.certificate());
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(mismatch + files.certificate(), e);
+    }
+  }
+
+  /** Judges the certificate as other nodes will, whose authorities should be the same. */
+  private static void checkUsable(TlsFiles files, X509Certificate[] chain, X509TrustManager trust)
+      throws IOException {
+    Instant from = chain[0].getNotBefore().toInstant();
+    Instant until = chain[0].getNotAfter().toInstant();
+    if (Instant.now().isBefore(from) || Instant.now().isAfter(until)) {
+      throw new IOException(files.certificate() + " is valid only from " + from + " to " + until);
+    }
+    try {
+      trust.checkServerTrusted(chain, "UNKNOWN");
+      if (files.ports().contains(Port.PEER)) {
+        trust.checkClientTrusted(chain, "UNKNOWN");
+      }
+    } catch (CertificateException e) {
+      throw new IOException(
+          "%s does not pass a check against %s: %s"
+              .formatted(files.certificate(), files.authorities(), Tls.rootCause(e)),
+          e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "the certificate of %s with serial %x, valid until %s"
+        .formatted(
+            own.getSubjectX500Principal(), own.getSerialNumber(), own.getNotAfter().toInstant());
+  }
+}
