@@ -1,16 +1,20 @@
 package dev.baton.groups;
 
+import dev.baton.core.api.Access;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.AccessState;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.state.AccessTable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +42,10 @@ final class FakeNode implements Broker {
 
   private final FakeRealm realm;
   private final NodeInfo self;
-  private Catalog catalog = new Copy(0, Map.of());
+  private final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
+  private Catalog catalog = new Copy(0, Map.of(), access);
 
-  private record Copy(long version, Map<String, Topic> byName) implements Catalog {
+  private record Copy(long version, Map<String, Topic> byName, Access access) implements Catalog {
     @Override
     public long realmId() {
       return 77;
@@ -74,7 +79,7 @@ final class FakeNode implements Broker {
   }
 
   void catchUp() {
-    catalog = new Copy(realm.catalogVersion, Map.copyOf(realm.topics));
+    catalog = new Copy(realm.catalogVersion, Map.copyOf(realm.topics), access);
   }
 
   @Override
@@ -187,6 +192,11 @@ final class FakeNode implements Broker {
   @Override
   public boolean isCutOff() {
     throw unused();
+  }
+
+  @Override
+  public void changeAccess(AccessChange change, Consumer<Reply> done) {
+    done.accept(access.apply(change));
   }
 
   @Override

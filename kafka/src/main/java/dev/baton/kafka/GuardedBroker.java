@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -64,6 +65,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   public Watch watch(PartitionId partition, Runnable listener) {
     Watch watch = guarded(() -> core.watch(partition, listener));
     return () -> guard(watch::cancel);
+  }
+
+  @Override
+  public void changeAccess(AccessChange change, Consumer<Reply> done) {
+    guard(() -> core.changeAccess(change, done));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
@@ -102,6 +103,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public boolean isCutOff() {
     return cutOff;
+  }
+
+  @Override
+  public void changeAccess(AccessChange change, Consumer<Reply> done) {
+    done.accept(realm.access.apply(change));
   }
 
   @Override

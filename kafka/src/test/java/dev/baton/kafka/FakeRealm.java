@@ -2,10 +2,12 @@ package dev.baton.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AccessState;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -15,6 +17,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.state.AccessTable;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -56,6 +59,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final Map<PartitionId, Log> logs = new HashMap<>();
   final FakeBroker old = new FakeBroker(this, 1, "old");
   final FakeBroker fresh = new FakeBroker(this, 2, "new");
+  final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
   Route shardRoute;
   long catalogVersion;
   long nextProducerId;
@@ -220,6 +224,11 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   @Override
   public Topic topic(int number) {
     return topics().stream().filter(topic -> topic.getNumber() == number).findAny().orElse(null);
+  }
+
+  @Override
+  public Access access() {
+    return access;
   }
 
   @Override

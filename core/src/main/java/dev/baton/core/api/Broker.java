@@ -2,6 +2,7 @@ package dev.baton.core.api;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
@@ -53,6 +54,9 @@ public interface Broker {
   Catalog catalog();
 
   Topics topics();
+
+  /** Changes users or ACLs. It is answered once this node's own catalog shows the change. */
+  void changeAccess(AccessChange change, Consumer<Reply> done);
 
   /** The nodes of all clusters that now serve clients, as far as this node can tell. */
   List<NodeInfo> brokers();

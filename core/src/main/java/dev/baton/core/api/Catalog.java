@@ -18,4 +18,6 @@ public interface Catalog {
   @Nullable Topic topic(String name);
 
   @Nullable Topic topic(int number);
+
+  Access access();
 }

@@ -1,5 +1,6 @@
 package dev.baton.core.call;
 
+import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -65,6 +66,11 @@ public final class CatalogCopy implements Catalog {
   @Override
   public @Nullable Topic topic(int number) {
     return visible(content().topics().get(number));
+  }
+
+  @Override
+  public Access access() {
+    return content().access();
   }
 
   private static @Nullable Topic visible(@Nullable Topic topic) {

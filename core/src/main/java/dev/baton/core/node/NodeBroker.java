@@ -12,6 +12,8 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -72,6 +74,11 @@ record NodeBroker(
     return cluster.size() > 1
         && cluster.stream()
             .noneMatch(node -> node.getId() != host.node() && host.directory().isUp(node.getId()));
+  }
+
+  @Override
+  public void changeAccess(AccessChange change, Consumer<Reply> done) {
+    catalog.change(CatalogChange.newBuilder().setAccess(change), done);
   }
 
   @Override

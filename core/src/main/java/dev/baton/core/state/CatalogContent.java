@@ -26,6 +26,7 @@ public final class CatalogContent implements Content {
 
   private final long realmId;
   private final TopicTable topics;
+  private final AccessTable access;
   private final Map<String, Cluster> clusters = new LinkedHashMap<>();
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
   private long version;
@@ -35,6 +36,7 @@ public final class CatalogContent implements Content {
   CatalogContent(CatalogState state) {
     realmId = state.getRealmId();
     topics = new TopicTable(state);
+    access = new AccessTable(state.getAccess());
     state.getClustersList().forEach(cluster -> clusters.put(cluster.getName(), cluster));
     state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
     version = state.getVersion();
@@ -57,6 +59,10 @@ public final class CatalogContent implements Content {
 
   public TopicTable topics() {
     return topics;
+  }
+
+  public AccessTable access() {
+    return access;
   }
 
   public Collection<Cluster> clusters() {
@@ -103,6 +109,7 @@ public final class CatalogContent implements Content {
       case ENLIST -> enlist(change.getEnlist());
       case SET_MOVE -> setMove(change.getSetMove());
       case RETIRE -> retire(change.getRetire());
+      case ACCESS -> access.apply(change.getAccess());
       case CHANGE_NOT_SET -> throw new IllegalStateException("a catalog change of an unknown kind");
     };
   }
@@ -115,6 +122,7 @@ public final class CatalogContent implements Content {
             .setVersion(version)
             .addAllClusters(clusters.values())
             .addAllNodes(nodes.values())
+            .setAccess(access.toState())
             .setHome(home)
             .setMove(move);
     topics.writeTo(state);

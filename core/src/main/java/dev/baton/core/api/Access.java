@@ -1,0 +1,24 @@
+package dev.baton.core.api;
+
+import dev.baton.core.model.Rights;
+import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.User;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The realm's users and ACLs, as one copy of the catalog shows them. */
+public interface Access {
+  /** Rises whenever a user or an ACL changes. */
+  long version();
+
+  /** In the order of their names. */
+  Collection<User> users();
+
+  @Nullable User user(String name);
+
+  List<Acl> acls();
+
+  /** A user that does not exist has none, whatever ACLs name it. */
+  Rights rightsOf(String user);
+}
