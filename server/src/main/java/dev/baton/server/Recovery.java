@@ -71,6 +71,7 @@ record Recovery(
   }
 
   private NodeInfo info() {
+    Build build = Build.current();
     return NodeInfo.newBuilder()
         .setId(config.nodeId())
         .setCluster(config.cluster())
@@ -80,6 +81,8 @@ record Recovery(
         .setPeerAddress(config.peer().advertise().toString())
         .setAdminAddress(config.admin().advertise().toString())
         .setStore(config.store())
+        .setBuild(build.id())
+        .setMaxFeatureLevel(build.maxFeatureLevel())
         .build();
   }
 

@@ -29,6 +29,7 @@ public interface Observer {
     BATCH_PARKED,
     MEMBER_REPLACED,
     REBALANCED,
+    RESEATED,
     DELIVERED,
     SCRUBBED,
     DAMAGE_FOUND,

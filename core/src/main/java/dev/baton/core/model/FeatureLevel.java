@@ -1,0 +1,21 @@
+package dev.baton.core.model;
+
+/**
+ * The feature levels that this build supports. What an older build could not read ships dormant,
+ * and is written only once the operator has raised the realm's level.
+ */
+public final class FeatureLevel {
+  public static final int FIRST = 1;
+  public static final int LATEST = FIRST;
+
+  private FeatureLevel() {}
+
+  /** Why a node may not take part in a realm whose level is beyond its build. */
+  public static String tooOld(int supported, int level) {
+    return "the realm is at feature level "
+        + level
+        + ", and this build supports only up to "
+        + supported
+        + ": start the node with a newer build";
+  }
+}
