@@ -4,6 +4,7 @@ import dev.baton.cli.console.Deadline;
 import dev.baton.cli.local.ClusterSpec;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
+import dev.baton.cli.local.LocalSignpost;
 import dev.baton.cli.local.NodeListing;
 import dev.baton.cli.local.RealmFolder;
 import java.io.IOException;
@@ -28,7 +29,8 @@ import picocli.CommandLine.Parameters;
       LocalCommand.Nodes.class,
       LocalCommand.Start.class,
       LocalCommand.Stop.class,
-      LocalCommand.Down.class
+      LocalCommand.Down.class,
+      LocalSignpostCommand.class
     })
 final class LocalCommand {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -170,13 +172,18 @@ final class LocalCommand {
     }
   }
 
-  @Command(name = "down", description = "Stop every node, frozen ones too. Their data stays.")
+  @Command(name = "down", description = "Stop every node and signpost. The nodes' data stays.")
   static final class Down extends Step {
     @Option(names = "--cluster", paramLabel = "NAME", description = "Only this cluster's nodes.")
     @Nullable String cluster;
 
     @Override
     List<LocalNode> apply(LocalRealm realm) throws IOException, InterruptedException {
+      if (cluster == null) {
+        for (LocalSignpost signpost : LocalSignpost.all(realm.folder())) {
+          signpost.stop();
+        }
+      }
       List<LocalNode> nodes =
           cluster == null ? realm.folder().nodes() : realm.folder().cluster(cluster);
       realm.stop(nodes);

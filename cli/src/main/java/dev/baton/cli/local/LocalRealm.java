@@ -122,7 +122,7 @@ public final class LocalRealm implements AutoCloseable {
   }
 
   /** The launcher of the build that is running now. */
-  private static Path batonCommand() {
+  static Path batonCommand() {
     String home = System.getProperty("baton.home");
     if (home == null) {
       throw new Failure("baton.home is not set; run Baton through its launcher");

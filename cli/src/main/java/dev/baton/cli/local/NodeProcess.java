@@ -11,12 +11,13 @@ import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * The process of a local node, which outlives the command that starts it.
+ * The process of a local node or signpost, which outlives the command that starts it.
  *
  * <p>Pids get reused, so the node's {@code process} file holds the pid together with the boot and
  * the tick at which it started. A process that differs in either is a stranger, and is left alone.
@@ -26,12 +27,20 @@ public final class NodeProcess {
   private static final int LOG_TAIL_BYTES = 64 * 1024;
   private static final Pattern ALARM = Pattern.compile("^baton: |ERROR|Error|Exception");
 
-  private final LocalNode node;
+  private final String name;
+  private final Path folder;
+  private final Path log;
   private final Path identityFile;
 
   NodeProcess(LocalNode node) {
-    this.node = node;
-    this.identityFile = node.folder().resolve("process");
+    this("node " + node.id(), node.folder(), node.log());
+  }
+
+  NodeProcess(String name, Path folder, Path log) {
+    this.name = name;
+    this.folder = folder;
+    this.log = log;
+    this.identityFile = folder.resolve("process");
   }
 
   /** Empty for a stopped node, even if its parent has yet to collect it. */
@@ -53,21 +62,25 @@ public final class NodeProcess {
     return stat().map(stat -> stat.isDead() && stat.threads() <= 1).orElse(true);
   }
 
-  /** Starts the node in a session of its own, out of reach of the terminal's signals. */
   void launch(Path batonCommand) throws IOException {
-    String config = node.folder().resolve(LocalNode.CONFIG).toString();
+    String options = String.join(" ", Files.readAllLines(folder.resolve(LocalNode.JVM_OPTIONS)));
+    launch(batonCommand, options, "node", "--config", folder.resolve(LocalNode.CONFIG).toString());
+  }
+
+  /** Starts the command in a session of its own, out of reach of the terminal's signals. */
+  void launch(Path batonCommand, String options, String... arguments) throws IOException {
+    var command = new ArrayList<>(List.of("setsid", batonCommand.toString()));
+    command.addAll(List.of(arguments));
     ProcessBuilder builder =
-        new ProcessBuilder("setsid", batonCommand.toString(), "node", "--config", config)
-            .directory(node.folder().toFile())
+        new ProcessBuilder(command)
+            .directory(folder.toFile())
             .redirectInput(new File("/dev/null"))
-            .redirectOutput(Redirect.appendTo(node.log().toFile()))
+            .redirectOutput(Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true);
-    String options =
-        String.join(" ", Files.readAllLines(node.folder().resolve(LocalNode.JVM_OPTIONS)));
     builder.environment().merge("BATON_JAVA_OPTS", options, (users, ours) -> ours + " " + users);
 
     // The marker keeps an earlier run's errors from being taken for this one's.
-    Files.writeString(node.log(), START_MARKER + "\n", CREATE, APPEND);
+    Files.writeString(log, START_MARKER + "\n", CREATE, APPEND);
     Process process = builder.start();
     try {
       Files.writeString(
@@ -94,17 +107,16 @@ public final class NodeProcess {
   /** Fails with the cause from the node's log if it is not running. */
   public void requireRunning() throws IOException {
     if (!isRunning()) {
-      throw new Failure(
-          "node %d stopped: %s (see %s)".formatted(node.id(), lastWords(), node.log()));
+      throw new Failure("%s stopped: %s (see %s)".formatted(name, lastWords(), log));
     }
   }
 
   private String lastWords() throws IOException {
     String tail;
-    try (RandomAccessFile log = new RandomAccessFile(node.log().toFile(), "r")) {
-      byte[] bytes = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
-      log.seek(log.length() - bytes.length);
-      log.readFully(bytes);
+    try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "r")) {
+      byte[] bytes = new byte[(int) Math.min(file.length(), LOG_TAIL_BYTES)];
+      file.seek(file.length() - bytes.length);
+      file.readFully(bytes);
       tail = new String(bytes, UTF_8);
     }
     List<String> lines = tail.lines().filter(line -> line.matches("\\S.*")).toList();

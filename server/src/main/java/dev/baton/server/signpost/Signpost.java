@@ -1,0 +1,145 @@
+package dev.baton.server.signpost;
+
+import dev.baton.server.net.Address;
+import dev.baton.server.net.Complaints;
+import java.io.IOException;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes each connection on an old address through to a node of the new cluster. That node's first
+ * Metadata answer names the new addresses, and the client goes there by itself.
+ *
+ * <p>It reads none of the bytes. So it holds no key, user or catalog, and TLS and SASL run from the
+ * client to the node.
+ */
+public final class Signpost implements AutoCloseable {
+  /** Each takes two of the process's open files. */
+  private static final int MAX_CONNECTIONS = 8_000;
+
+  private static final int BACKLOG = 1_024;
+  private static final int CONNECT_TIMEOUT_MS = 1_000;
+  private static final Duration ACCEPT_RETRY = Duration.ofMillis(100);
+  private static final Logger LOG = LoggerFactory.getLogger(Signpost.class);
+
+  private final List<Address> targets;
+  private final List<ServerSocket> ports = new ArrayList<>();
+  private final List<Thread> acceptors = new ArrayList<>();
+  private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
+  private final AtomicInteger turn = new AtomicInteger();
+  private final Complaints complaints = new Complaints(LOG);
+
+  private Signpost(List<Address> targets) {
+    this.targets = List.copyOf(targets);
+  }
+
+  /** Listens on all the addresses, or else on none. */
+  public static Signpost start(List<Address> addresses, List<Address> targets) throws IOException {
+    for (Address target : targets) {
+      if (addresses.contains(target)) {
+        throw new IllegalArgumentException("a signpost cannot point to itself, at " + target);
+      }
+    }
+    var signpost = new Signpost(targets);
+    for (Address address : addresses) {
+      try {
+        signpost.listen(address);
+      } catch (IOException e) {
+        signpost.close();
+        throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+      }
+    }
+    LOG.info("Pointing clients of {} to {}", addresses, targets);
+    return signpost;
+  }
+
+  public void awaitClosed() throws InterruptedException {
+    for (Thread acceptor : acceptors) {
+      acceptor.join();
+    }
+  }
+
+  /** Takes no more connections. Those that are open carry on. */
+  @Override
+  public void close() throws IOException {
+    for (ServerSocket port : ports) {
+      port.close();
+    }
+  }
+
+  private void listen(Address address) throws IOException {
+    var port = new ServerSocket();
+    ports.add(port);
+    port.setReuseAddress(true);
+    port.bind(address.resolve(), BACKLOG);
+    acceptors.add(Thread.startVirtualThread(() -> acceptAll(port, address)));
+  }
+
+  private void acceptAll(ServerSocket port, Address address) {
+    while (!port.isClosed()) {
+      try {
+        admit(port.accept(), address);
+      } catch (IOException e) {
+        if (!port.isClosed()) {
+          complain("Cannot accept a client on " + address + ": " + e.getMessage());
+          LockSupport.parkNanos(ACCEPT_RETRY.toNanos());
+        }
+      }
+    }
+  }
+
+  private void admit(Socket client, Address address) throws IOException {
+    if (!room.tryAcquire()) {
+      complain("Refusing clients, as " + MAX_CONNECTIONS + " are connected");
+      client.close();
+      return;
+    }
+    String host = client.getInetAddress().getHostAddress();
+    complain("A client on " + host + " still uses the old address " + address);
+    Thread.startVirtualThread(() -> serve(client));
+  }
+
+  private void serve(Socket client) {
+    try (client;
+        Socket node = dial()) {
+      if (node != null) {
+        Relay.between(client, node);
+      }
+    } catch (IOException | InterruptedException _) {
+      // Either end has gone, and closing both tells the other.
+    } finally {
+      room.release();
+    }
+  }
+
+  /** Takes the targets in turn, and looks each name up anew. Null if none answers. */
+  private @Nullable Socket dial() throws IOException {
+    int first = turn.getAndIncrement();
+    for (int i = 0; i < targets.size(); i++) {
+      Address target = targets.get(Math.floorMod(first + i, targets.size()));
+      var node = new Socket(Proxy.NO_PROXY);
+      try {
+        node.connect(target.resolve(), CONNECT_TIMEOUT_MS);
+        return node;
+      } catch (IOException e) {
+        node.close();
+        complain("Cannot reach " + target + ": " + e.getMessage());
+      }
+    }
+    return null;
+  }
+
+  private synchronized void complain(String message) {
+    complaints.warn(message);
+  }
+}

@@ -1,0 +1,88 @@
+// Turns nodes' running counts into rates and percentiles, and numbers into words.
+
+/** Percentiles are taken over this many answers, so that a quiet second does not blank them. */
+const WINDOW = 10;
+
+export const sum = (items, value = item => item) => items.reduce((total, item) => total + value(item), 0);
+export const count = number => Math.round(number).toLocaleString('en');
+
+export function bytes(number) {
+  const unit = Math.min(Math.floor(Math.log10(Math.max(number, 1)) / 3), 4);
+  const scaled = number / 1000 ** unit;
+  return `${scaled.toFixed(unit > 0 && scaled < 10 ? 1 : 0)} ${['B', 'kB', 'MB', 'GB', 'TB'][unit]}`;
+}
+
+export function duration(ms) {
+  const seconds = Math.max(0, Math.round(ms / 1000));
+  const minutes = Math.floor(seconds / 60);
+  if (minutes >= 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  return minutes > 0 ? `${minutes} min ${seconds % 60} s` : `${seconds} s`;
+}
+
+/** A histogram knows only the bucket of a duration, so this names the bucket's bound. */
+export function bound(ms) {
+  if (ms === null) return '–';
+  if (ms === Infinity) return 'over 10 s';
+  return ms >= 1000 ? `≤ ${ms / 1000} s` : `≤ ${Math.max(ms, 1)} ms`;
+}
+
+/** The upper bound of the bucket that holds the share, or null if nothing was counted. */
+export function percentile(buckets, boundsMs, share) {
+  let left = Math.ceil(sum(buckets) * share);
+  return left === 0 ? null : boundsMs[buckets.findIndex(inBucket => (left -= inBucket) <= 0)] ?? Infinity;
+}
+
+const added = histograms => (histograms[0] ?? []).map((_, i) => sum(histograms, each => each[i] ?? 0));
+
+/** What each node has done between its last two answers. */
+export class Rates {
+  #last = new Map();
+  #steps = new Map();
+  #recent = [];
+
+  update(vitals) {
+    const fresh = [];
+    for (const now of vitals) {
+      const before = this.#last.get(now.id);
+      this.#last.set(now.id, now);
+      if (before && now.uptimeMs > before.uptimeMs) {
+        const step = difference(before, now);
+        this.#steps.set(now.id, step);
+        fresh.push(step);
+      } else if (now.uptimeMs !== before?.uptimeMs) {
+        this.#steps.delete(now.id); // It is new here, or has restarted.
+      }
+    }
+    for (const id of this.#steps.keys()) {
+      if (!vitals.some(node => node.id === id)) this.#steps.delete(id);
+    }
+    this.#recent = [...this.#recent.slice(1 - WINDOW), fresh];
+  }
+
+  of(node) {
+    return this.#steps.get(node);
+  }
+
+  total(name) {
+    return sum([...this.#steps.values()], step => step[name]);
+  }
+
+  /** All nodes' histograms of that name, over the latest few answers. */
+  histogram(name, answers = WINDOW) {
+    return added(this.#recent.slice(-answers).flat().map(step => step[name]));
+  }
+}
+
+function difference(before, now) {
+  const seconds = (now.uptimeMs - before.uptimeMs) / 1000;
+  const grown = name => Math.max(0, now[name] - before[name]) / seconds;
+  const buckets = name => now[name].map((inBucket, i) => Math.max(0, inBucket - before[name][i]));
+  const writeWaits = buckets('writeWaits');
+  return {
+    writeWaits,
+    sealToOpen: buckets('sealToOpen'),
+    writes: sum(writeWaits) / seconds,
+    forwarded: grown('forwardedRequests'),
+    copied: grown('copiedBytes'),
+  };
+}

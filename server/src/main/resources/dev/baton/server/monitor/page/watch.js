@@ -1,0 +1,224 @@
+// The page: it polls the node that served it, and shows the answers.
+// Names come from users, so all text enters the document through text nodes.
+
+import {Rates, bound, bytes, count, duration, percentile, sum} from './figures.js';
+import {PHASES, PartitionMap, colour, prepare} from './map.js';
+
+const POLL_MS = 1000;
+const MOVE_POLL_MS = 3000;
+const TIMEOUT_MS = 5000;
+const TREND_POINTS = 120;
+const SHADE_NAMES = {'outside': 'not moving', 'member-down': 'a member down', 'unavailable': 'unavailable'};
+
+const $ = selector => document.querySelector(selector);
+const map = new PartitionMap($('#map'), $('#tip'));
+const rates = new Rates();
+const tiles = new Map();
+const clusterCards = new Map();
+
+/** The answer of /v1/move, which knows the time left and what is stuck. */
+let details = null;
+let moving = false;
+let heardAtMs = Date.now();
+
+function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+
+/** Leaves alone what has not changed, so that it can be selected and copied. */
+function fill(parent, children) {
+  const draft = element('div', '', ...children);
+  if (![...draft.childNodes].every((child, i) => child.isEqualNode(parent.childNodes[i] ?? null))
+      || draft.childNodes.length !== parent.childNodes.length) {
+    parent.replaceChildren(...children);
+  }
+}
+
+function showHeader({status, move, phases}) {
+  const total = sum(Object.values(phases));
+  const complete = move?.state === 'running' && phases.released === total;
+  const state = complete ? 'complete' : move?.state === 'running' && details?.gate ? 'held' : move?.state;
+  const secondsLeft = details?.progress.secondsLeft ?? -1;
+  moving = move !== null && !complete;
+  $('#headline').textContent = move ? `${move.from} → ${move.to}` : 'no move';
+  Object.assign($('#state'), {hidden: !move, textContent: state, className: `pill ${state}`});
+  $('#timing').textContent = !move ? '' : [
+    `${count(phases.released)} of ${count(total)} released`,
+    `started ${duration(Date.now() - move.startedMs)} ago`,
+    state === 'running' && secondsLeft >= 0 && `about ${duration(secondsLeft * 1000)} left`,
+  ].filter(Boolean).join(' · ');
+  $('#source').className = 'quiet';
+  $('#source').textContent = `as node ${status.node} sees it`;
+}
+
+function showTile(title, value, note, point) {
+  if (!tiles.has(title)) {
+    const parts = [element('h3', '', title), element('strong', ''), element('p', 'quiet'), element('canvas', '')];
+    tiles.set(title, {parts, trend: []});
+    $('#tiles').append(element('div', 'card', ...parts));
+  }
+  const {parts: [, strong, p, canvas], trend} = tiles.get(title);
+  strong.textContent = value;
+  p.textContent = p.title = note;
+  if (trend.push(Math.min(point ?? 0, Number.MAX_SAFE_INTEGER)) > TREND_POINTS) trend.shift();
+  const context = prepare(canvas, 28);
+  const step = canvas.clientWidth / Math.max(trend.length - 1, 30), top = Math.max(...trend, 1);
+  trend.forEach((each, i) => context.lineTo(i * step, 27 - each / top * 25));
+  context.strokeStyle = colour('draining');
+  context.lineWidth = 1.5;
+  context.stroke();
+}
+
+function showTiles({vitals, bucketsMs}) {
+  for (const [title, name] of [['Write wait, p99', 'writeWaits'], ['Seal to open, p99', 'sealToOpen']]) {
+    const recent = rates.histogram(name), longest = percentile(recent, bucketsMs, 1);
+    showTile(title, bound(percentile(recent, bucketsMs, 0.99)),
+      longest === null ? 'none in the last 10 s' : `longest in 10 s ${bound(longest)}`,
+      percentile(rates.histogram(name, 1), bucketsMs, 0.99));
+  }
+  const writes = rates.total('writes'), copied = rates.total('copied'), forwarded = rates.total('forwarded');
+  const held = sum(vitals, node => node.heldRequests), lag = sum(vitals, node => node.consumerLag);
+  const left = details?.progress.bytesLeft ?? sum(vitals, node => node.missingBytes);
+  const worst = vitals.map(node => node.worstLag).sort((a, b) => b.records - a.records)[0];
+  showTile('Batches written', `${count(writes)}/s`, `${count(sum(vitals, node => node.connections))} connections`, writes);
+  showTile('Requests forwarded', `${count(forwarded)}/s`, `${count(held)} held now`, forwarded);
+  showTile('History copy', `${bytes(copied)}/s`, `${bytes(left)} left`, copied);
+  showTile('Consumer lag, records', count(lag),
+    worst?.records ? `${count(worst.records)}: ${worst.group} on ${worst.partition}` : 'no group is behind', lag);
+}
+
+function swatch(shade) {
+  const made = element('i', '');
+  made.style.background = `var(--${shade})`;
+  return made;
+}
+
+function showMap(overview) {
+  const shades = map.update(overview);
+  const entry = (shade, name, number) => element('li', '', swatch(shade), name, element('b', '', count(number)));
+  fill($('#legend'), [
+    ...(overview.move ? PHASES : []).map(phase => entry(phase, phase, overview.phases[phase])),
+    ...Object.entries(SHADE_NAMES).filter(([shade]) => shades[shade]).map(([shade, name]) => entry(shade, name, shades[shade])),
+  ]);
+  $('#progress').hidden = !overview.move;
+  PHASES.toReversed().forEach((phase, i) => {
+    const bar = $('#progress').children[i] ?? $('#progress').appendChild(swatch(phase));
+    bar.style.flexGrow = overview.phases[phase];
+  });
+}
+
+/** Each is what is wrong, then why or where, then what helps. */
+function* blockers({status, move, vitals}) {
+  for (const cluster of status.clusters) {
+    const down = cluster.nodes.filter(node => node.stage === 'down').map(node => node.id);
+    if (down.length > 0) yield [`Down in ${cluster.name}`, down.join(', '), ''];
+  }
+  if (details?.gate) yield ['The move is held', details.gate, ''];
+  if (moving && move.state === 'paused') yield ['The move is paused', '', 'baton move resume'];
+  for (const {count: stuck, partitions, cause, remedy, sinceMs} of details?.stuck ?? []) {
+    yield [`${count(stuck)} stuck for ${duration(Date.now() - sinceMs)}`, `${cause} (${partitions.slice(0, 3).join(', ')})`, remedy];
+  }
+  const problems = Map.groupBy(status.problems.filter(problem => problem.remedy), problem => problem.cause);
+  for (const [cause, [first, ...rest]] of problems) {
+    yield [rest.length > 0 ? `${first.partition} and others` : first.partition, cause, first.remedy];
+  }
+  for (const node of moving ? [] : vitals.filter(node => node.dependentClients > 0)) {
+    const title = `Connections that hold up retiring node ${node.id}: ${count(node.dependentClients)}`;
+    yield [title, node.dependentExamples.slice(0, 2).join('; '), ''];
+  }
+}
+
+function showBlockers(overview) {
+  const found = [...blockers(overview)];
+  $('#blockers').hidden = found.length === 0;
+  fill($('#blockers ul'), found.map(([what, why, remedy]) =>
+    element('li', '', element('b', '', what), element('span', '', why), element('span', 'quiet', remedy))));
+}
+
+function nodeRow(node, vitals, bucketsMs) {
+  const rate = rates.of(node.id);
+  const cell = (text, className = '') => element('td', className, text);
+  return element('tr', '',
+    cell(node.id), cell(node.zone), cell(node.stage, node.stage === 'down' ? 'bad' : ''),
+    cell(count(node.leads)), cell(count(node.seats)), cell(vitals ? count(vitals.connections) : '–'),
+    cell(rate ? count(rate.writes) : '–'), cell(rate ? bound(percentile(rate.writeWaits, bucketsMs, 0.99)) : '–'),
+    cell(rate?.copied ? `${bytes(rate.copied)}/s` : '–'));
+}
+
+function showClusters({status, vitals, bucketsMs}) {
+  const vitalsOf = new Map(vitals.map(node => [node.id, node]));
+  const titles = ['Node', 'Zone', 'Stage', 'Leads', 'Replicas', 'Clients', 'Batches/s', 'Wait, p99', 'Copy'];
+  for (const cluster of status.clusters) {
+    if (!clusterCards.has(cluster.name)) {
+      const summary = element('span', 'quiet'), body = element('tbody', '');
+      const head = element('thead', '', element('tr', '', ...titles.map(title => element('th', '', title))));
+      const nodes = element('div', 'nodes', element('table', '', head, body));
+      clusterCards.set(cluster.name, {summary, body, nodes});
+      $('#clusters').append(element('div', 'card', element('div', 'row', element('h2', '', cluster.name), summary), nodes));
+    }
+    const {summary, body, nodes} = clusterCards.get(cluster.name);
+    const up = cluster.nodes.filter(node => node.stage !== 'down').length;
+    const controller = cluster.controller ? `controller ${cluster.controller}` : 'no controller';
+    summary.textContent = cluster.retired ? 'retired' : `${cluster.store} · ${up} of ${cluster.nodes.length} up · ${controller}`;
+    nodes.hidden = cluster.nodes.length === 0;
+    fill(body, cluster.nodes.map(node => nodeRow(node, vitalsOf.get(node.id), bucketsMs)));
+  }
+}
+
+function askForToken(refusal) {
+  sessionStorage.removeItem('token');
+  $('main').hidden = true;
+  $('#sign-in').hidden = false;
+  $('#refusal').textContent = refusal;
+  $('#source').textContent = '';
+  $('#token').focus();
+}
+
+async function get(path) {
+  const headers = {Authorization: `Bearer ${sessionStorage.getItem('token')}`};
+  const response = await fetch(path, {headers, cache: 'no-store', signal: AbortSignal.timeout(TIMEOUT_MS)});
+  if (response.status === 401) askForToken('The node refused that token.');
+  if (response.status !== 200) throw new Error(`the node answered ${response.status}`);
+  return response.json();
+}
+
+async function refresh() {
+  const overview = await get('v1/overview').catch(() => null);
+  $('main').classList.toggle('stale', !overview);
+  if (overview) {
+    heardAtMs = Date.now();
+    if (!moving || details?.id !== overview.move?.id) details = null;
+    $('main').hidden = false;
+    rates.update(overview.vitals);
+    [showHeader, showTiles, showBlockers, showMap, showClusters].forEach(show => show(overview));
+  } else if ($('#sign-in').hidden) {
+    $('#source').className = 'bad';
+    $('#source').textContent = `No answer from this node for ${duration(Date.now() - heardAtMs)}. Any other serves this page too.`;
+  }
+}
+
+/** A tab that nobody sees asks nothing. */
+async function poll(periodMs, step) {
+  const pause = new Promise(resolve => setTimeout(resolve, periodMs));
+  try {
+    if (!document.hidden && sessionStorage.getItem('token')) await step();
+  } finally {
+    pause.then(() => poll(periodMs, step));
+  }
+}
+
+$('#filter').addEventListener('input', event => map.filter(event.target.value));
+$('#sign-in').addEventListener('submit', event => {
+  event.preventDefault();
+  const token = $('#token').value.trim();
+  $('#sign-in').reset();
+  if (!/^[!-~]+$/.test(token)) return askForToken('A token is one word of printable ASCII.');
+  sessionStorage.setItem('token', token);
+  $('#sign-in').hidden = true;
+});
+if (!sessionStorage.getItem('token')) askForToken('');
+poll(POLL_MS, refresh);
+poll(MOVE_POLL_MS, async () => details = moving ? await get('v1/move').catch(() => null) : null);
