@@ -1,0 +1,128 @@
+"""The command line of scripts/clients."""
+
+import argparse
+import os
+import random
+import re
+import shutil
+import signal
+import sys
+import tempfile
+from dataclasses import replace
+from itertools import groupby
+from pathlib import Path
+
+from clients.checker.promises import violations
+from clients.checker.record import load
+from clients.checker.report import outcomes_table, waits_table
+from clients.harness.roster import ROOT, everyone
+from clients.harness.run import Plan, run
+
+PLANS = {
+    "short": Plan(["steady", "move", "back", "upgrade", "kill"], 3, 20, linger_s=4),
+    "table": Plan(["steady", "move", "back", "upgrade", "move", "retire", "kill"], 5, 100, 20),
+    "faults": Plan(["faulty-move", "faulty-upgrade", "faulty-back", "faulty-upgrade"], 5, 100, 3),
+}
+PAGE = ROOT / "docs/clients.md"
+EXAMPLES_SHOWN = 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="scripts/clients",
+        description="Runs stock clients, and checks every promise. See docs/clients.md.",
+    )
+    add = parser.add_argument
+    add("form", choices=[*PLANS, "check", "lint"])
+    add("folder", nargs="?", type=Path, help="a new folder to keep the record in, or one to check")
+    add(
+        "--only",
+        metavar="REGEX",
+        type=re.compile,
+        default="",
+        help="only the clients that match, such as 'java|kafkajs'",
+    )
+    add("--steps", type=lambda text: text.split(","), help="other steps, such as move,retire")
+    add("--rate", type=int, help="messages a second from each client")
+    add(
+        "--kafkajs-refresh-ms",
+        type=int,
+        default=3_000,
+        help="its producers' metadataMaxAge (3000). Its own 300000 holds up each drain that long",
+    )
+    add("--rounds", type=int, default=1, help="how often to take the steps (1)")
+    add("--seed", type=int, default=random.randrange(10**6), help="of the load and the faults")
+    add("--publish", action="store_true", help="write the results into docs/clients.md")
+    arguments = parser.parse_args()
+    known = sorted({step for plan in PLANS.values() for step in plan.steps})
+    if not set(arguments.steps or []) <= set(known):
+        parser.error(f"--steps takes {', '.join(known)}")
+    roster = everyone(arguments.kafkajs_refresh_ms)
+    arguments.clients = [client for client in roster if arguments.only.search(client.name)]
+    if not arguments.clients:
+        parser.error(f"--only matches none of {', '.join(client.name for client in roster)}")
+    if arguments.form == "check" and not arguments.folder:
+        parser.error("check needs the folder of a run")
+    return arguments
+
+
+def judge(folders: list[Path], *, judge_waits: bool, publish: bool) -> bool:
+    records = [load(folder) for folder in folders]
+    judged = [(record, violations(record, judge_waits=judge_waits)) for record in records]
+    results = (
+        f"Counts, as before / after the first fault:\n\n{outcomes_table(judged)}\n\n"
+        f"Worst wait in ms, for an acknowledgement / for delivery:\n\n{waits_table(records)}\n"
+    )
+    print(f"\n{results}")
+    for record, found in judged:
+        print(f"{'FAIL' if found else 'PASS'} {record.name}")
+        for check, group in groupby(found, lambda each: f"promise {each.promise}, {each.check}"):
+            details = [each.detail for each in group]
+            print(f"  {check}: {len(details)}", *details[:EXAMPLES_SHOWN], sep="\n    ")
+    if publish:
+        load_average = os.getloadavg()[1]
+        machine = f"Measured on {os.cpu_count()} cores, at a load average of {load_average:.0f}."
+        between = re.compile(r"(?<=<!-- results -->\n).*(?=<!-- end -->)", re.DOTALL)
+        PAGE.write_text(between.sub(f"{machine}\n\n{results}", PAGE.read_text()))
+    return not any(found for _, found in judged)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    clients = arguments.clients
+    folder = (arguments.folder or Path(tempfile.mkdtemp(prefix="baton-clients-"))).resolve()
+    if arguments.form == "check":
+        clients = [client for client in clients if (folder / client.name).exists()]
+    else:
+        plan = PLANS[arguments.form]
+        plan = replace(
+            plan,
+            steps=(arguments.steps or plan.steps) * arguments.rounds,
+            messages_per_second=arguments.rate or plan.messages_per_second,
+        )
+        if arguments.form == "short":
+            # On two cores, a JVM that lives for a minute is better off with the quick compiler.
+            os.environ.setdefault("BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
+        print(f"Recording in {folder}, with --seed {arguments.seed}", flush=True)
+        folder.mkdir(parents=True, exist_ok=not arguments.folder)
+        run(plan, clients, folder, arguments.seed)
+    if not clients:
+        raise RuntimeError(f"{folder} holds no record")
+    kept = judge(
+        [folder / client.name for client in clients],
+        judge_waits=arguments.form in ("table", "check"),
+        publish=arguments.publish,
+    )
+    if kept and not arguments.folder:
+        shutil.rmtree(folder)
+    return 0 if kept else 1
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except (RuntimeError, OSError) as failure:
+        sys.exit(f"FAIL clients: {failure}")
+    except KeyboardInterrupt:
+        sys.exit(130)

@@ -1,0 +1,1 @@
+"""Judges a record against the promises. It knows nothing of Baton, or of the harness."""

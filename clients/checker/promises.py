@@ -1,0 +1,229 @@
+"""The seven promises of docs/guarantees.md, each as checks on one client's record."""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from itertools import accumulate
+
+from clients.checker.record import Assignment, Commit, Delivery, Look, Message, Record
+
+MAX_STALL_MS = 3_000
+
+Check = Callable[[Record], Iterator[str]]
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: int
+    check: str
+    detail: str
+
+
+def something_happened(record: Record) -> Iterator[str]:
+    """An empty record would pass every other check."""
+    if not (record.steps and record.commits and record.looks):
+        yield "the record lacks steps, commits or looks at the group's offsets"
+    for step in record.steps:
+        if not any(m.acked and step.holds(m.intended) for m in record.messages.values()):
+            yield f"nothing that was sent during '{step.name}' was acknowledged"
+
+
+def acknowledged_is_stored(record: Record) -> Iterator[str]:
+    stored = _copies(record)
+    for message in record.messages.values():
+        if message.acked and not stored[message.value] and not dropped_by_library(record, message):
+            yield f"{message.value} was acknowledged, and is not in partition {message.partition}"
+
+
+def dropped_by_library(record: Record, message: Message) -> bool:
+    """After a fault, kafkajs can report success for a message that no broker has answered."""
+    return message.unanswered and not record.is_calm(message.settled)
+
+
+def stored_was_sent(record: Record) -> Iterator[str]:
+    for partition, log in record.log.items():
+        for offset, value in log.items():
+            message = record.messages.get(value)
+            if message is None or message.partition != partition:
+                yield f"{partition}@{offset} holds {value}, which was not sent there"
+
+
+def offsets_are_dense(record: Record) -> Iterator[str]:
+    for partition, log in record.log.items():
+        if list(log) != list(range(len(log))):
+            yield f"the offsets of partition {partition} do not count up from 0"
+
+
+def group_sees_the_log(record: Record) -> Iterator[str]:
+    seen = set()
+    for got in record.deliveries:
+        seen.add((got.partition, got.offset))
+        stored = record.log[got.partition].get(got.offset)
+        if got.value != stored:
+            yield f"{got.partition}@{got.offset} was delivered as {got.value}, and holds {stored}"
+    for partition, log in record.log.items():
+        for offset in log:
+            if (partition, offset) not in seen:
+                yield f"{partition}@{offset} never reached the group"
+
+
+def members_read_in_order(record: Record) -> Iterator[str]:
+    last: dict[tuple[int, int], int] = {}
+    for each in record.consumed:
+        if isinstance(each, Assignment):
+            for partition in each.partitions:
+                last.pop((each.member, partition), None)
+            continue
+        before = last.get((each.member, each.partition), each.offset - 1)
+        if each.offset != before + 1:
+            yield f"member {each.member} got {each.partition}@{each.offset} after offset {before}"
+        last[each.member, each.partition] = each.offset
+
+
+def stored_in_sending_order(record: Record) -> Iterator[str]:
+    rank = {value: index for index, value in enumerate(record.messages)}
+    for log in record.log.values():
+        latest: str | None = None
+        for value in dict.fromkeys(log.values()):
+            message = record.messages.get(value)
+            if message is None or message.due:
+                continue
+            if latest is None or rank[value] > rank[latest]:
+                latest = value
+            elif message.acked and _is_owed_exactness(record, message):
+                yield f"{value} was sent before {latest}, and stored after it"
+
+
+def stored_once(record: Record) -> Iterator[str]:
+    for value, copies in _copies(record).items():
+        message = record.messages.get(value)
+        if copies > 1 and message and _is_owed_exactness(record, message):
+            yield f"{value} is stored {copies} times"
+
+
+def commits_are_kept(record: Record) -> Iterator[str]:
+    """The drivers never seek back, so an offset that anyone has been told of can only rise."""
+    floors = _Floors([*record.commits, *record.looks])
+    for look in record.looks:
+        floor = floors.before(look.partition, look.began)
+        if look.offset < floor:
+            yield f"the commit on {look.partition} went from {floor} to {look.offset} at {look.at}"
+
+
+def commits_are_earned(record: Record) -> Iterator[str]:
+    read = _Floors(record.deliveries)
+    for look in record.looks:
+        if look.offset > read.before(look.partition, look.at + 1) + 1:
+            yield f"the commit on {look.partition} was {look.offset} before the group had read that"
+
+
+def members_resume_from_commits(record: Record) -> Iterator[str]:
+    floors = _Floors(record.commits)
+    owed: dict[tuple[int, int], int] = {}
+    for each in record.consumed:
+        if isinstance(each, Assignment):
+            owed |= {(each.member, p): floors.before(p, each.at) for p in each.partitions}
+        elif each.offset < (floor := owed.pop((each.member, each.partition), -1)):
+            yield f"{each.partition} was resumed at {each.offset}, below its commit of {floor}"
+
+
+def one_writer(record: Record) -> Iterator[str]:
+    """Two writers would give out one offset twice, and only one of them can be right."""
+    # Offsets that are reported for a batch with a scheduled message mean nothing.
+    unreliable = {message.partition for message in record.messages.values() if message.due}
+    for message in record.messages.values():
+        if message.offset >= 0 and message.partition not in unreliable:
+            stored = record.log[message.partition].get(message.offset)
+            if stored != message.value:
+                where = f"{message.partition}@{message.offset}"
+                yield f"{message.value} was acknowledged as {where}, which holds {stored}"
+
+
+def every_send_ends(record: Record) -> Iterator[str]:
+    for message in record.messages.values():
+        if message.settled == float("inf"):
+            yield f"{message.value} was neither acknowledged nor refused"
+
+
+def stalls_are_short(record: Record) -> Iterator[str]:
+    for message in record.messages.values():
+        step = record.planned_step(message.intended)
+        stall_ms = min(message.settled, record.first_fault) - message.intended
+        if step and stall_ms > MAX_STALL_MS:
+            yield f"{message.value} waited {stall_ms} ms during '{step.name}'"
+
+
+def never_early(record: Record) -> Iterator[str]:
+    """That a scheduled message appears, and only once, is checked as for any other."""
+    for got in record.deliveries:
+        message = record.messages.get(got.value)
+        if message and got.at < message.due:
+            yield f"{got.value} was delivered {message.due - got.at} ms early"
+
+
+def no_errors(record: Record) -> Iterator[str]:
+    """Java's `commitAsync` never retries, so the guarantees let a change of coordinator fail it."""
+    for error in record.errors:
+        step = record.planned_step(error.at)
+        if step and not (record.commits_async and "RetriableCommitFailedException" in error.text):
+            yield f"at {error.at}, during '{step.name}': {error.text}"
+
+
+def no_rebalances(record: Record) -> Iterator[str]:
+    for each in record.assignments:
+        if record.avoids_rebalances and (step := record.planned_step(each.at)):
+            yield f"member {each.member} rejoined at {each.at}, during '{step.name}'"
+
+
+CHECKS: dict[int, list[Check]] = {
+    1: [something_happened, acknowledged_is_stored],
+    2: [
+        stored_was_sent,
+        offsets_are_dense,
+        group_sees_the_log,
+        members_read_in_order,
+        stored_in_sending_order,
+    ],
+    3: [stored_once],
+    4: [commits_are_kept, commits_are_earned, members_resume_from_commits],
+    5: [one_writer, every_send_ends, stalls_are_short],
+    6: [never_early],
+    7: [no_errors, no_rebalances],
+}
+
+
+def violations(record: Record, *, judge_waits: bool) -> list[Violation]:
+    """Waits depend on the machine, so they are judged only on request."""
+    return [
+        Violation(promise, check.__name__, detail)
+        for promise, checks in CHECKS.items()
+        for check in checks
+        if judge_waits or check is not stalls_are_short
+        for detail in check(record)
+    ]
+
+
+def _is_owed_exactness(record: Record, message: Message) -> bool:
+    """Without idempotence, a retry after a fault may repeat a message or fall behind later ones."""
+    return record.idempotent or record.is_calm(message.settled)
+
+
+def _copies(record: Record) -> Counter[str]:
+    return Counter(value for log in record.log.values() for value in log.values())
+
+
+class _Floors:
+    """For each partition, the highest offset that had been seen before a given time."""
+
+    def __init__(self, sightings: Iterable[Commit | Look | Delivery]) -> None:
+        self._times: dict[int, list[int]] = defaultdict(list)
+        offsets: dict[int, list[int]] = defaultdict(list)
+        for each in sorted(sightings, key=lambda each: each.at):
+            self._times[each.partition].append(each.at)
+            offsets[each.partition].append(each.offset)
+        self._highest = {key: list(accumulate(each, max)) for key, each in offsets.items()}
+
+    def before(self, partition: int, time: int) -> int:
+        count = bisect_left(self._times[partition], time)
+        return self._highest[partition][count - 1] if count else -1

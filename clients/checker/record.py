@@ -1,0 +1,183 @@
+"""Reads what one client saw.
+
+A run's folder holds `steps.jsonl`, and for each client `NAME/driver.jsonl` and `NAME/audit.jsonl`.
+Each line is an object with an `event` and its time `at`, in epoch milliseconds of one clock.
+
+    From the driver
+    sent       value, partition, intended, due   Values are unique. `due` is 0 if not scheduled
+    acked      value, offset[, unanswered]       `unanswered`: the library made the success up
+    failed     value, text
+    assigned   member, partitions                A rebalance has ended
+    delivered  member, partition, offset, value
+    committed  partition, offset                 A commit was acknowledged
+    error      text                              Any other error that the application is given
+    notice     text                              What the library reports for information only
+
+    From the auditor
+    client     idempotent, avoids_rebalances, commits_async
+    looked     began, partition, offset          It read the group's offset, which is -1 if none
+    stored     partition, offset, value          It read the whole topic at the end
+
+    From the harness
+    step       name, began
+    fault      text                              It is about to break something
+"""
+
+import json
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Event = dict[str, Any]
+
+
+@dataclass
+class Message:
+    value: str
+    partition: int
+    intended: int
+    due: int
+    settled: float = math.inf
+    acked: bool = False
+    offset: int = -1
+    unanswered: bool = False
+
+
+@dataclass(frozen=True)
+class Assignment:
+    at: int
+    member: int
+    partitions: list[int]
+
+
+@dataclass(frozen=True)
+class Delivery:
+    at: int
+    member: int
+    partition: int
+    offset: int
+    value: str
+
+
+@dataclass(frozen=True)
+class Commit:
+    at: int
+    partition: int
+    offset: int
+
+
+@dataclass(frozen=True)
+class Look:
+    at: int
+    began: int
+    partition: int
+    offset: int
+
+
+@dataclass(frozen=True)
+class Complaint:
+    at: int
+    text: str
+
+
+@dataclass(frozen=True)
+class Step:
+    at: int
+    name: str
+    began: int
+
+    def holds(self, time: float) -> bool:
+        return self.began <= time < self.at
+
+
+@dataclass
+class Record:
+    name: str
+    idempotent: bool = False
+    avoids_rebalances: bool = True
+    commits_async: bool = False
+    first_fault: float = math.inf
+    steps: list[Step] = field(default_factory=list)
+    messages: dict[str, Message] = field(default_factory=dict)
+    """By value, in the order of sending."""
+    consumed: list[Assignment | Delivery] = field(default_factory=list)
+    commits: list[Commit] = field(default_factory=list)
+    looks: list[Look] = field(default_factory=list)
+    errors: list[Complaint] = field(default_factory=list)
+    notices: list[Complaint] = field(default_factory=list)
+    log: dict[int, dict[int, str]] = field(default_factory=lambda: defaultdict(dict))
+    """Each partition's values by offset, in the order in which the auditor read them."""
+
+    @property
+    def deliveries(self) -> list[Delivery]:
+        return [each for each in self.consumed if isinstance(each, Delivery)]
+
+    @property
+    def assignments(self) -> list[Assignment]:
+        return [each for each in self.consumed if isinstance(each, Assignment)]
+
+    def is_calm(self, time: float) -> bool:
+        """Whether nothing had been broken yet."""
+        return time < self.first_fault or self.first_fault == math.inf
+
+    def planned_step(self, time: float) -> Step | None:
+        return next((s for s in self.steps if s.holds(time) and self.is_calm(time)), None)
+
+    def add(self, event: Event) -> None:
+        fields = dict(event)
+        match fields.pop("event"):
+            case "sent":
+                del fields["at"]
+                self.messages[event["value"]] = Message(**fields)
+            case "acked":
+                message = self.messages[event["value"]]
+                message.settled, message.acked, message.offset = event["at"], True, event["offset"]
+                message.unanswered = event.get("unanswered", False)
+            case "failed":
+                self.messages[event["value"]].settled = event["at"]
+                self.errors.append(Complaint(event["at"], f"send: {event['text']}"))
+            case "assigned":
+                self.consumed.append(Assignment(**fields))
+            case "delivered":
+                self.consumed.append(Delivery(**fields))
+            case "committed":
+                self.commits.append(Commit(**fields))
+            case "error":
+                self.errors.append(Complaint(**fields))
+            case "notice":
+                self.notices.append(Complaint(**fields))
+            case "client":
+                self.idempotent = event["idempotent"]
+                self.avoids_rebalances = event["avoids_rebalances"]
+                self.commits_async = event["commits_async"]
+            case "looked":
+                self.looks.append(Look(**fields))
+            case "stored":
+                self.log[event["partition"]][event["offset"]] = event["value"]
+            case "step":
+                self.steps.append(Step(**fields))
+            case "fault":
+                self.first_fault = min(self.first_fault, event["at"])
+            case unknown:
+                raise ValueError(f"{self.name} has recorded an unknown event: {unknown}")
+
+
+def record_of(name: str, events: Iterable[Event]) -> Record:
+    record = Record(name)
+    for event in events:
+        record.add(event)
+    return record
+
+
+def load(folder: Path) -> Record:
+    """Reads a client's folder, also while it is being written."""
+    files = [folder.parent / "steps.jsonl", folder / "driver.jsonl", folder / "audit.jsonl"]
+    return record_of(folder.name, (event for file in files for event in _events(file)))
+
+
+def _events(file: Path) -> Iterator[Event]:
+    *whole_lines, _ = file.read_text().split("\n")
+    return map(json.loads, whole_lines)

@@ -1,0 +1,10 @@
+"""One small program for each client library, which only records what it sent and got back.
+
+    DRIVER BOOTSTRAP NAME [OPTION...]
+
+NAME is both the topic and the group. A driver runs one producer and two members of the group, at
+the library's defaults, except that a new group starts from the earliest offset. Each line of its
+input is a message to send at once, `INTENDED_MS PARTITION VALUE DUE_MS`, where a DUE_MS of 0 means
+that it is not scheduled. Its output is the events of `clients.checker.record`. It runs until it is
+killed.
+"""

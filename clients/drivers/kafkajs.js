@@ -1,0 +1,86 @@
+// The driver for kafkajs. __init__.py says what a driver does.
+const readline = require("node:readline");
+const { Kafka, logLevel } = require("kafkajs");
+
+/** @typedef {{partition: number, value: string, headers: Record<string, string>}} Order */
+
+const MEMBERS = 2;
+const [bootstrap, name, ...options] = process.argv.slice(2);
+const kafka = new Kafka({
+  brokers: bootstrap.split(","),
+  logLevel: logLevel.WARN,
+  logCreator: () => (entry) => console.error(JSON.stringify(entry.log)),
+});
+
+/** @type {(event: string, fields: object) => void} */
+function emit(event, fields) {
+  console.log(JSON.stringify({ event, at: Date.now(), ...fields }));
+}
+
+/**
+ * The call succeeds or fails as a whole. A partition that its result leaves out has been
+ * acknowledged by the library alone.
+ * @type {(producer: import("kafkajs").Producer, orders: Order[]) => Promise<void>}
+ */
+async function send(producer, orders) {
+  try {
+    const answers = await producer.send({ topic: name, messages: orders });
+    const next = new Map(answers.map((each) => [each.partition, Number(each.baseOffset)]));
+    for (const { partition, value } of orders) {
+      const offset = next.get(partition);
+      emit("acked", { value, offset: offset ?? -1, unanswered: offset === undefined });
+      if (offset !== undefined && offset >= 0) next.set(partition, offset + 1);
+    }
+  } catch (error) {
+    for (const { value } of orders) emit("failed", { value, text: String(error) });
+  }
+}
+
+/**
+ * kafkajs does not batch, and keeps no order between calls. So this awaits each call, and puts all
+ * that has come meanwhile into the next.
+ * @type {() => Promise<void>}
+ */
+async function produce() {
+  const producer = kafka.producer({
+    idempotent: options.includes("idempotent"),
+    metadataMaxAge: Number(process.env.METADATA_MAX_AGE_MS),
+  });
+  await producer.connect();
+  /** @type {Order[]} */
+  const waiting = [];
+  let sending = Promise.resolve();
+  readline.createInterface({ input: process.stdin }).on("line", (line) => {
+    const [intended, partition, value, due] = line.split(" ");
+    emit("sent", { value, partition: +partition, intended: +intended, due: +due });
+    waiting.push({
+      partition: +partition,
+      value,
+      headers: +due ? { "baton-deliver-at": due } : {},
+    });
+    if (waiting.length === 1) sending = sending.then(() => send(producer, waiting.splice(0)));
+  });
+}
+
+/** @type {(member: number) => Promise<void>} */
+async function consume(member) {
+  const consumer = kafka.consumer({ groupId: name });
+  consumer.on(consumer.events.GROUP_JOIN, ({ payload }) =>
+    emit("assigned", { member, partitions: payload.memberAssignment[name] ?? [] }),
+  );
+  consumer.on(consumer.events.COMMIT_OFFSETS, ({ payload }) => {
+    for (const { partition, offset } of payload.topics.flatMap((topic) => topic.partitions)) {
+      emit("committed", { partition: +partition, offset: +offset });
+    }
+  });
+  consumer.on(consumer.events.CRASH, ({ payload }) => emit("error", { text: `${payload.error}` }));
+  await consumer.connect();
+  await consumer.subscribe({ topics: [name], fromBeginning: true });
+  await consumer.run({
+    eachMessage: async ({ partition, message }) =>
+      emit("delivered", { member, partition, offset: +message.offset, value: `${message.value}` }),
+  });
+}
+
+for (let member = 0; member < MEMBERS; member++) consume(member);
+produce();

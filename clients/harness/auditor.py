@@ -1,0 +1,99 @@
+"""A second witness, which looks at the groups' offsets as they run, and reads all at the end."""
+
+import logging
+import threading
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any
+
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, TopicPartition
+from confluent_kafka.admin import AdminClient
+from confluent_kafka.cimpl import NewTopic
+
+from clients.harness.application import PARTITIONS
+from clients.harness.events import EventFile, now_ms
+from clients.harness.roster import Client
+
+LOOK_INTERVAL_S = 0.5
+TIMEOUT_S = 60
+
+# Lost connections are expected here, and are not worth a line each.
+QUIET = logging.getLogger("auditor")
+QUIET.disabled = True
+
+
+class Auditor:
+    def __init__(self, clients: list[Client], folder: Path, bootstrap: str) -> None:
+        self._settings: dict[str, Any] = {"bootstrap.servers": bootstrap, "logger": QUIET}
+        self._admin = AdminClient(self._settings)
+        self._stopping = threading.Event()
+        self._watcher = threading.Thread(target=self._watch, daemon=True)
+        self._files = {c.name: EventFile(folder / c.name / "audit.jsonl") for c in clients}
+        for client in clients:
+            self._files[client.name].add(
+                "client",
+                idempotent=client.idempotent,
+                avoids_rebalances=client.avoids_rebalances,
+                commits_async="commit-async" in client.options,
+            )
+
+    def create_topics(self) -> None:
+        topics = [NewTopic(name, PARTITIONS) for name in self._files]
+        for creation in self._admin.create_topics(topics, request_timeout=TIMEOUT_S).values():
+            creation.result()
+
+    def start_looking(self) -> None:
+        self._watcher.start()
+
+    def stop_looking(self) -> None:
+        self._stopping.set()
+        self._watcher.join()
+
+    def look(self, timeout_s: float = TIMEOUT_S) -> None:
+        began = now_ms()
+        asked = {
+            name: self._admin.list_consumer_group_offsets(
+                [ConsumerGroupTopicPartitions(name, _partitions(name))], request_timeout=timeout_s
+            )[name]
+            for name in self._files
+        }
+        for name, answer in asked.items():
+            for each in answer.result().topic_partitions:
+                if not each.error:
+                    offset = max(each.offset, -1)
+                    self._files[name].add(
+                        "looked", began=began, partition=each.partition, offset=offset
+                    )
+
+    def read_everything(self) -> dict[str, dict[int, int]]:
+        """Records every topic's contents, and gives its partitions' end offsets."""
+        settings = {"group.id": "auditor", "enable.auto.commit": False, "check.crcs": True}
+        ends: dict[str, dict[int, int]] = {name: {} for name in self._files}
+        with closing(
+            Consumer(self._settings | settings | {"enable.partition.eof": True})
+        ) as reader:
+            unread = {(name, index) for name in self._files for index in range(PARTITIONS)}
+            reader.assign([TopicPartition(name, index, 0) for name, index in unread])
+            deadline = time.monotonic() + TIMEOUT_S
+            while unread:
+                if time.monotonic() > deadline:
+                    raise RuntimeError(f"the auditor cannot read {sorted(unread)} to the end")
+                for got in reader.consume(10_000, 0.1):
+                    name, index, offset = got.topic() or "", got.partition() or 0, got.offset() or 0
+                    if (error := got.error()) is None:
+                        value = (got.value() or b"").decode(errors="replace")
+                        self._files[name].add("stored", partition=index, offset=offset, value=value)
+                        ends[name][index] = offset + 1
+                    elif error.code() == error._PARTITION_EOF:
+                        unread.discard((name, index))
+        return ends
+
+    def _watch(self) -> None:
+        while not self._stopping.wait(LOOK_INTERVAL_S):
+            with suppress(KafkaException):  # No answer is not a wrong answer.
+                self.look(timeout_s=2)
+
+
+def _partitions(topic: str) -> list[TopicPartition]:
+    return [TopicPartition(topic, index) for index in range(PARTITIONS)]

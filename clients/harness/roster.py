@@ -1,0 +1,60 @@
+"""The clients under test: a library, a version and its settings."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+INSTALLED = ROOT / ".clients"
+
+
+@dataclass(frozen=True)
+class Client:
+    name: str
+    program: list[str]
+    options: list[str]
+    idempotent: bool
+    avoids_rebalances: bool = True
+
+
+def _java(version: str) -> list[str]:
+    home = INSTALLED / f"java-{version}"
+    return [
+        f"{os.environ['JAVA_HOME']}/bin/java",
+        *("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"),
+        "-Dorg.slf4j.simpleLogger.showDateTime=true",
+        "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
+        *("-cp", f"{home}:{home}/*", "Driver"),
+    ]
+
+
+def _python(environment: str, driver: str) -> list[str]:
+    return [str(INSTALLED / environment / "bin/python"), "-m", f"clients.drivers.{driver}"]
+
+
+def _both(name: str, program: list[str], *, avoids_rebalances: bool = True) -> list[Client]:
+    return [
+        Client(name, program, [], False, avoids_rebalances),
+        Client(f"{name}-idempotent", program, ["idempotent"], True, avoids_rebalances),
+    ]
+
+
+def everyone(kafkajs_refresh_ms: int) -> list[Client]:
+    java = _java("4.4.0")
+    kafkajs = [
+        "env",
+        f"METADATA_MAX_AGE_MS={kafkajs_refresh_ms}",
+        "node",
+        "clients/drivers/kafkajs.js",
+    ]
+    return [
+        Client("java-4.4", java, [], True),
+        Client("java-4.4-kip-848", java, ["kip-848", "commit-async"], True),
+        Client("java-4.4-async", java, ["not-idempotent", "commit-async"], False),
+        Client("java-4.4-assign", java, ["assign", "commit-async"], True),
+        *_both("java-2.8", _java("2.8.2")),
+        *_both("librdkafka-2.14", _python("python", "librdkafka")),
+        *_both("librdkafka-1.9", _python("python-old", "librdkafka")),
+        *_both("kafka-python-2.3", _python("python", "kafka_python")),
+        *_both("kafkajs-2.2", kafkajs, avoids_rebalances=False),
+    ]

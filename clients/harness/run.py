@@ -1,0 +1,75 @@
+"""One run, from an empty folder to a full record."""
+
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from clients.harness.application import Application
+from clients.harness.auditor import Auditor
+from clients.harness.events import EventFile
+from clients.harness.realm import Realm
+from clients.harness.roster import Client
+from clients.harness.steps import Steps
+
+# Longer than any client's own limit on a send or a session.
+PATIENCE_S = 150
+
+
+@dataclass(frozen=True)
+class Plan:
+    steps: list[str]
+    new_nodes: int
+    messages_per_second: int
+    linger_s: float
+
+
+def run(plan: Plan, clients: list[Client], folder: Path, seed: int) -> None:
+    events = EventFile(folder / "steps.jsonl")
+    for client in clients:
+        (folder / client.name).mkdir()
+    realm = Realm(folder / "realm")
+    with ExitStack() as cleanup:
+        cleanup.callback(realm.down)
+        realm.up(plan.new_nodes)
+        auditor = Auditor(clients, folder, realm.bootstrap("old", "new"))
+        auditor.create_topics()
+        bootstrap = realm.bootstrap("old")
+        applications = []
+        for client in clients:
+            applications.append(Application(client, folder / client.name, bootstrap))
+            cleanup.callback(applications[-1].kill)
+        _warm_up(applications, plan, seed)
+
+        auditor.start_looking()
+        cleanup.callback(auditor.stop_looking)
+        steps = Steps(realm, events, plan.linger_s, seed)
+        for name in plan.steps:
+            steps.take(name)
+
+        # A client that never gets there is for the checker to find.
+        for application in applications:
+            application.stop_sending()
+        _stragglers(applications, Application.is_settled)
+        ends = auditor.read_everything()
+        _stragglers(applications, lambda each: each.has_read(ends[each.name]))
+        auditor.look()
+
+
+def _warm_up(applications: list[Application], plan: Plan, seed: int) -> None:
+    late = _stragglers(applications, Application.has_joined)
+    for application in applications:
+        application.start_sending(plan.messages_per_second, seed)
+    if late := late or _stragglers(applications, Application.is_flowing):
+        raise RuntimeError(f"these clients did not get going: {', '.join(late)}")
+
+
+def _stragglers(waiting: list[Application], is_done: Callable[[Application], bool]) -> list[str]:
+    """Waits for all applications, and names those for which it ran out of patience."""
+    deadline = time.monotonic() + PATIENCE_S
+    while (waiting := [each for each in waiting if not is_done(each)]) and (
+        time.monotonic() < deadline
+    ):
+        time.sleep(0.5)
+    return [each.name for each in waiting]

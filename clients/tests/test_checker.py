@@ -1,0 +1,187 @@
+"""Spoils a clean record in one way at a time, and expects the check that is meant to notice."""
+
+import json
+import math
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from clients.checker.promises import CHECKS, violations
+from clients.checker.record import Event, load, record_of
+from clients.checker.report import outcomes_table, worst_waits_ms
+
+Events = list[Event]
+Spoil = Callable[[Events], object]
+
+
+def event(kind: str, at: int, **fields: object) -> Event:
+    return {"event": kind, "at": at, **fields}
+
+
+def journey(value: str, partition: int, offset: int, at: int, due: int = 0) -> Events:
+    where = {"partition": partition, "offset": offset, "value": value}
+    return [
+        event("sent", at, value=value, partition=partition, intended=at, due=due),
+        event("acked", at + 5, value=value, offset=-1 if due else offset),
+        event("delivered", max(at, due) + 8, member=0, **where),
+        event("stored", 20_000, **where),
+    ]
+
+
+def clean() -> Events:
+    return [
+        event("client", 0, idempotent=False, avoids_rebalances=True, commits_async=False),
+        event("assigned", 50, member=0, partitions=[0, 1]),
+        event("step", 10_000, name="move", began=100),
+        *journey("a", 0, 0, at=200),
+        *journey("b", 0, 1, at=300),
+        *journey("c", 0, 2, at=400),
+        *journey("later", 1, 0, at=500, due=900),
+        event("committed", 600, partition=0, offset=2),
+        event("looked", 710, began=700, partition=0, offset=2),
+    ]
+
+
+def broken(events: Events, *, judge_waits: bool = True) -> set[str]:
+    found = violations(record_of("test", events), judge_waits=judge_waits)
+    return {each.check for each in found}
+
+
+def find(events: Events, kind: str, value: str | None = None) -> Event:
+    return next(each for each in events if each["event"] == kind and each.get("value") == value)
+
+
+def change(kind: str, of: str | None = None, **fields: object) -> Spoil:
+    return lambda events: find(events, kind, of).update(fields)
+
+
+def drop(kind: str, of: str | None = None) -> Spoil:
+    return lambda events: events.remove(find(events, kind, of))
+
+
+def add(*more: Event) -> Spoil:
+    return lambda events: events.extend(dict(each) for each in more)
+
+
+def spoiled(*spoils: Spoil) -> Events:
+    events = clean()
+    for spoil in spoils:
+        spoil(events)
+    return events
+
+
+def swap_the_sending_of_b_and_c(events: Events) -> None:
+    sent = find(events, "sent", "c")
+    events.remove(sent)
+    events.insert(events.index(find(events, "sent", "b")), sent)
+
+
+LOSE_C = [drop("stored", "c"), drop("delivered", "c"), change("acked", "c", offset=-1)]
+STORE_C_TWICE = add(*journey("c", 0, 3, at=450)[2:])
+DELIVER_A_AGAIN = add(event("delivered", 11_100, member=0, partition=0, offset=0, value="a"))
+REJOIN_AFTERWARDS = add(event("assigned", 11_000, member=0, partitions=[0]))
+FAULT = add(event("fault", 250, text="kill"))
+ERROR = add(event("error", 800, text="RetriableCommitFailedException"))
+REJOIN = add(event("assigned", 950, member=1, partitions=[]))
+SLOW_ACK = change("acked", "c", at=3_401)
+
+VIOLATIONS: list[tuple[str, list[Spoil]]] = [
+    ("something_happened", [drop("committed")]),
+    ("something_happened", [add(event("step", 12_000, name="kill", began=10_000))]),
+    ("acknowledged_is_stored", LOSE_C),
+    ("acknowledged_is_stored", [*LOSE_C, FAULT]),
+    ("acknowledged_is_stored", [*LOSE_C, change("acked", "c", unanswered=True)]),
+    ("acknowledged_is_stored", [drop("stored", "later"), drop("delivered", "later")]),
+    ("stored_was_sent", [add(*journey("stranger", 0, 3, at=450)[2:])]),
+    ("stored_was_sent", [change("sent", "c", partition=1)]),
+    ("offsets_are_dense", [change(kind, "later", offset=1) for kind in ("stored", "delivered")]),
+    ("group_sees_the_log", [change("delivered", "b", value="a")]),
+    ("group_sees_the_log", [drop("delivered", "c")]),
+    ("members_read_in_order", [DELIVER_A_AGAIN]),
+    ("members_read_in_order", [change("delivered", "b", member=1)]),
+    ("stored_in_sending_order", [swap_the_sending_of_b_and_c]),
+    (
+        "stored_in_sending_order",
+        [swap_the_sending_of_b_and_c, FAULT, change("client", idempotent=True)],
+    ),
+    ("stored_once", [STORE_C_TWICE]),
+    ("stored_once", [STORE_C_TWICE, FAULT, change("client", idempotent=True)]),
+    ("stored_once", [add(*journey("later", 1, 1, at=950)[2:])]),
+    ("commits_are_kept", [change("looked", offset=1), FAULT]),
+    ("commits_are_kept", [change("looked", offset=-1)]),
+    (
+        "commits_are_kept",
+        [change("looked", offset=3), add(event("looked", 810, began=800, partition=0, offset=2))],
+    ),
+    ("commits_are_earned", [change("looked", offset=4)]),
+    ("members_resume_from_commits", [REJOIN_AFTERWARDS, DELIVER_A_AGAIN]),
+    ("one_writer", [change("acked", "c", offset=1)]),
+    ("every_send_ends", [drop("acked", "c"), FAULT]),
+    ("stalls_are_short", [SLOW_ACK]),
+    ("never_early", [change("delivered", "later", at=899)]),
+    ("no_errors", [ERROR]),
+    ("no_errors", [change("acked", "c", event="failed", text="timed out")]),
+    ("no_errors", [add(event("error", 800, text="other")), change("client", commits_async=True)]),
+    ("no_rebalances", [REJOIN]),
+]
+
+ALLOWED: dict[str, list[Spoil]] = {
+    "a clean record": [],
+    "a retry without idempotence after a fault": [STORE_C_TWICE, FAULT],
+    "disorder without idempotence after a fault": [swap_the_sending_of_b_and_c, FAULT],
+    "a success made up after a fault": [*LOSE_C, change("acked", "c", unanswered=True), FAULT],
+    "a look that began before the commit": [change("looked", began=590, offset=-1)],
+    "reading again from the commit": [
+        REJOIN_AFTERWARDS,
+        add(event("delivered", 11_100, member=0, partition=0, offset=2, value="c")),
+    ],
+    "errors, rebalances and waits after a fault": [ERROR, REJOIN, SLOW_ACK, FAULT],
+    "a failed asynchronous commit": [ERROR, change("client", commits_async=True)],
+    "a client that must rejoin": [REJOIN, change("client", avoids_rebalances=False)],
+}
+
+
+@pytest.mark.parametrize(("check", "spoils"), VIOLATIONS)
+def test_a_violation_is_caught_by_its_own_check_alone(check: str, spoils: list[Spoil]) -> None:
+    assert broken(spoiled(*spoils)) == {check}
+
+
+def test_every_check_is_shown_to_fail() -> None:
+    every = {check.__name__ for checks in CHECKS.values() for check in checks}
+    assert {check for check, _ in VIOLATIONS} == every
+
+
+@pytest.mark.parametrize("case", ALLOWED)
+def test_what_the_promises_allow_passes(case: str) -> None:
+    assert broken(spoiled(*ALLOWED[case])) == set()
+
+
+def test_waits_are_judged_only_on_request() -> None:
+    assert broken(spoiled(SLOW_ACK), judge_waits=False) == set()
+
+
+def test_waits_count_from_the_intended_send_or_the_due_time() -> None:
+    late_send = change("sent", "b", intended=280)
+    assert worst_waits_ms(record_of("test", spoiled(late_send)), "move") == (25, 28)
+
+
+def test_a_failed_send_waits_for_ever() -> None:
+    failure = change("acked", "c", event="failed", text="timed out")
+    assert worst_waits_ms(record_of("test", spoiled(failure)), "move")[0] == math.inf
+
+
+def test_the_table_shows_what_a_library_dropped() -> None:
+    record = record_of("test", spoiled(*ALLOWED["a success made up after a fault"]))
+    row = outcomes_table([(record, [])]).splitlines()[-1]
+    assert row.startswith("| test | 4 | 0 / 1 |")
+    assert "dropped by the library" in row
+
+
+def test_a_half_written_line_is_left_out(tmp_path: Path) -> None:
+    folder = tmp_path / "test"
+    folder.mkdir()
+    (tmp_path / "steps.jsonl").touch()
+    (folder / "audit.jsonl").touch()
+    (folder / "driver.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in clean()) + '{"eve')
+    assert load(folder) == record_of("test", clean())
