@@ -26,6 +26,7 @@ public final class CatalogContent implements Content {
 
   private final long realmId;
   private final TopicTable topics;
+  private final AuditTrail audit;
   private final AccessTable access;
   private final Map<String, Cluster> clusters = new LinkedHashMap<>();
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
@@ -36,6 +37,7 @@ public final class CatalogContent implements Content {
   CatalogContent(CatalogState state) {
     realmId = state.getRealmId();
     topics = new TopicTable(state);
+    audit = new AuditTrail(state.getActionsList());
     access = new AccessTable(state.getAccess());
     state.getClustersList().forEach(cluster -> clusters.put(cluster.getName(), cluster));
     state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
@@ -63,6 +65,10 @@ public final class CatalogContent implements Content {
 
   public AccessTable access() {
     return access;
+  }
+
+  public AuditTrail audit() {
+    return audit;
   }
 
   public Collection<Cluster> clusters() {
@@ -93,7 +99,8 @@ public final class CatalogContent implements Content {
   }
 
   Reply apply(CatalogChange change) {
-    version++;
+    // Nothing depends on the audit trail, so nothing need look again when it grows.
+    version += change.hasAction() ? 0 : 1;
     return switch (change.getChangeCase()) {
       case CREATE_TOPIC ->
           unlessRetired(
@@ -110,6 +117,7 @@ public final class CatalogContent implements Content {
       case SET_MOVE -> setMove(change.getSetMove());
       case RETIRE -> retire(change.getRetire());
       case ACCESS -> access.apply(change.getAccess());
+      case ACTION -> audit.add(change.getAction());
       case CHANGE_NOT_SET -> throw new IllegalStateException("a catalog change of an unknown kind");
     };
   }
@@ -123,6 +131,7 @@ public final class CatalogContent implements Content {
             .addAllClusters(clusters.values())
             .addAllNodes(nodes.values())
             .setAccess(access.toState())
+            .addAllActions(audit.actions())
             .setHome(home)
             .setMove(move);
     topics.writeTo(state);

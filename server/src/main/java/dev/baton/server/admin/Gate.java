@@ -4,7 +4,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.api.Audit;
@@ -29,7 +28,6 @@ import org.slf4j.LoggerFactory;
 public final class Gate {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
   private static final long TIMEOUT_SECONDS = 10;
-  private static final int MAX_RECORDED_CHARS = 400;
   private static final Answer TOO_LATE = Answer.of(Replies.of(Status.OUTCOME_UNKNOWN));
 
   private final Function<String, Optional<Caller>> holders;
@@ -70,7 +68,7 @@ public final class Gate {
               .setOperator(caller.get().name())
               .setHost(host)
               .setRequest(route.path)
-              .setBody(printable(new String(body, UTF_8)));
+              .setBody(Recordable.body(body));
       change(action.build(), route, body, answer);
     }
     return answer;
@@ -110,9 +108,14 @@ public final class Gate {
     } else if (route == Route.INIT) {
       return CompletableFuture.completedFuture(Replies.OK);
     }
-    String reason = result.body() instanceof Bodies.Outcome outcome ? outcome.reason() : "";
+    // The reason for refusing a malformed request may quote it.
+    boolean malformed = result.code().equals(BAD_REQUEST);
+    String reason = !malformed && result.body() instanceof Bodies.Outcome it ? it.reason() : "";
     return save(
-        action.toBuilder().setOutcome(outcomeOf(result)).setReason(printable(reason)).build());
+        action.toBuilder()
+            .setOutcome(outcomeOf(result))
+            .setReason(Recordable.line(reason))
+            .build());
   }
 
   private static OperatorAction.Outcome outcomeOf(Answer result) {
@@ -141,10 +144,5 @@ public final class Gate {
     } catch (IllegalArgumentException e) {
       answer.complete(Answer.refusal(BAD_REQUEST, String.valueOf(e.getMessage())));
     }
-  }
-
-  private static String printable(String text) {
-    String line = text.replaceAll("\\s+", " ").replaceAll("\\p{C}", "?").strip();
-    return line.length() > MAX_RECORDED_CHARS ? line.substring(0, MAX_RECORDED_CHARS) + "…" : line;
   }
 }

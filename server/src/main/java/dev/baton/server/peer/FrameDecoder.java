@@ -3,6 +3,7 @@ package dev.baton.server.peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * Turns a connection's bytes into envelopes, or fires a {@link PeerException}.
  *
  * <p>A body that arrives in pieces is gathered in an array of its own size. Netty's length-field
- * decoder would copy a large one again each time its buffer grew.
+ * decoder would copy a large one again each time its buffer grew. As the length may be damaged, a
+ * very large array is made only as the bytes do arrive.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
+  private static final int TRUSTED_BYTES = 4 << 20;
+  private static final int GROWTH = 4;
+
   private final Frames frames;
   private int checksum;
   private byte @Nullable [] partial;
+  private int expected;
   private int gathered;
   private boolean failed;
 
@@ -50,7 +56,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
       in.readBytes(body, 0, length);
       out.add(frames.decode(body, length, checksum));
     } else {
-      partial = new byte[length];
+      partial = new byte[Math.min(length, TRUSTED_BYTES)];
+      expected = length;
       gathered = 0;
     }
   }
@@ -59,9 +66,11 @@ final class FrameDecoder extends ByteToMessageDecoder {
     int length = Math.min(in.readableBytes(), body.length - gathered);
     in.readBytes(body, gathered, length);
     gathered += length;
-    if (gathered == body.length) {
+    if (gathered == expected) {
       partial = null;
       out.add(frames.decode(body, body.length, checksum));
+    } else if (gathered == body.length) {
+      partial = Arrays.copyOf(body, Math.min(expected, GROWTH * gathered));
     }
   }
 }

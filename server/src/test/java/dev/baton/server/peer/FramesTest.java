@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
@@ -12,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -59,6 +61,34 @@ class FramesTest {
     channel.pipeline().fireChannelRead(stream);
 
     assertThat(channel.inboundMessages()).isEmpty();
+  }
+
+  @Property(tries = 200)
+  void aStreamOfNoiseDeliversNothingAndTakesLittleMemory(
+      @ForAll @IntRange(min = 1, max = Frames.MAX_BODY_BYTES) int length, @ForAll byte[] noise) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    channel
+        .pipeline()
+        .fireChannelRead(Unpooled.buffer().writeInt(length).writeInt(7).writeBytes(noise));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16 << 20);
+    assertThat(channel.inboundMessages()).isEmpty();
+  }
+
+  @Test
+  void aVeryLargeEnvelopeArrivesInPieces() {
+    Envelope sent = carrying(20 << 20);
+    ByteBuf stream = encode(List.of(sent, carrying(5)));
+    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+
+    while (stream.isReadable()) {
+      channel.writeInbound(stream.readBytes(Math.min(100_000, stream.readableBytes())));
+    }
+
+    assertThat(channel.inboundMessages()).containsExactly(sent, carrying(5));
   }
 
   @Test

@@ -1,0 +1,87 @@
+package dev.baton.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.OperatorAction;
+import dev.baton.core.proto.OperatorAction.Outcome;
+import dev.baton.core.proto.Status;
+import dev.baton.server.admin.HttpCall;
+import dev.baton.server.admin.Route;
+import dev.baton.server.net.Address;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who may change a realm, and what is recorded of it. */
+class GateTest {
+  @AutoClose private final FakeAdminNode node = new FakeAdminNode();
+
+  static Stream<Route> changes() {
+    return Arrays.stream(Route.values()).filter(route -> route.method.equals("POST"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  void aViewerChangesNothing(Route route) throws IOException {
+    assertThat(send(route, FakeAdminNode.VIEWERS_SECRET, "{}")).isEqualTo(403);
+    assertThat(node.asked).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  void everyChangeIsRecordedWithItsOperator(Route route) throws IOException {
+    send(route, Loopback.SECRET, "{}");
+
+    assertThat(node.audit.saved.getLast())
+        .extracting(
+            OperatorAction::getOperator, OperatorAction::getHost, OperatorAction::getRequest)
+        .containsExactly("alice", "127.0.0.1", route.path);
+  }
+
+  @Test
+  void readingIsNotRecorded() throws IOException {
+    assertThat(send(Route.STATUS, FakeAdminNode.VIEWERS_SECRET, "")).isEqualTo(200);
+    assertThat(send(Route.AUDIT, FakeAdminNode.VIEWERS_SECRET, "")).isEqualTo(200);
+    assertThat(node.audit.saved).isEmpty();
+  }
+
+  @Test
+  void theRequestIsRecordedFirstAndItsOutcomeAfterwards() throws IOException {
+    node.reply = Replies.refused("there is no move");
+
+    assertThat(send(Route.PAUSE_MOVE, Loopback.SECRET, "")).isEqualTo(409);
+
+    assertThat(node.audit.saved)
+        .extracting(OperatorAction::getOutcome, OperatorAction::getReason)
+        .containsExactly(tuple(Outcome.UNKNOWN, ""), tuple(Outcome.DENIED, "there is no move"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"pasword\": \"hunter2\"}", "{\"password\": hunter2}", "\"hunter2\""})
+  void aPasswordIsNeverRecorded(String body) throws IOException {
+    send(Route.RETIRE, Loopback.SECRET, body);
+
+    assertThat(node.audit.saved).hasSize(2).asString().doesNotContain("hunter2");
+  }
+
+  @Test
+  void whatCannotBeRecordedIsNotDone() throws IOException {
+    node.audit.reply = Replies.of(Status.NO_LEADER);
+
+    assertThat(send(Route.PAUSE_MOVE, Loopback.SECRET, "")).isEqualTo(503);
+    assertThat(node.asked).isEmpty();
+  }
+
+  private int send(Route route, String secret, String body) throws IOException {
+    var address = Address.parse(Loopback.address(node.port));
+    return HttpCall.send(address, null, route, secret, body.getBytes(UTF_8), 30_000).code();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.baton.server.peer;
+
+import static dev.baton.server.security.TestFiles.issue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Envelope;
+import dev.baton.server.Loopback;
+import dev.baton.server.net.Encryption;
+import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.Secret;
+import dev.baton.server.security.Authority;
+import dev.baton.server.security.Certificates;
+import dev.baton.server.security.TestFiles;
+import dev.baton.server.security.Tls;
+import dev.baton.server.security.TlsFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Mutual TLS between nodes, all of which know the realm's secret. */
+class PeerTlsTest {
+  private static final String HERE = "127.0.0.1";
+
+  private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+  private final ProtocolLoop loop = new ProtocolLoop(fatal::add);
+  private final Secret secret = new Secret(Loopback.SECRET);
+  private final BlockingQueue<Envelope> received = new LinkedBlockingQueue<>();
+
+  @TempDir Path dir;
+  private Authority ours;
+
+  @BeforeEach
+  void createAuthority() throws Exception {
+    ours = Authority.create("ours");
+  }
+
+  @AfterEach
+  void nothingWasFatal() {
+    Loopback.stop(loop);
+    assertThat(fatal).isEmpty();
+  }
+
+  @Test
+  void envelopesOfAnySizeArrive() throws Exception {
+    String address = listen(tls(ours, HERE));
+    var network = new PeerNetwork(loop, secret, tls(ours, HERE), Optional.empty());
+    var envelopes = List.of(FramesTest.carrying(1), FramesTest.carrying(3_000_000));
+
+    loop.execute(() -> envelopes.forEach(envelope -> network.send(address, envelope)));
+
+    assertThat(List.of(Loopback.next(received), Loopback.next(received))).isEqualTo(envelopes);
+  }
+
+  @Test
+  void bothEndsNeedACertificateFromATrustedAuthority() throws Exception {
+    Authority theirs = Authority.create("theirs");
+
+    assertThat(connects(tls(ours, HERE), tls(ours, HERE))).isTrue();
+    assertThat(connects(tls(theirs, HERE), tls(ours, HERE))).isFalse();
+    assertThat(connects(tls(ours, HERE), tls(theirs, HERE))).isFalse();
+  }
+
+  @Test
+  void theListenerMustBeTheHostThatWasDialled() throws Exception {
+    assertThat(connects(tls(ours, HERE), tls(ours, "127.0.0.2"))).isFalse();
+  }
+
+  @Test
+  void neitherEndSettlesForPlaintext() throws Exception {
+    assertThat(connects(Encryption.NONE, tls(ours, HERE))).isFalse();
+    assertThat(connects(tls(ours, HERE), Encryption.NONE)).isFalse();
+  }
+
+  private boolean connects(Encryption dialling, Encryption listening) throws InterruptedException {
+    var dialer = new Dialer(loop, secret, dialling, Optional.empty());
+    return dialer.dial(listen(listening)).await().isSuccess();
+  }
+
+  private String listen(Encryption encryption) {
+    var listener = new PeerListener(loop, secret, encryption, received::add, _ -> {});
+    return Loopback.address(Loopback.portOf(listener.bind(Loopback.ANY_PORT)));
+  }
+
+  /** A node that trusts its own issuer, and ours. */
+  private Tls tls(Authority issuer, String host) throws Exception {
+    TlsFiles files = TestFiles.write(dir, issue(issuer, host), issuer);
+    Files.writeString(
+        files.authorities(), ours.identity().certificatePem(), StandardOpenOption.APPEND);
+    return new Tls(TlsFiles.Port.PEER, Certificates.watch(files));
+  }
+}

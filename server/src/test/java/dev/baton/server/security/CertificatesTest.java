@@ -1,0 +1,85 @@
+package dev.baton.server.security;
+
+import static dev.baton.server.security.TestFiles.issue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.server.security.Authority.Identity;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertificatesTest {
+  @TempDir Path dir;
+  private Authority authority;
+  private Identity first;
+  private TlsFiles files;
+
+  @BeforeEach
+  void writeFiles() throws Exception {
+    authority = Authority.create("ours");
+    first = issue(authority, "localhost");
+    files = TestFiles.write(dir, first, authority);
+  }
+
+  @Test
+  void aRenewalIsTakenUpOnlyOnceItIsWhole() throws Exception {
+    Watched<Certificates> watched = Certificates.watch(files);
+    Identity second = issue(authority, "localhost");
+
+    Files.writeString(files.certificate(), second.certificatePem().substring(0, 200));
+    assertThat(afterTwoLooks(watched).own()).isEqualTo(first.certificate());
+    Files.writeString(files.certificate(), second.certificatePem());
+    assertThat(afterTwoLooks(watched).own()).isEqualTo(first.certificate());
+    Files.delete(files.key());
+    assertThat(afterTwoLooks(watched).own()).isEqualTo(first.certificate());
+
+    Files.writeString(files.key(), second.keyPem());
+    watched.look();
+    assertThat(watched.get().own()).as("while it may still change").isEqualTo(first.certificate());
+    watched.look();
+    assertThat(watched.get().own()).isEqualTo(second.certificate());
+  }
+
+  @Test
+  void oneFileMayHoldEverythingAsAnEditorLeavesIt() throws Exception {
+    String all = "\uFEFFBag Attributes\n" + first.keyPem() + "\n" + first.certificatePem();
+    Path both = Files.writeString(dir.resolve("both.pem"), all.replace("\n", " \r\n  "));
+
+    var watched = Certificates.watch(new TlsFiles(both, both, files.authorities(), files.ports()));
+
+    assertThat(watched.get().own()).isEqualTo(first.certificate());
+  }
+
+  @Test
+  void whatCouldNeverWorkIsNamed() throws Exception {
+    TestFiles.write(dir, authority.issue("old", List.of("a"), Duration.ofHours(-1)), authority);
+    assertRefused("node.pem is valid only from");
+
+    TestFiles.write(dir, first, Authority.create("theirs"));
+    assertRefused("node.pem does not pass a check against " + files.authorities());
+
+    Files.writeString(files.key(), issue(authority, "localhost").keyPem());
+    assertRefused("node.key is not the key of the first certificate");
+
+    Files.writeString(files.key(), first.certificatePem());
+    assertRefused("node.key holds no PEM private key");
+
+    Files.writeString(files.certificate(), "");
+    assertRefused("node.pem holds no PEM certificate");
+  }
+
+  private void assertRefused(String message) {
+    assertThatThrownBy(() -> Certificates.watch(files)).hasMessageContaining(message);
+  }
+
+  private static Certificates afterTwoLooks(Watched<Certificates> watched) {
+    watched.look();
+    watched.look();
+    return watched.get();
+  }
+}
