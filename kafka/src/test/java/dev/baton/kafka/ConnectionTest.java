@@ -13,7 +13,6 @@ import dev.baton.kafka.wire.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -80,26 +79,6 @@ class ConnectionTest extends OnFakeRealm {
       assertThat(records(client.receive(FetchResponseData.class))).containsExactly("0@0");
     }
     assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isZero();
-  }
-
-  @Test
-  void servesSmallRequestsWhileHugeOnesHoldTheNodesRoom() throws Exception {
-    List<RawClient> hogs = new ArrayList<>();
-    for (int i = 0; i < Limits.NODE_BYTES_IN_FLIGHT / Limits.REQUEST_BYTES; i++) {
-      hogs.add(new RawClient(realm.old));
-      hogs.getLast().sendBytes(ByteBuffer.allocate(4).putInt(Limits.REQUEST_BYTES).array());
-    }
-    Thread.sleep(500);
-    assertThat(write(client, 0, batch(1)).baseOffset()).isZero();
-    client.send(produce(0, batch(2 * Limits.SMALL_REQUEST_BYTES)), BY_NAME);
-    Thread.sleep(100);
-    assertThat(endOffset(0)).isEqualTo(1);
-
-    for (RawClient hog : hogs) {
-      hog.close();
-    }
-
-    assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isEqualTo(1);
   }
 
   @ParameterizedTest

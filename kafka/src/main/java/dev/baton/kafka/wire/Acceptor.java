@@ -4,22 +4,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Sets up each accepted socket, and holds what all connections share. */
 public final class Acceptor extends ChannelInitializer<Channel> {
   /** The two directions between one client loop and the protocol loop. */
   record Lanes(Lane toProtocol, Lane toSocket) {}
-
-  private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
 
   private final Map<ApiKeys, Api> apis;
   private final Clients clients;
@@ -27,8 +23,9 @@ public final class Acceptor extends ChannelInitializer<Channel> {
   private final ChannelGroup sockets;
   private final Consumer<Channel> encrypt;
   private final Map<EventLoop, Lanes> lanes = new ConcurrentHashMap<>();
-  private final AtomicLong nodeBytesInFlight = new AtomicLong();
-  private volatile boolean full;
+  private final NodeRoom room = new NodeRoom();
+  private final Headcount headcount = new Headcount();
+  private final RefusalLog log = new RefusalLog(Acceptor.class);
 
   public Acceptor(
       Map<ApiKeys, Api> apis,
@@ -45,21 +42,21 @@ public final class Acceptor extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel socket) {
-    boolean wasFull = full;
-    full = sockets.size() >= Limits.CONNECTIONS;
-    if (full || !(socket.remoteAddress() instanceof InetSocketAddress remote)) {
-      if (full && !wasFull) {
-        LOG.warn("Refusing new clients: this node has its limit of {}", Limits.CONNECTIONS);
-      }
+    if (!(socket.remoteAddress() instanceof InetSocketAddress remote)) {
       var _ = socket.close();
       return;
     }
+    InetAddress address = remote.getAddress();
+    if (!headcount.enter(address)) {
+      log.warn("Refusing a client on " + address.getHostAddress() + ": too many connections");
+      var _ = socket.close();
+      return;
+    }
+    var _ = socket.closeFuture().addListener(_ -> headcount.leave(address));
     sockets.add(socket);
     encrypt.accept(socket);
     Lanes pair = lanes.computeIfAbsent(socket.eventLoop(), this::lanesOf);
-    String host = remote.getAddress().getHostAddress();
-    var allowance = new Allowance(nodeBytesInFlight);
-    socket.pipeline().addLast(new Connection(socket, host, apis, allowance, clients, pair));
+    socket.pipeline().addLast(new Connection(socket, address, apis, room, clients, pair));
   }
 
   private Lanes lanesOf(EventLoop clientLoop) {

@@ -8,12 +8,18 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * the moment that its size is read until its answer is written.
  */
 final class Allowance {
+  /** Ordinary requests have fewer, and never cause a rest. */
+  private static final int FREE_FIELDS = 100;
+
+  private final NodeRoom room;
   private final AtomicLong nodeBytes;
+  private double owedRestMs;
   private int requests;
   private long bytes;
 
-  Allowance(AtomicLong nodeBytes) {
-    this.nodeBytes = nodeBytes;
+  Allowance(NodeRoom room) {
+    this.room = room;
+    this.nodeBytes = room.requestBytes;
   }
 
   boolean isConnectionFull() {
@@ -22,10 +28,14 @@ final class Allowance {
   }
 
   /** False while the node as a whole has no room for the request. */
-  boolean reserve(int requestBytes) {
+  boolean reserve(int requestBytes, short apiKey) {
+    if (apiKey == ApiKeys.FETCH.id && room.isFullOfAnswers()) {
+      return false;
+    }
     boolean exempt = requests == 0 && requestBytes <= Limits.SMALL_REQUEST_BYTES;
     if (nodeBytes.addAndGet(requestBytes) > Limits.NODE_BYTES_IN_FLIGHT && !exempt) {
       nodeBytes.addAndGet(-requestBytes);
+      room.requestsDelayed.incrementAndGet();
       return false;
     }
     requests++;
@@ -43,6 +53,22 @@ final class Allowance {
     nodeBytes.addAndGet(-requestBytes);
     requests--;
     bytes -= requestBytes;
+  }
+
+  /**
+   * How long the connection must rest after a request that was far more work than its size shows.
+   * Otherwise a few kilobytes of them, pipelined, would keep a loop from all its other clients.
+   */
+  int restMsAfter(int requestBytes, int fields, long expandedBytes) {
+    long excessBytes = expandedBytes - (long) Limits.FREE_EXPANSION * requestBytes;
+    if (fields <= FREE_FIELDS && excessBytes <= 0) {
+      return 0;
+    }
+    owedRestMs += (double) fields / Limits.FIELDS_PER_REST_MS;
+    owedRestMs += (double) Math.max(excessBytes, 0) / Limits.EXPANDED_BYTES_PER_REST_MS;
+    int restMs = (int) owedRestMs;
+    owedRestMs -= restMs;
+    return restMs;
   }
 
   void expectAnswer(ApiKeys api) {

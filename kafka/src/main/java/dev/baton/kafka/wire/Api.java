@@ -1,7 +1,9 @@
 package dev.baton.kafka.wire;
 
 import java.util.function.BiConsumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 
 /** One kind of request: the versions that Baton speaks, and what serves it. */
 public record Api(short minVersion, short maxVersion, Handler<ApiMessage> handler) {
@@ -12,6 +14,17 @@ public record Api(short minVersion, short maxVersion, Handler<ApiMessage> handle
      * request are views of the socket's buffer, and die when this call returns.
      */
     Runnable prepare(Exchange exchange, R request);
+  }
+
+  /** Gives {@code NONE}, or the error for a topic that a request names by name or by id. */
+  public interface TopicCheck {
+    Errors of(String name, Uuid id);
+  }
+
+  /** A step that was prepared before its request could be authorized. */
+  public interface TopicStep extends Runnable {
+    /** Leaves out each topic that fails the check, and answers for it with the check's error. */
+    void refuseTopics(TopicCheck check);
   }
 
   /** For a request that is served wholly on the protocol loop. */

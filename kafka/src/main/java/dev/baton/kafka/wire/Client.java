@@ -1,6 +1,7 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.groups.GroupApi;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,11 @@ public final class Client {
     void close();
   }
 
+  /** Whom a connection has proved to be. */
+  public interface Login {
+    String user();
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Client.class);
 
   private final Clients clients;
@@ -30,6 +36,7 @@ public final class Client {
   private final Lane toSocket;
   private final Lane fromSocket;
   private final Runnable writeAnswers;
+  private final InetAddress address;
   private final String host;
   private final long id = ThreadLocalRandom.current().nextLong();
   private final double pace = ThreadLocalRandom.current().nextDouble();
@@ -40,17 +47,47 @@ public final class Client {
   private long requestsSeen;
   private int requestsInFlight;
   private boolean closed;
+  private boolean barred;
+  private @Nullable Login login;
+
+  /** Read on the client's loop, which starts no request while a change of it is under way. */
+  private volatile Phase phase;
+
   private @Nullable List<Exchange> held;
   private @Nullable Resident resident;
   private @Nullable RequestHeader lastRequest;
 
-  Client(Clients clients, Connection connection, Lane toSocket, Lane fromSocket, String host) {
+  Client(
+      Clients clients, Connection connection, Lane toSocket, Lane fromSocket, InetAddress address) {
     this.clients = clients;
     this.connection = connection;
     this.toSocket = toSocket;
     this.fromSocket = fromSocket;
     this.writeAnswers = connection::writeAnswers;
-    this.host = host;
+    this.address = address;
+    this.host = address.getHostAddress();
+    this.phase = clients.firstPhase();
+  }
+
+  public InetAddress address() {
+    return address;
+  }
+
+  public Phase phase() {
+    return phase;
+  }
+
+  public void setPhase(Phase phase) {
+    this.phase = phase;
+  }
+
+  public @Nullable Login login() {
+    return login;
+  }
+
+  public void loggedIn(Login login) {
+    this.login = login;
+    phase = Phase.OPEN;
   }
 
   public GroupApi.Client identity(boolean spared) {
@@ -63,7 +100,9 @@ public final class Client {
       return "a client on " + host;
     }
     String name = Objects.requireNonNullElse(lastRequest.clientId(), "").replaceAll("[^ -~]", "?");
-    return "\"%.100s\" on %s (last request: %s)".formatted(name, host, lastRequest.apiKey().name);
+    String user = login == null ? "" : " as " + login.user();
+    return "\"%.100s\" on %s%s (last request: %s)"
+        .formatted(name, host, user, lastRequest.apiKey().name);
   }
 
   public Usage usage() {
@@ -109,6 +148,16 @@ public final class Client {
 
   public void closeNow() {
     toSocket.add(connection::closeNow);
+  }
+
+  /** Closes the connection. From this instant none of its requests starts, and none is answered. */
+  public void bar() {
+    barred = true;
+    closeNow();
+  }
+
+  public boolean isBarred() {
+    return barred;
   }
 
   void opened(long wallClockMs) {
@@ -171,6 +220,10 @@ public final class Client {
   private void start(Exchange exchange) {
     if (held != null) {
       held.add(exchange);
+      return;
+    }
+    if (barred) {
+      exchange.finish();
       return;
     }
     try {

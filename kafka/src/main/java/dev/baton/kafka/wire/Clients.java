@@ -14,8 +14,15 @@ public final class Clients {
   private final Scheduler scheduler;
   private final CatalogChecks catalogChecks;
   private final Set<Client> connected = new LinkedHashSet<>();
+  private final Phase firstPhase;
+  private final RefusalLog log = new RefusalLog(Clients.class);
 
   public Clients(Broker broker) {
+    this(broker, Phase.OPEN);
+  }
+
+  public Clients(Broker broker, Phase firstPhase) {
+    this.firstPhase = firstPhase;
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.catalogChecks = new CatalogChecks(broker);
@@ -31,6 +38,20 @@ public final class Clients {
     if (broker.isCutOff()) {
       client.closeNow();
     }
+    barIfUnprotected(client);
+  }
+
+  /** A cluster that was set up without SASL must not lay open the data that moves to it. */
+  public void barIfUnprotected(Client client) {
+    if (firstPhase == Phase.OPEN && !broker.catalog().access().users().isEmpty()) {
+      log.warn("Closing " + client.describe() + ": the realm has users, so set kafka.sasl here");
+      client.bar();
+    }
+  }
+
+  /** Any loop may ask. */
+  Phase firstPhase() {
+    return firstPhase;
   }
 
   void remove(Client client) {
@@ -42,7 +63,8 @@ public final class Clients {
     return scheduler.nowMs();
   }
 
-  void confirmCatalog(Consumer<Boolean> done) {
+  /** Brings the catalog up to date by a quorum read that begins after this call. */
+  public void confirmCatalog(Consumer<Boolean> done) {
     catalogChecks.confirm(done);
   }
 }

@@ -10,16 +10,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A client's socket, on its client loop. Requests start as they arrive and are answered in that
@@ -44,16 +41,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     GONE
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final RefusalLog LOG = new RefusalLog(Connection.class);
   private static final int NODE_FULL_RETRY_MS = 5;
 
   /** Closing at once with bytes unread would reset the socket, and could destroy last answers. */
   private static final int LINGER_MS = 2_000;
 
   private final Channel socket;
-  private final String host;
   private final Map<ApiKeys, Api> apis;
   private final Allowance allowance;
+  private final Stragglers stragglers;
   private final Clients clients;
   private final Lane toProtocol;
   private final Client client;
@@ -62,26 +59,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private ByteBuf unread = Unpooled.EMPTY_BUFFER;
   private long requestsStarted;
   private boolean awaitingNodeRoom;
+  private boolean resting;
 
   /** The size of the first request in {@code unread}, once the allowance has granted it. */
   private int reservedBytes;
 
-  private @Nullable Future<?> arrivalDeadline;
-
   Connection(
       Channel socket,
-      String host,
+      InetAddress address,
       Map<ApiKeys, Api> apis,
-      Allowance allowance,
+      NodeRoom room,
       Clients clients,
       Acceptor.Lanes lanes) {
     this.socket = socket;
-    this.host = host;
     this.apis = apis;
-    this.allowance = allowance;
+    this.allowance = new Allowance(room);
+    this.stragglers = new Stragglers(socket, room, this::drop);
     this.clients = clients;
     this.toProtocol = lanes.toProtocol();
-    this.client = new Client(clients, this, lanes.toSocket(), toProtocol, host);
+    this.client = new Client(clients, this, lanes.toSocket(), toProtocol, address);
   }
 
   @Override
@@ -99,12 +95,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (socket.isWritable()) {
+      stragglers.countUnsent();
       socket.eventLoop().execute(this::startRequests);
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    stragglers.countUnsent();
     if (state != State.GONE) {
       state = State.MUTE;
       startRequests();
@@ -132,6 +130,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       write(exchange);
     }
     socket.flush();
+    stragglers.countUnsent();
     if (state == State.FINISHING && inFlight.isEmpty()) {
       shutOutput();
     }
@@ -170,18 +169,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void startRequests() {
     boolean wantsBytes = true;
-    while (state != State.GONE && unread.readableBytes() >= Frames.PREFIX_BYTES) {
+    while (state != State.GONE && unread.readableBytes() >= Frames.HEAD_BYTES) {
       int size = unread.getInt(unread.readerIndex());
-      if (size <= 0 || size > Limits.REQUEST_BYTES) {
-        drop("a request of " + size + " bytes, where the limit is " + Limits.REQUEST_BYTES);
+      Phase phase = client.phase();
+      if (resting || (phase != Phase.OPEN && !inFlight.isEmpty())) {
+        wantsBytes = false;
+        break;
+      } else if (size <= 0 || size > phase.requestBytes()) {
+        drop("a request of " + size + " bytes, where the limit is " + phase.requestBytes());
       } else if (state == State.FINISHING || (reservedBytes == 0 && !reserve(size))) {
         wantsBytes = false;
         break;
       } else if (unread.readableBytes() < Frames.PREFIX_BYTES + size) {
-        awaitRest();
+        awaitRemainder();
         break;
       } else {
-        startRequest();
+        startRequest(phase);
       }
     }
     if (unread.isReadable() && state != State.GONE) {
@@ -201,7 +204,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (allowance.isConnectionFull() || (state == State.OPEN && !socket.isWritable())) {
       return false;
     }
-    if (allowance.reserve(size)) {
+    if (allowance.reserve(size, unread.getShort(unread.readerIndex() + Frames.PREFIX_BYTES))) {
       reservedBytes = size;
       return true;
     }
@@ -217,37 +220,47 @@ final class Connection extends ChannelInboundHandlerAdapter {
     startRequests();
   }
 
-  private void awaitRest() {
-    if (arrivalDeadline == null) {
-      Runnable giveUp = () -> drop("a request took over " + Limits.REQUEST_ARRIVAL_MS + " ms");
-      arrivalDeadline =
-          socket.eventLoop().schedule(giveUp, Limits.REQUEST_ARRIVAL_MS, MILLISECONDS);
+  private void awaitRemainder() {
+    if (!stragglers.isWatchingArrival()) {
+      stragglers.watchArrival(
+          reservedBytes, () -> Frames.PREFIX_BYTES + reservedBytes - unread.readableBytes());
     }
   }
 
+  private void rest(int restMs) {
+    resting = true;
+    Runnable resume =
+        () -> {
+          resting = false;
+          startRequests();
+        };
+    socket.eventLoop().schedule(resume, restMs, MILLISECONDS);
+  }
+
   private int takeReservation() {
-    if (arrivalDeadline != null) {
-      arrivalDeadline.cancel(false);
-      arrivalDeadline = null;
-    }
+    stragglers.endArrival();
     int size = reservedBytes;
     reservedBytes = 0;
     return size;
   }
 
-  private void startRequest() {
+  private void startRequest(Phase phase) {
     int size = takeReservation();
     var frame = unread.nioBuffer(unread.readerIndex() + Frames.PREFIX_BYTES, size);
     unread.skipBytes(Frames.PREFIX_BYTES + size);
     Exchange exchange;
     try {
-      Frames.Parsed request = Frames.parse(frame, apis);
+      Frames.Parsed request = Frames.parse(frame, apis, phase);
       if (state == State.MUTE && request.wantsAnswer()) {
         allowance.release(size);
         return;
       }
       exchange = new Exchange(client, request.header(), size);
       exchange.work = request.api().handler().prepare(exchange, request.body());
+      int restMs = allowance.restMsAfter(size, request.fields(), exchange.expandedBytes);
+      if (restMs > 0) {
+        rest(restMs);
+      }
     } catch (RuntimeException malformed) {
       allowance.release(size);
       drop(malformed.toString());
@@ -284,7 +297,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void drop(String cause) {
-    LOG.warn("Closing a client on {}: {}", host, cause.replaceAll("\\p{Cntrl}", "?"));
+    LOG.warn("Closing a client on " + client.address().getHostAddress() + ": " + cause);
     closeNow();
   }
 }

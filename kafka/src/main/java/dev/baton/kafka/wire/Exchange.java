@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A request on its way to an answer. Only the getters may be used off the protocol loop. */
 public final class Exchange {
+  /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
+  public interface Censor {
+    boolean passes(ApiMessage response);
+  }
+
   private enum CatalogCheck {
     NOT_ASKED,
     CONFIRMED,
@@ -18,8 +23,10 @@ public final class Exchange {
   private final Client client;
   private final RequestHeader header;
   int requestBytes;
+  long expandedBytes;
   Runnable work = () -> {};
   private CatalogCheck catalogCheck = CatalogCheck.NOT_ASKED;
+  private @Nullable Censor censor;
   private @Nullable ApiMessage response;
 
   /** Publishes the response to the client's loop. */
@@ -48,9 +55,20 @@ public final class Exchange {
     requestBytes += bytes;
   }
 
+  /** Says what the request's records came to, decompressed. Only while it is prepared. */
+  public void setExpandedBytes(long bytes) {
+    expandedBytes = bytes;
+  }
+
+  public void setCensor(Censor censor) {
+    this.censor = censor;
+  }
+
   /** The response is encoded on the client's loop, so nothing in it may change afterwards. */
   public void answer(ApiMessage response) {
-    this.response = response;
+    if (!client.isBarred() && (censor == null || censor.passes(response))) {
+      this.response = response;
+    }
     finish();
   }
 

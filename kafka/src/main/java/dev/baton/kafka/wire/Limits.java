@@ -1,9 +1,30 @@
 package dev.baton.kafka.wire;
 
-/** What clients may cost a node. docs/kafka-compatibility.md says what happens at each limit. */
+/** What clients may cost a node. docs/limits.md says what happens at each limit. */
 public final class Limits {
   public static final int CONNECTIONS = 16_000;
+
+  /**
+   * The last connections go only to addresses with fewer than {@link #CROWDED_ADDRESS_CONNECTIONS}.
+   */
+  public static final int RESERVED_CONNECTIONS = 2_000;
+
+  public static final int CROWDED_ADDRESS_CONNECTIONS = 200;
+
+  public static final int LOGIN_MS = 10_000;
+  public static final int LOGIN_REQUEST_BYTES = 4 << 10;
+  public static final int LOGIN_TOKEN_BYTES = 1 << 10;
+
   public static final int REQUEST_BYTES = 32 << 20;
+  public static final int REQUEST_FIELDS = 500_000;
+
+  /** A connection rests for 1 ms after each so many fields, in requests that have many. */
+  public static final int FIELDS_PER_REST_MS = 2_500;
+
+  /** And after each so many bytes by which its records expand beyond {@link #FREE_EXPANSION}. */
+  public static final int EXPANDED_BYTES_PER_REST_MS = 128 << 10;
+
+  public static final int FREE_EXPANSION = 16;
 
   /** What the record batches of one request may expand to. */
   public static final int DECOMPRESSED_BYTES = 128 << 20;
@@ -14,6 +35,12 @@ public final class Limits {
   public static final int CONNECTION_REQUESTS_IN_FLIGHT = 256;
   public static final int CONNECTION_BYTES_IN_FLIGHT = 32 << 20;
   public static final int NODE_BYTES_IN_FLIGHT = 128 << 20;
+
+  /** Answers that clients have yet to read. Past it, fetches wait. */
+  public static final int NODE_UNSENT_BYTES = 256 << 20;
+
+  /** While others wait for its room, a transfer must be on course to end within this time. */
+  public static final int CROWDED_TRANSFER_MS = 5_000;
 
   /** A lone request up to this size ignores the node's limit, so big ones cannot starve it. */
   public static final int SMALL_REQUEST_BYTES = 16 << 10;

@@ -1,0 +1,199 @@
+package dev.baton.kafka.access;
+
+import static dev.baton.core.proto.Acl.Operation.ALTER;
+import static dev.baton.core.proto.Acl.Operation.ALTER_CONFIGS;
+import static dev.baton.core.proto.Acl.Operation.CREATE;
+import static dev.baton.core.proto.Acl.Operation.DELETE;
+import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
+import static dev.baton.core.proto.Acl.Operation.DESCRIBE_CONFIGS;
+import static dev.baton.core.proto.Acl.Resource.CLUSTER;
+import static dev.baton.core.proto.Acl.Resource.TOPIC;
+
+import dev.baton.core.proto.Acl;
+import java.util.List;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The rules for administering topics and the cluster. */
+final class AdminRules {
+  private AdminRules() {}
+
+  static int clusterOperations(Screening s) {
+    return mayOnCluster(s, DESCRIBE) ? s.operations(CLUSTER, Screening.CLUSTER_NAME) : 0;
+  }
+
+  static void describeCluster(Screening s, DescribeClusterRequestData request) {
+    if (request.includeClusterAuthorizedOperations()) {
+      s.amend(
+          DescribeClusterResponseData.class,
+          response -> response.setClusterAuthorizedOperations(clusterOperations(s)));
+    }
+  }
+
+  static void createTopics(Screening s, CreateTopicsRequestData request) {
+    s.amend(
+        CreateTopicsResponseData.class,
+        response -> response.topics().forEach(result -> hideConfigs(s, result)));
+    s.strip(
+        request.topics(),
+        topic -> mayOnCluster(s, CREATE) ? s.cluster(CREATE) : s.topic(CREATE, topic.name()),
+        CreateTopicsResponseData.class,
+        (response, topic, code) ->
+            response
+                .topics()
+                .add(
+                    new CreatableTopicResult()
+                        .setName(topic.name())
+                        .setErrorCode(code)
+                        .setErrorMessage(messageOf(code))));
+  }
+
+  private static void hideConfigs(Screening s, CreatableTopicResult result) {
+    if (result.errorCode() == Errors.NONE.code()
+        && !s.may(DESCRIBE_CONFIGS, TOPIC, result.name())) {
+      result
+          .setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code())
+          .setNumPartitions(-1)
+          .setReplicationFactor((short) -1)
+          .setConfigs(List.of());
+    }
+  }
+
+  static void createPartitions(Screening s, CreatePartitionsRequestData request) {
+    s.strip(
+        request.topics(),
+        topic -> s.topic(ALTER, topic.name()),
+        CreatePartitionsResponseData.class,
+        (response, topic, code) ->
+            response
+                .results()
+                .add(new CreatePartitionsTopicResult().setName(topic.name()).setErrorCode(code)));
+  }
+
+  static void deleteTopics(Screening s, DeleteTopicsRequestData request) {
+    if (mayOnCluster(s, DELETE)) {
+      s.require(s.cluster(DELETE));
+      return;
+    }
+    s.strip(
+        request.topicNames(),
+        name -> s.topic(DELETE, name),
+        DeleteTopicsResponseData.class,
+        (response, name, code) ->
+            response.responses().add(new DeletableTopicResult().setName(name).setErrorCode(code)));
+    s.strip(
+        request.topics(),
+        topic -> s.topic(DELETE, topic.name(), topic.topicId(), Errors.REQUEST_TIMED_OUT),
+        DeleteTopicsResponseData.class,
+        (response, topic, code) ->
+            response
+                .responses()
+                .add(
+                    new DeletableTopicResult()
+                        .setName(topic.name())
+                        .setTopicId(topic.topicId())
+                        .setErrorCode(code)));
+  }
+
+  static void deleteRecords(Screening s, DeleteRecordsRequestData request) {
+    s.strip(
+        request.topics(),
+        topic -> s.topic(DELETE, topic.name()),
+        DeleteRecordsResponseData.class,
+        (response, topic, code) -> {
+          var refusal = new DeleteRecordsTopicResult().setName(topic.name());
+          for (var asked : topic.partitions()) {
+            refusal
+                .partitions()
+                .add(
+                    new DeleteRecordsPartitionResult()
+                        .setPartitionIndex(asked.partitionIndex())
+                        .setLowWatermark(-1)
+                        .setErrorCode(code));
+          }
+          response.topics().add(refusal);
+        });
+  }
+
+  static void describeConfigs(Screening s, DescribeConfigsRequestData request) {
+    s.strip(
+        request.resources(),
+        asked -> onConfigs(s, DESCRIBE_CONFIGS, asked.resourceType(), asked.resourceName()),
+        DescribeConfigsResponseData.class,
+        (response, asked, code) ->
+            response
+                .results()
+                .add(
+                    new DescribeConfigsResult()
+                        .setResourceType(asked.resourceType())
+                        .setResourceName(asked.resourceName())
+                        .setErrorCode(code)
+                        .setErrorMessage(messageOf(code))));
+  }
+
+  static void alterConfigs(Screening s, IncrementalAlterConfigsRequestData request) {
+    s.strip(
+        request.resources(),
+        asked -> onConfigs(s, ALTER_CONFIGS, asked.resourceType(), asked.resourceName()),
+        IncrementalAlterConfigsResponseData.class,
+        (response, asked, code) ->
+            response
+                .responses()
+                .add(
+                    new AlterConfigsResourceResponse()
+                        .setResourceType(asked.resourceType())
+                        .setResourceName(asked.resourceName())
+                        .setErrorCode(code)
+                        .setErrorMessage(messageOf(code))));
+  }
+
+  /** Kafka's own refusal cannot be built for a request that asks for all users. */
+  static void describeUsers(Screening s, DescribeUserScramCredentialsRequestData request) {
+    Errors verdict = s.cluster(DESCRIBE);
+    if (verdict != Errors.NONE) {
+      s.answer(
+          new DescribeUserScramCredentialsResponseData()
+              .setErrorCode(verdict.code())
+              .setErrorMessage(verdict.message()));
+    }
+  }
+
+  private static Errors onConfigs(Screening s, Acl.Operation operation, byte type, String name) {
+    return switch (ConfigResource.Type.forId(type)) {
+      case TOPIC -> s.topic(operation, name);
+      case GROUP -> s.group(operation, name);
+      default -> s.cluster(operation);
+    };
+  }
+
+  private static boolean mayOnCluster(Screening s, Acl.Operation operation) {
+    return s.may(operation, CLUSTER, Screening.CLUSTER_NAME);
+  }
+
+  private static String messageOf(short code) {
+    return Errors.forCode(code).message();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.baton.kafka.access;
+
+import static dev.baton.core.proto.Acl.Operation.CLUSTER_ACTION;
+import static dev.baton.core.proto.Acl.Operation.DELETE;
+import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
+import static dev.baton.core.proto.Acl.Operation.READ;
+import static dev.baton.core.proto.Acl.Resource.CLUSTER;
+import static dev.baton.core.proto.Acl.Resource.GROUP;
+import static dev.baton.core.proto.Acl.Resource.TOPIC;
+import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
+
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+
+/** The rules for finding, joining, describing and deleting groups. */
+final class GroupRules {
+  private GroupRules() {}
+
+  static void findCoordinator(Screening s, FindCoordinatorRequestData request) {
+    if (s.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+      s.require(mayFind(s, request.keyType(), request.key()));
+      return;
+    }
+    s.strip(
+        request.coordinatorKeys(),
+        key -> mayFind(s, request.keyType(), key),
+        FindCoordinatorResponseData.class,
+        (response, key, code) ->
+            response
+                .coordinators()
+                .add(new Coordinator().setKey(key).setErrorCode(code).setNodeId(-1).setPort(-1)));
+  }
+
+  private static Errors mayFind(Screening s, byte keyType, String key) {
+    if (keyType == CoordinatorType.GROUP.id()) {
+      return s.group(DESCRIBE, key);
+    }
+    return keyType == CoordinatorType.TRANSACTION.id()
+        ? s.check(DESCRIBE, TRANSACTIONAL_ID, key)
+        : s.cluster(CLUSTER_ACTION);
+  }
+
+  /** The topics that a regular expression finds are screened by the coordinator that runs it. */
+  static void heartbeat(Screening s, ConsumerGroupHeartbeatRequestData request) {
+    if (s.require(s.group(READ, request.groupId())) && request.subscribedTopicNames() != null) {
+      request.subscribedTopicNames().stream()
+          .map(topic -> s.topic(DESCRIBE, topic))
+          .filter(verdict -> verdict != Errors.NONE)
+          .findFirst()
+          .ifPresent(s::require);
+    }
+  }
+
+  static void describeGroups(Screening s, DescribeGroupsRequestData request) {
+    s.strip(
+        request.groups(),
+        group -> s.group(DESCRIBE, group),
+        DescribeGroupsResponseData.class,
+        (response, group, code) ->
+            response
+                .groups()
+                .add(
+                    new DescribeGroupsResponseData.DescribedGroup()
+                        .setGroupId(group)
+                        .setErrorCode(code)));
+    if (request.includeAuthorizedOperations()) {
+      s.amend(
+          DescribeGroupsResponseData.class,
+          response ->
+              response.groups().stream()
+                  .filter(group -> group.errorCode() == Errors.NONE.code())
+                  .forEach(g -> g.setAuthorizedOperations(s.operations(GROUP, g.groupId()))));
+    }
+  }
+
+  static void describeConsumerGroups(Screening s, ConsumerGroupDescribeRequestData request) {
+    s.strip(
+        request.groupIds(),
+        group -> s.group(DESCRIBE, group),
+        ConsumerGroupDescribeResponseData.class,
+        (response, group, code) -> response.groups().add(refusal(group, code)));
+    s.amend(
+        ConsumerGroupDescribeResponseData.class,
+        response ->
+            response
+                .groups()
+                .replaceAll(group -> shown(s, group, request.includeAuthorizedOperations())));
+  }
+
+  private static ConsumerGroupDescribeResponseData.DescribedGroup shown(
+      Screening s, ConsumerGroupDescribeResponseData.DescribedGroup group, boolean operations) {
+    boolean namesHiddenTopic =
+        group.members().stream()
+            .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
+            .flatMap(assignment -> assignment.topicPartitions().stream())
+            .anyMatch(topic -> !s.may(DESCRIBE, TOPIC, topic.topicName()));
+    if (namesHiddenTopic) {
+      return refusal(group.groupId(), Errors.TOPIC_AUTHORIZATION_FAILED.code());
+    }
+    return operations && group.errorCode() == Errors.NONE.code()
+        ? group.setAuthorizedOperations(s.operations(GROUP, group.groupId()))
+        : group;
+  }
+
+  private static ConsumerGroupDescribeResponseData.DescribedGroup refusal(String id, short code) {
+    return new ConsumerGroupDescribeResponseData.DescribedGroup().setGroupId(id).setErrorCode(code);
+  }
+
+  static void listGroups(Screening s, ListGroupsRequestData request) {
+    s.amend(
+        ListGroupsResponseData.class,
+        response -> {
+          if (!s.may(DESCRIBE, CLUSTER, Screening.CLUSTER_NAME)) {
+            response.groups().removeIf(group -> !s.may(DESCRIBE, GROUP, group.groupId()));
+          }
+        });
+  }
+
+  static void deleteGroups(Screening s, DeleteGroupsRequestData request) {
+    s.strip(
+        request.groupsNames(),
+        group -> s.group(DELETE, group),
+        DeleteGroupsResponseData.class,
+        (response, group, code) ->
+            response
+                .results()
+                .add(new DeletableGroupResult().setGroupId(group).setErrorCode(code)));
+  }
+}

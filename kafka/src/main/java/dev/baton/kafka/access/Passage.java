@@ -1,0 +1,64 @@
+package dev.baton.kafka.access;
+
+import dev.baton.kafka.wire.Exchange;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/** One request's way through the {@link Gate}: in to its handler, and out with its answer. */
+final class Passage implements Runnable, Exchange.Censor {
+  private final Gate gate;
+  private final Rules.Rule rule;
+  private final Exchange exchange;
+  private final ApiMessage request;
+  private final Runnable handler;
+
+  /** Set once the request has been cut down, since a handler that awaits the catalog runs again. */
+  private @Nullable Screening screening;
+
+  Passage(Gate gate, Rules.Rule rule, Exchange exchange, ApiMessage request, Runnable handler) {
+    this.gate = gate;
+    this.rule = rule;
+    this.exchange = exchange;
+    this.request = request;
+    this.handler = handler;
+  }
+
+  @Override
+  public void run() {
+    Session session = gate.check(exchange.client());
+    if (session == null) {
+      exchange.finish();
+    } else if (screening != null || screen(session)) {
+      handler.run();
+    }
+  }
+
+  /** Whether anything is left for the handler to do now. */
+  private boolean screen(Session session) {
+    var found = new Screening(session, gate.directory(), exchange, request, handler);
+    rule.screen(found, request);
+    // Clients give up on a refusal, so it must not come from missing an ACL that was just added.
+    if (found.refusesAnything() && exchange.awaitCatalog()) {
+      return false;
+    }
+    if (found.denial() != null) {
+      gate.log().warn("Denied " + found.denial() + " to " + exchange.client().describe());
+    }
+    screening = found;
+    exchange.setCensor(this);
+    ApiMessage answer = found.carryOut();
+    if (answer != null) {
+      exchange.answer(answer);
+    }
+    return answer == null;
+  }
+
+  @Override
+  public boolean passes(ApiMessage response) {
+    if (screening == null || gate.check(exchange.client()) == null) {
+      return false;
+    }
+    screening.amend(response);
+    return true;
+  }
+}

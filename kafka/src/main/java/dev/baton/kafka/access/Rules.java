@@ -1,0 +1,115 @@
+package dev.baton.kafka.access;
+
+import static dev.baton.core.proto.Acl.Operation.ALTER;
+import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
+import static dev.baton.core.proto.Acl.Operation.DESCRIBE_CONFIGS;
+import static dev.baton.core.proto.Acl.Operation.READ;
+
+import dev.baton.core.proto.Acl;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The rights that each API needs, which are those that it needs in Kafka. */
+public final class Rules {
+  interface Rule {
+    void screen(Screening screening, ApiMessage request);
+  }
+
+  /** So an API that is added without a rule is closed, not open. */
+  private static final Rule SUPER_USERS_ONLY =
+      (s, _) ->
+          s.require(s.session().useSuperUser() ? Errors.NONE : Errors.CLUSTER_AUTHORIZATION_FAILED);
+
+  private static final Map<ApiKeys, Rule> RULES = new EnumMap<>(ApiKeys.class);
+
+  static {
+    add(new ProduceRequestData(), DataRules::produce);
+    add(new InitProducerIdRequestData(), DataRules::initProducerId);
+    add(new FetchRequestData(), DataRules::fetch);
+    add(new ListOffsetsRequestData(), DataRules::listOffsets);
+    add(new MetadataRequestData(), DataRules::metadata);
+
+    add(new DescribeClusterRequestData(), AdminRules::describeCluster);
+    add(new CreateTopicsRequestData(), AdminRules::createTopics);
+    add(new CreatePartitionsRequestData(), AdminRules::createPartitions);
+    add(new DeleteTopicsRequestData(), AdminRules::deleteTopics);
+    add(new DeleteRecordsRequestData(), AdminRules::deleteRecords);
+    add(new DescribeConfigsRequestData(), AdminRules::describeConfigs);
+    add(new IncrementalAlterConfigsRequestData(), AdminRules::alterConfigs);
+    add(new DescribeUserScramCredentialsRequestData(), AdminRules::describeUsers);
+    onCluster(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, ALTER);
+    onCluster(ApiKeys.DESCRIBE_ACLS, DESCRIBE);
+    onCluster(ApiKeys.CREATE_ACLS, ALTER);
+    onCluster(ApiKeys.DELETE_ACLS, ALTER);
+    onCluster(ApiKeys.DESCRIBE_CLIENT_QUOTAS, DESCRIBE_CONFIGS);
+
+    asMember(new JoinGroupRequestData(), JoinGroupRequestData::groupId);
+    asMember(new SyncGroupRequestData(), SyncGroupRequestData::groupId);
+    asMember(new HeartbeatRequestData(), HeartbeatRequestData::groupId);
+    asMember(new LeaveGroupRequestData(), LeaveGroupRequestData::groupId);
+    add(new FindCoordinatorRequestData(), GroupRules::findCoordinator);
+    add(new ConsumerGroupHeartbeatRequestData(), GroupRules::heartbeat);
+    add(new ConsumerGroupDescribeRequestData(), GroupRules::describeConsumerGroups);
+    add(new DescribeGroupsRequestData(), GroupRules::describeGroups);
+    add(new ListGroupsRequestData(), GroupRules::listGroups);
+    add(new DeleteGroupsRequestData(), GroupRules::deleteGroups);
+    add(new OffsetCommitRequestData(), OffsetRules::commit);
+    add(new OffsetFetchRequestData(), OffsetRules::fetch);
+    add(new OffsetDeleteRequestData(), OffsetRules::delete);
+  }
+
+  private Rules() {}
+
+  public static boolean covers(ApiKeys key) {
+    return RULES.containsKey(key);
+  }
+
+  static Rule of(ApiKeys key) {
+    return RULES.getOrDefault(key, SUPER_USERS_ONLY);
+  }
+
+  /** The sample gives both the API's key and the type of its requests. */
+  @SuppressWarnings("unchecked")
+  private static <R extends ApiMessage> void add(R sample, BiConsumer<Screening, R> rule) {
+    RULES.put(ApiKeys.forId(sample.apiKey()), (s, request) -> rule.accept(s, (R) request));
+  }
+
+  private static <R extends ApiMessage> void asMember(R sample, Function<R, String> group) {
+    add(sample, (s, request) -> s.require(s.group(READ, group.apply(request))));
+  }
+
+  private static void onCluster(ApiKeys key, Acl.Operation operation) {
+    RULES.put(key, (s, _) -> s.require(s.cluster(operation)));
+  }
+}

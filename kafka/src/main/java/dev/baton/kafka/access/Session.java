@@ -1,0 +1,114 @@
+package dev.baton.kafka.access;
+
+import dev.baton.core.api.Access;
+import dev.baton.core.model.Rights;
+import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.Credential;
+import dev.baton.core.proto.User;
+import dev.baton.kafka.wire.Client;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A logged-in connection, and what it has been granted. The record of grants is both the cache that
+ * makes a check cheap and the means of revocation: a connection that has used a right that is gone
+ * is closed, which ends its fetch session, its long polls and whatever else it had waiting.
+ */
+final class Session implements Client.Login {
+  private static final int MAX_GRANTS = 1_024;
+  private static final int MAX_NAME_CHARS = 255;
+
+  private record Resource(Acl.Resource type, String name) {}
+
+  /** Sets of operations on one resource. */
+  private static final class Grant {
+    int allowed;
+    int used;
+  }
+
+  private final String user;
+  private final Credential credential;
+  private final InetAddress address;
+  private final Map<Resource, Grant> grants = new HashMap<>(4);
+
+  /** Something was granted that is not on record, so any change of rights may have revoked it. */
+  private boolean recordIncomplete;
+
+  private Rights rights = Rights.NONE;
+  private long accessVersion = -1;
+
+  Session(String user, Credential credential, InetAddress address) {
+    this.user = user;
+    this.credential = credential;
+    this.address = address;
+  }
+
+  @Override
+  public String user() {
+    return user;
+  }
+
+  /** Takes up any change. False if the password, or a right that was used, is gone. */
+  boolean follow(Access access) {
+    if (accessVersion == access.version()) {
+      return true;
+    }
+    User current = access.user(user);
+    if (current == null || !current.getCredentialsList().contains(credential)) {
+      return false;
+    }
+    Rights before = rights;
+    rights = access.rightsOf(user);
+    if (!rights.equals(before) && !reviewGrants()) {
+      rights = before;
+      return false;
+    }
+    accessVersion = access.version();
+    return true;
+  }
+
+  /** Whether the operation is allowed. If so, the connection now depends on that. */
+  boolean use(Acl.Operation operation, Acl.Resource type, String name) {
+    var resource = new Resource(type, name);
+    int wanted = Rights.bit(operation);
+    Grant grant = grants.get(resource);
+    int allowed = grant == null ? operations(type, name) : grant.allowed;
+    if ((allowed & wanted) == 0) {
+      return false;
+    }
+    if (grant == null) {
+      if (grants.size() == MAX_GRANTS || name.length() > MAX_NAME_CHARS) {
+        recordIncomplete = true;
+        return true;
+      }
+      grant = new Grant();
+      grant.allowed = allowed;
+      grants.put(resource, grant);
+    }
+    grant.used |= wanted;
+    return true;
+  }
+
+  /** What is allowed at this instant. Nothing is recorded. */
+  int operations(Acl.Resource type, String name) {
+    return rights.operations(type, name, address);
+  }
+
+  boolean mayWriteSomeTopic() {
+    return rights.allowsSome(Acl.Operation.WRITE, Acl.Resource.TOPIC, address);
+  }
+
+  /** For what no ACL can grant. */
+  boolean useSuperUser() {
+    recordIncomplete |= rights.superUser();
+    return rights.superUser();
+  }
+
+  private boolean reviewGrants() {
+    grants.forEach((resource, grant) -> grant.allowed = operations(resource.type, resource.name));
+    return rights.superUser()
+        || (!recordIncomplete
+            && grants.values().stream().allMatch(grant -> (grant.used & ~grant.allowed) == 0));
+  }
+}

@@ -1,0 +1,121 @@
+package dev.baton.kafka.admin;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.proto.AccessChange;
+import dev.baton.kafka.wire.Exchange;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.CreateAclsResponseData;
+import org.apache.kafka.common.message.CreateAclsResponseData.AclCreationResult;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsResponseData;
+import org.apache.kafka.common.message.DeleteAclsResponseData.DeleteAclsFilterResult;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeAclsResponseData;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.DeleteAclsResponse;
+import org.apache.kafka.common.requests.DescribeAclsResponse;
+
+/** DescribeAcls, CreateAcls and DeleteAcls. One request's changes commit together. */
+public final class AclsApi {
+  /** Bounds the time for which one DeleteAcls holds the protocol loop. */
+  private static final long MAX_COMPARISONS = 2_000_000;
+
+  private final Broker broker;
+  private final AccessChanges changes;
+
+  public AclsApi(Broker broker, boolean enforced) {
+    this.broker = broker;
+    this.changes = new AccessChanges(broker, enforced);
+  }
+
+  public void describe(Exchange exchange, DescribeAclsRequestData request) {
+    if (exchange.awaitCatalog()) {
+      return;
+    }
+    var response = new DescribeAclsResponseData();
+    ApiError error =
+        changes.attempt(
+            exchange,
+            () -> {
+              AclBindingFilter filter = Acls.filterOf(request);
+              List<AclBinding> found = bindings().stream().filter(filter::matches).toList();
+              response.setResources(DescribeAclsResponse.aclsResources(found));
+            });
+    exchange.answer(response.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+  }
+
+  public void create(Exchange exchange, CreateAclsRequestData request) {
+    if (exchange.awaitCatalog()) {
+      return;
+    }
+    var change = AccessChange.newBuilder();
+    List<ApiError> checks =
+        request.creations().stream()
+            .map(asked -> changes.attempt(exchange, () -> change.addAddAcls(Acls.checked(asked))))
+            .toList();
+    changes.commit(
+        exchange,
+        change.build(),
+        checks,
+        outcomes ->
+            new CreateAclsResponseData()
+                .setResults(
+                    outcomes.stream()
+                        .map(
+                            error ->
+                                new AclCreationResult()
+                                    .setErrorCode(error.error().code())
+                                    .setErrorMessage(error.message()))
+                        .toList()));
+  }
+
+  public void delete(Exchange exchange, DeleteAclsRequestData request) {
+    if (exchange.awaitCatalog()) {
+      return;
+    }
+    List<AclBinding> all = bindings();
+    boolean tooMany = (long) all.size() * request.filters().size() > MAX_COMPARISONS;
+    var change = AccessChange.newBuilder();
+    var response = new DeleteAclsResponseData();
+    List<ApiError> checks = new ArrayList<>();
+    for (var asked : request.filters()) {
+      var result = new DeleteAclsFilterResult();
+      response.filterResults().add(result);
+      Runnable match =
+          () -> {
+            AclBindingFilter filter = Acls.filterOf(asked);
+            if (tooMany) {
+              throw new IllegalArgumentException(
+                  "send at most " + MAX_COMPARISONS / all.size() + " filters in one request");
+            }
+            for (AclBinding found : all.stream().filter(filter::matches).toList()) {
+              change.addRemoveAcls(Acls.of(found));
+              result.matchingAcls().add(DeleteAclsResponse.matchingAcl(found, ApiError.NONE));
+            }
+          };
+      checks.add(changes.attempt(exchange, match));
+    }
+    changes.commit(exchange, change.build(), checks, outcomes -> withErrors(response, outcomes));
+  }
+
+  private static DeleteAclsResponseData withErrors(
+      DeleteAclsResponseData response, List<ApiError> outcomes) {
+    for (int i = 0; i < outcomes.size(); i++) {
+      ApiError error = outcomes.get(i);
+      DeleteAclsFilterResult result = response.filterResults().get(i);
+      result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+      if (error.isFailure()) {
+        result.matchingAcls().clear();
+      }
+    }
+    return response;
+  }
+
+  private List<AclBinding> bindings() {
+    return broker.catalog().access().acls().stream().map(Acls::bindingOf).toList();
+  }
+}

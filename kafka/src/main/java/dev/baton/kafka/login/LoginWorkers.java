@@ -1,0 +1,89 @@
+package dev.baton.kafka.login;
+
+import dev.baton.kafka.wire.Client;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Runs the cryptography of logins on threads of its own. Addresses take turns, so one that floods
+ * the node with passwords delays mostly itself. The queues belong to the protocol loop.
+ */
+final class LoginWorkers implements AutoCloseable {
+  private static final int THREADS = 2;
+
+  /** Keeps the threads busy while the protocol loop is between turns. */
+  private static final int JOBS_AT_ONCE = 8 * THREADS;
+
+  private record Job(Runnable start, Runnable abandon) {}
+
+  private final Executor protocolLoop;
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(THREADS, new DefaultThreadFactory("logins", true));
+
+  /** A connection has one job at a time, so the limit on connections bounds these. */
+  private final SequencedMap<InetAddress, SequencedMap<Client, Job>> waiting =
+      new LinkedHashMap<>();
+
+  private int running;
+
+  LoginWorkers(Executor protocolLoop) {
+    this.protocolLoop = protocolLoop;
+  }
+
+  /** Continues on the protocol loop. The work must not throw. */
+  <T> void submit(Client client, Supplier<T> work, Consumer<T> then, Runnable abandon) {
+    Runnable start =
+        () -> {
+          var _ =
+              CompletableFuture.supplyAsync(work, threads)
+                  .thenAccept(result -> protocolLoop.execute(() -> finished(then, result)));
+        };
+    waiting
+        .computeIfAbsent(client.address(), _ -> new LinkedHashMap<>())
+        .put(client, new Job(start, abandon));
+    startJobs();
+  }
+
+  /** Gives up the client's job, unless it has started. */
+  void abandon(Client client) {
+    SequencedMap<Client, Job> jobs = waiting.get(client.address());
+    Job job = jobs == null ? null : jobs.remove(client);
+    if (job != null) {
+      waiting.remove(client.address(), Map.of());
+      job.abandon.run();
+    }
+  }
+
+  @Override
+  public void close() {
+    waiting.clear();
+    threads.shutdownNow();
+  }
+
+  private <T> void finished(Consumer<T> then, T result) {
+    running--;
+    then.accept(result);
+    startJobs();
+  }
+
+  private void startJobs() {
+    while (running < JOBS_AT_ONCE && !waiting.isEmpty()) {
+      var turn = waiting.pollFirstEntry();
+      Job job = turn.getValue().pollFirstEntry().getValue();
+      if (!turn.getValue().isEmpty()) {
+        waiting.put(turn.getKey(), turn.getValue());
+      }
+      running++;
+      job.start.run();
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.baton.kafka.login;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.proto.Credential;
+import dev.baton.core.proto.User;
+import dev.baton.kafka.access.Gate;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.wire.Phase;
+import dev.baton.kafka.wire.RefusalLog;
+import java.security.GeneralSecurityException;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import javax.security.sasl.SaslException;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.jspecify.annotations.Nullable;
+
+/** SaslHandshake and SaslAuthenticate. A connection gets one attempt, and never logs in again. */
+public final class SaslApi implements AutoCloseable {
+  /** Slows guessing down. */
+  private static final long FAILURE_DELAY_MS = 100;
+
+  private final Broker broker;
+  private final SaslSettings settings;
+  private final Gate gate;
+  private final LoginWorkers workers;
+  private final RefusalLog log = new RefusalLog(SaslApi.class);
+
+  public SaslApi(Broker broker, SaslSettings settings, Gate gate, Executor protocolLoop) {
+    this.broker = broker;
+    this.settings = settings;
+    this.gate = gate;
+    this.workers = new LoginWorkers(protocolLoop);
+  }
+
+  /** For a node that does not authenticate, and for a client that speaks out of turn. */
+  public static void refuse(Exchange exchange, ApiMessage request) {
+    short code = Errors.ILLEGAL_SASL_STATE.code();
+    exchange.client().closeAfterAnswers();
+    exchange.answer(
+        request instanceof SaslHandshakeRequestData
+            ? new SaslHandshakeResponseData().setErrorCode(code)
+            : new SaslAuthenticateResponseData().setErrorCode(code));
+  }
+
+  public void handshake(Exchange exchange, SaslHandshakeRequestData request) {
+    Client client = exchange.client();
+    if (client.login() != null || client.resident() != null) {
+      refuse(exchange, request);
+      return;
+    }
+    var response = new SaslHandshakeResponseData().setMechanisms(settings.mechanisms());
+    if (!settings.mechanisms().contains(request.mechanism())) {
+      client.closeAfterAnswers();
+      exchange.answer(response.setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()));
+      return;
+    }
+    client.setResident(new Attempt(client, request.mechanism()));
+    if (exchange.version() == 0) {
+      client.setPhase(Phase.BARE_TOKENS);
+    }
+    gate.lease()
+        .refresh(
+            () -> {
+              if (gate.lease().isHeld()) {
+                exchange.answer(response);
+              } else {
+                // A client takes a failed login as final, but tries elsewhere after a disconnect.
+                log.warn("Closing " + client.describe() + ": this node cannot reach the catalog");
+                client.bar();
+                exchange.finish();
+              }
+            });
+  }
+
+  public void authenticate(Exchange exchange, SaslAuthenticateRequestData request) {
+    if (exchange.client().resident() instanceof Attempt attempt && !attempt.over) {
+      attempt.take(exchange, request.authBytes());
+    } else {
+      refuse(exchange, request);
+    }
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+
+  /** One connection's login. Its tokens come one at a time. */
+  private final class Attempt implements Client.Resident {
+    private record Claim(String user, Credential credential) {}
+
+    private final Client client;
+    private final String mechanism;
+    private final Dialogue dialogue;
+    private @Nullable Claim claim;
+    private boolean over;
+
+    Attempt(Client client, String mechanism) {
+      this.client = client;
+      this.mechanism = mechanism;
+      this.dialogue =
+          mechanism.equals(SaslSettings.PLAIN)
+              ? new PlainDialogue()
+              : new ScramDialogue(ScramMechanism.forMechanismName(mechanism));
+    }
+
+    @Override
+    public void hurry() {}
+
+    @Override
+    public void close() {
+      workers.abandon(client);
+    }
+
+    void take(Exchange exchange, byte[] token) {
+      boolean fits = token.length <= Limits.LOGIN_TOKEN_BYTES;
+      if (claim == null && fits) {
+        claim = claimIn(token).orElse(null);
+      }
+      Claim claimed = claim;
+      if (claimed == null || !fits) {
+        fail(exchange);
+        return;
+      }
+      workers.submit(
+          client,
+          () -> answer(token, claimed.credential()),
+          answer -> answer.ifPresentOrElse(a -> send(exchange, claimed, a), () -> fail(exchange)),
+          exchange::finish);
+    }
+
+    private Optional<Claim> claimIn(byte[] token) {
+      try {
+        User user = broker.catalog().access().user(dialogue.claimedUser(token));
+        return user == null
+            ? Optional.empty()
+            : dialogue.credentialOf(user).map(credential -> new Claim(user.getName(), credential));
+      } catch (SaslException | RuntimeException _) {
+        return Optional.empty();
+      }
+    }
+
+    private Optional<Dialogue.Answer> answer(byte[] token, Credential credential) {
+      try {
+        return Optional.of(dialogue.answer(token, credential));
+      } catch (SaslException | GeneralSecurityException | RuntimeException _) {
+        return Optional.empty();
+      }
+    }
+
+    private void send(Exchange exchange, Claim claimed, Dialogue.Answer answer) {
+      if (answer.proved()) {
+        over = true;
+        gate.admit(client, claimed.user(), claimed.credential());
+      }
+      exchange.answer(new SaslAuthenticateResponseData().setAuthBytes(answer.token()));
+    }
+
+    /** An unknown name stays out of the log, since it may be a password in the wrong field. */
+    private void fail(Exchange exchange) {
+      over = true;
+      String who = claim == null ? "an unknown user" : claim.user();
+      log.warn("Refused the " + mechanism + " login of " + who + " by " + client.describe());
+      var refusal =
+          new SaslAuthenticateResponseData()
+              .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+              .setErrorMessage("Authentication failed: invalid credentials for " + mechanism);
+      boolean bare = client.phase() == Phase.BARE_TOKENS;
+      client.closeAfterAnswers();
+      broker
+          .scheduler()
+          .after(FAILURE_DELAY_MS, bare ? exchange::finish : () -> exchange.answer(refusal));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.baton.kafka.wire;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches a connection while a half-sent request, or answers that it has not read, hold some of the
+ * node's room. It may be as slow as it likes until others have to wait for that room.
+ */
+final class Stragglers {
+  private static final int CHECK_MS = 500;
+
+  private final Channel socket;
+  private final NodeRoom room;
+  private final Consumer<String> drop;
+  private @Nullable Future<?> arrivalCheck;
+  private @Nullable Future<?> unsentCheck;
+  private long countedUnsentBytes;
+
+  Stragglers(Channel socket, NodeRoom room, Consumer<String> drop) {
+    this.socket = socket;
+    this.room = room;
+    this.drop = drop;
+  }
+
+  boolean isWatchingArrival() {
+    return arrivalCheck != null;
+  }
+
+  void watchArrival(int requestBytes, LongSupplier missingBytes) {
+    arrivalCheck =
+        repeat(
+            new Runnable() {
+              long missingBefore = missingBytes.getAsLong();
+              long delayedBefore = room.requestsDelayed.get();
+              int waitedMs;
+
+              @Override
+              public void run() {
+                long missing = missingBytes.getAsLong();
+                long delayed = room.requestsDelayed.get();
+                boolean inTheWay =
+                    delayed > delayedBefore && requestBytes > Limits.SMALL_REQUEST_BYTES;
+                waitedMs += CHECK_MS;
+                if (waitedMs >= Limits.REQUEST_ARRIVAL_MS) {
+                  drop.accept("a request took over " + Limits.REQUEST_ARRIVAL_MS + " ms");
+                } else if (inTheWay && isTooSlow(missingBefore, missing)) {
+                  drop.accept("its request arrives too slowly, and others wait for its room");
+                }
+                missingBefore = missing;
+                delayedBefore = delayed;
+              }
+            });
+  }
+
+  void endArrival() {
+    if (arrivalCheck != null) {
+      arrivalCheck.cancel(false);
+      arrivalCheck = null;
+    }
+  }
+
+  /** To be called when answers have been written, and when the socket has drained or closed. */
+  void countUnsent() {
+    if (countedUnsentBytes == 0 && socket.isWritable()) {
+      return;
+    }
+    long unsent = unsentBytes();
+    room.unsentBytes.addAndGet(unsent - countedUnsentBytes);
+    countedUnsentBytes = unsent;
+    if (unsent > 0 && unsentCheck == null) {
+      unsentCheck = repeat(this::checkUnsent);
+    } else if (unsent == 0 && unsentCheck != null) {
+      unsentCheck.cancel(false);
+      unsentCheck = null;
+    }
+  }
+
+  private void checkUnsent() {
+    long before = countedUnsentBytes;
+    countUnsent();
+    if (room.isFullOfAnswers() && isTooSlow(before, countedUnsentBytes)) {
+      drop.accept("it reads its answers too slowly, and others wait for their room");
+    }
+  }
+
+  /** Netty's own count drops only when a whole answer has gone. */
+  private long unsentBytes() {
+    var outbound = socket.unsafe().outboundBuffer();
+    return outbound == null || socket.isWritable()
+        ? 0
+        : outbound.totalPendingWriteBytes() - outbound.currentProgress();
+  }
+
+  private static boolean isTooSlow(long bytesLeftBefore, long bytesLeft) {
+    return bytesLeft > 0
+        && (bytesLeftBefore - bytesLeft) * (Limits.CROWDED_TRANSFER_MS / CHECK_MS) < bytesLeft;
+  }
+
+  private Future<?> repeat(Runnable check) {
+    return socket.eventLoop().scheduleWithFixedDelay(check, CHECK_MS, CHECK_MS, MILLISECONDS);
+  }
+}
