@@ -26,13 +26,15 @@ public final class Bench implements AutoCloseable {
   }
 
   private final Load load;
+  private final boolean timesOnceWarm;
   private final List<Part> parts = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> warm = new CompletableFuture<>();
   private final Thread warmingUp =
       Thread.ofPlatform().daemon().name("bench-warm-up").unstarted(this::warmUp);
 
-  private Bench(Load load) {
+  private Bench(Load load, boolean timesOnceWarm) {
     this.load = load;
+    this.timesOnceWarm = timesOnceWarm;
   }
 
   /** Creates fresh topics and starts the clients. */
@@ -46,12 +48,17 @@ public final class Bench implements AutoCloseable {
    * @param patience how long starting, draining or reading back may go without progress
    */
   public static Bench start(Load load, String bootstrap, Duration patience) {
-    return start(load, Share.WHOLE, bootstrap, patience);
+    return start(load, Share.WHOLE, bootstrap, patience, true);
   }
 
-  /** Runs one host's share of the load. */
-  static Bench start(Load load, Share share, String bootstrap, Duration patience) {
-    Bench bench = new Bench(load);
+  /**
+   * Runs one host's share of the load.
+   *
+   * @param timesOnceWarm false to leave {@link #startTiming} to the caller
+   */
+  static Bench start(
+      Load load, Share share, String bootstrap, Duration patience, boolean timesOnceWarm) {
+    Bench bench = new Bench(load, timesOnceWarm);
     String run = Plan.fresh(load).run();
     try {
       List<Share> shares = share.amongProcesses(load);
@@ -85,6 +92,10 @@ public final class Bench implements AutoCloseable {
   /** Whether {@link #awaitWarm} would return or throw at once. */
   public boolean isWarmUpOver() {
     return warm.isDone();
+  }
+
+  void startTiming() throws InterruptedException {
+    inEveryPart(Part::startTiming);
   }
 
   public Progress progress() {
@@ -136,7 +147,9 @@ public final class Bench implements AutoCloseable {
     try {
       inEveryPart(Part::settle);
       Thread.sleep(load.warmUp());
-      inEveryPart(Part::startTiming);
+      if (timesOnceWarm) {
+        startTiming();
+      }
       warm.complete(true);
     } catch (InterruptedException _) {
       warm.completeExceptionally(new BenchException("the load stopped first"));

@@ -33,7 +33,6 @@ public class BenchCommand implements Callable<Integer> {
   }
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
-  @Spec
   private CommandSpec spec;
 
   @Option(names = "--bootstrap", paramLabel = "HOST:PORT[,...]", description = "Any brokers.")
@@ -54,6 +53,12 @@ public class BenchCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Write this file when the warm-up is over.")
   private @Nullable Path readyFile;
+
+  @Option(
+      names = "--start-file",
+      paramLabel = "FILE",
+      description = "After the warm-up, start timing only when this file appears.")
+  private @Nullable Path startFile;
 
   @Mixin private Verdict verdict = new Verdict();
 
@@ -93,6 +98,18 @@ public class BenchCommand implements Callable<Integer> {
 
   @Mixin private Storms storms = new Storms();
 
+  /** The last of a repeated flag wins, so a script's user can override its choices. */
+  @Spec
+  void setSpec(CommandSpec spec) {
+    this.spec = spec;
+    spec.parser().overwrittenOptionsAllowed(true);
+  }
+
+  /** This host's share of the load. */
+  protected Share share() {
+    return share;
+  }
+
   /** The brokers' addresses, as in {@code bootstrap.servers}. */
   protected String bootstrap() throws Exception {
     if (bootstrap == null) {
@@ -119,7 +136,7 @@ public class BenchCommand implements Callable<Integer> {
     prepareFiles();
     note(
         load.backlog().bytes() > 0 ? "creating topics and filling the backlog" : "creating topics");
-    try (Bench bench = Bench.start(load, share, brokers, patience);
+    try (Bench bench = Bench.start(load, share(), brokers, patience, startFile == null);
         StopSignal signal = new StopSignal()) {
       run(bench, () -> signal.received() || (stopFile != null && Files.exists(stopFile)));
       note("draining and checking");
@@ -137,6 +154,9 @@ public class BenchCommand implements Callable<Integer> {
   private void prepareFiles() throws IOException {
     if (stopFile != null && Files.exists(stopFile)) {
       throw new BenchException("the stop file " + stopFile + " exists already");
+    }
+    if (startFile != null && Files.exists(startFile)) {
+      throw new BenchException("the start file " + startFile + " exists already");
     }
     for (Path file : Arrays.asList(readyFile, resultsFile)) {
       if (file != null) {
@@ -158,10 +178,16 @@ public class BenchCommand implements Callable<Integer> {
       return;
     }
     bench.awaitWarm();
-    long timedFromNanos = System.nanoTime();
     if (readyFile != null) {
       Files.writeString(readyFile, "");
     }
+    if (startFile != null) {
+      Path awaited = startFile;
+      note("waiting for " + awaited);
+      watch(bench, () -> stopped.getAsBoolean() || Files.exists(awaited));
+      bench.startTiming();
+    }
+    long timedFromNanos = System.nanoTime();
     note(duration == null ? "timing until stopped" : "timing");
     watch(
         bench,

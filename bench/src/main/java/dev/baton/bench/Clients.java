@@ -4,6 +4,7 @@ import dev.baton.bench.client.Countdown;
 import dev.baton.bench.client.Group;
 import dev.baton.bench.client.Member;
 import dev.baton.bench.client.Recorder;
+import dev.baton.bench.client.Rewinder;
 import dev.baton.bench.client.Schedule;
 import dev.baton.bench.client.Sender;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 
 /** A part's stock producers and group members, which start and stop together. Thread-safe. */
@@ -30,6 +32,8 @@ final class Clients {
   private final List<RunningGroup> groups = new CopyOnWriteArrayList<>();
   private final List<Thread> senderThreads = new CopyOnWriteArrayList<>();
   private final List<Thread> memberThreads = new CopyOnWriteArrayList<>();
+  private final List<Rewinder> rewinders = new CopyOnWriteArrayList<>();
+  private final List<Thread> rewinderThreads = new CopyOnWriteArrayList<>();
 
   Clients(Recorder recorder) {
     this.recorder = recorder;
@@ -70,6 +74,12 @@ final class Clients {
     senderThreads.add(sender.start());
   }
 
+  void startRewinder(Group group, ClientFactory factory, Admin admin) {
+    Rewinder rewinder = new Rewinder(group, factory.member(group), admin, recorder);
+    rewinders.add(rewinder);
+    rewinderThreads.add(rewinder.start());
+  }
+
   /** The groups whose first assignment is still to come, or is bound to change. */
   List<String> unsettledGroups() {
     return groups.stream().filter(each -> !isSettled(each)).map(it -> it.group().name()).toList();
@@ -81,6 +91,15 @@ final class Clients {
     if (!awaitEnd(senderThreads, patience)) {
       senders.forEach(Sender::abort);
       awaitEnd(senderThreads, patience);
+    }
+  }
+
+  /** Returns once each has ended its round. One that cannot has failed the check. */
+  void stopRewinders(Duration patience) throws InterruptedException {
+    rewinders.forEach(Rewinder::stop);
+    if (!awaitEnd(rewinderThreads, patience)) {
+      recorder.violations.add(Rewinder.CHECK, "a group could not finish a reset and a seek");
+      rewinderThreads.forEach(Thread::interrupt);
     }
   }
 
@@ -101,6 +120,7 @@ final class Clients {
   void abort() {
     members.forEach(Member::abort);
     senders.forEach(Sender::abort);
+    rewinderThreads.forEach(Thread::interrupt);
   }
 
   private static boolean isSettled(RunningGroup running) {

@@ -12,6 +12,7 @@ import static dev.baton.bench.Load.requireRange;
  * @param assignPercent of the groups use plain {@code assign}
  * @param dormantGroups further groups, that commit in the warm-up and sleep until the load stops
  * @param churningGroups further groups, in which a member leaves and comes back every ten seconds
+ * @param rewindingGroups further groups, of one stock member, that seek back and are reset
  * @param workers processes on each host; 0 for as many as the load needs
  */
 public record Light(
@@ -23,9 +24,10 @@ public record Light(
     int assignPercent,
     int dormantGroups,
     int churningGroups,
+    int rewindingGroups,
     int workers) {
 
-  public static final Light DEFAULT = new Light(5, 0, 1_000, 0, 20, 10, 0, 0, 0);
+  public static final Light DEFAULT = new Light(5, 0, 1_000, 0, 20, 10, 0, 0, 0, 0);
 
   public Light {
     requireRange("a producer's partitions", maxPartitions, 1, 1_000_000);
@@ -36,6 +38,7 @@ public record Light(
     requireRange("the percentage of groups that assign", assignPercent, 0, 100 - staticPercent);
     requireRange("dormant groups", dormantGroups, 0, 1_000_000);
     requireRange("churning groups", churningGroups, 0, 1_000_000);
+    requireRange("rewinding groups", rewindingGroups, 0, 1_000);
     requireRange("workers", workers, 0, 1_000);
   }
 }

@@ -4,6 +4,7 @@ import dev.baton.bench.check.Payloads;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +116,7 @@ public record Load(
         Map.of(),
         Scheduling.NONE,
         Backlog.NONE,
-        new Light(maxPartitions, wideProducers, 1_000, 0, 20, 10, 900, 0, 0));
+        new Light(maxPartitions, wideProducers, 1_000, 0, 20, 10, 900, 0, 0, 0));
   }
 
   /** The reference load. Its clients need about ten cores. */
@@ -143,101 +144,31 @@ public record Load(
   }
 
   public Load with(Topics topics) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.topics = topics);
   }
 
   public Load with(Keys keys) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.keys = keys);
   }
 
   public Load with(Producers producers) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.producers = producers);
   }
 
   public Load with(Groups groups) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.groups = groups);
   }
 
   public Load with(Scheduling scheduling) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.scheduling = scheduling);
   }
 
   public Load with(Backlog backlog) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.backlog = backlog);
   }
 
   public Load with(Light light) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.light = light);
   }
 
   /** Multiplies the topics, partitions, producers, groups and rate. */
@@ -247,45 +178,49 @@ public record Load(
   }
 
   public Load withWarmUp(Duration warmUp) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.warmUp = warmUp);
   }
 
   public Load withSeed(long seed) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.seed = seed);
   }
 
   public Load withClientProperties(Map<String, String> clientProperties) {
-    return new Load(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        scheduling,
-        backlog,
-        light);
+    return edited(draft -> draft.clientProperties = clientProperties);
+  }
+
+  private Load edited(Consumer<Draft> edit) {
+    Draft draft = new Draft();
+    edit.accept(draft);
+    return draft.toLoad();
+  }
+
+  /** A copy of this load whose parts can be replaced. */
+  private final class Draft {
+    Topics topics = topics();
+    Keys keys = keys();
+    Producers producers = producers();
+    Groups groups = groups();
+    Duration warmUp = warmUp();
+    long seed = seed();
+    Map<String, String> clientProperties = clientProperties();
+    Scheduling scheduling = scheduling();
+    Backlog backlog = backlog();
+    @Nullable Light light = light();
+
+    Load toLoad() {
+      return new Load(
+          topics,
+          keys,
+          producers,
+          groups,
+          warmUp,
+          seed,
+          clientProperties,
+          scheduling,
+          backlog,
+          light);
+    }
   }
 
   /** Names the client properties without their values, which may be secret. */

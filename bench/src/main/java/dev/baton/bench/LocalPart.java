@@ -94,6 +94,8 @@ final class LocalPart implements Part {
       fill(backlogGroup);
     }
     stockGroups.forEach(group -> clients.startGroup(group, factory));
+    plan.rewindingGroups(recorder.topics)
+        .forEach(group -> clients.startRewinder(group, factory, admin));
     plan.schedules(recorder.topics).forEach(schedule -> clients.startProducer(schedule, factory));
     if (crowd != null) {
       crowd.start();
@@ -232,6 +234,7 @@ final class LocalPart implements Part {
     }
     audit(auditor, "after the last send");
     boolean keptUp = awaitEnd(group -> !group.lagging());
+    clients.stopRewinders(patience);
     clients.catchUp();
     if (crowd != null) {
       crowd.catchUp();

@@ -97,6 +97,14 @@ record Plan(String run, Load load) {
         : group("slow", 0, List.of(topics.getLast()), 1, true);
   }
 
+  List<Group> rewindingGroups(List<Topic> topics) {
+    int count = load.light() == null ? 0 : load.light().rewindingGroups();
+    int kind = Math.floorMod(load.seed(), 2);
+    return IntStream.range(0, count)
+        .mapToObj(n -> group("rewinding" + n, kind + n, share(live(topics), n, count), 1, true))
+        .toList();
+  }
+
   @Nullable CrowdPlan crowd(List<Topic> topics) {
     Light light = load.light();
     if (light == null) {

@@ -105,6 +105,7 @@ public record Share(int index, int count) {
             light.assignPercent(),
             any.applyAsInt(light.dormantGroups()),
             any.applyAsInt(light.churningGroups()),
+            any.applyAsInt(light.rewindingGroups()),
             light.workers()));
   }
 

@@ -94,6 +94,12 @@ final class StressOptions {
   private @Nullable Integer churningGroups;
 
   @Option(
+      names = "--rewinding-groups",
+      paramLabel = "N",
+      description = "Light: further stock groups that seek back and are reset, again and again.")
+  private @Nullable Integer rewindingGroups;
+
+  @Option(
       names = "--workers",
       paramLabel = "N",
       description = "Light: processes on this host. Default: as many as the load needs.")
@@ -119,6 +125,7 @@ final class StressOptions {
             requireNonNullElse(assignPercent, base.assignPercent()),
             requireNonNullElse(dormantGroups, base.dormantGroups()),
             requireNonNullElse(churningGroups, base.churningGroups()),
+            requireNonNullElse(rewindingGroups, base.rewindingGroups()),
             requireNonNullElse(workers, base.workers()));
     if (light || preset != null) {
       return adjusted;

@@ -20,7 +20,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A share of a run in a {@link Worker} process that this one starts. Thread-safe. */
 final class WorkerPart implements Part {
-  /** A small young generation, touched beforehand, keeps pauses out of the waits. */
+  /**
+   * A small young generation, touched beforehand, keeps pauses out of the waits. A worker's time
+   * goes to system calls and cache misses, so inlining gains little, and would keep its compiler
+   * busy.
+   */
   private static final List<String> JVM_FLAGS =
       List.of(
           "-XX:+UseG1GC",
@@ -28,6 +32,11 @@ final class WorkerPart implements Part {
           "-Xmx2g",
           "-Xmn128m",
           "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:MaxInlineLevel=4",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=700",
           "-XX:ActiveProcessorCount=4",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+DisplayVMOutputToStderr",

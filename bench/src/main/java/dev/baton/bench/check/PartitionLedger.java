@@ -61,6 +61,11 @@ public final class PartitionLedger {
     return history.sent();
   }
 
+  /** The highest end offset that any client has seen. */
+  public synchronized long end() {
+    return history.end();
+  }
+
   /** One past the highest offset that the group has read. */
   public synchronized long readEnd(String group) {
     return history.group(group).readEnd();

@@ -16,7 +16,8 @@ public enum Count {
   STORM_PRODUCERS("stormProducers", "producers cut off by storms"),
   STORM_BATCHES("stormBatches", "batches unanswered when they were cut off"),
   STORM_BATCHES_READ("stormBatchesRead", "of those read already, and so known to be stored"),
-  MEMBER_RESTARTS("memberRestarts", "members restarted by churn");
+  MEMBER_RESTARTS("memberRestarts", "members restarted by churn"),
+  REWINDS("rewinds", "rounds of an admin reset and a seek back");
 
   /** Its name in JSON. */
   public final String key;

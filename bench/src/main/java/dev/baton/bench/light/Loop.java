@@ -17,6 +17,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -24,11 +25,14 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.utils.Utils;
 
 /**
- * The one thread on which all light clients run, with its sockets and timers. Timers fire together,
- * once a millisecond: waking up for each would cost more than the work that it does.
+ * The one thread on which all light clients run, with its sockets and timers. It wakes once a
+ * millisecond, for all the timers and answers that are due: waking up for each would cost more than
+ * the work that it does.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures are caught where they happen.
 final class Loop implements AutoCloseable {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private record Timer(long atNanos, Runnable action) {}
 
   final Recorder recorder;
@@ -40,6 +44,7 @@ final class Loop implements AutoCloseable {
               1, new DefaultThreadFactory("bench-light", true), EpollIoHandler.newFactory())
           .next();
   private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::atNanos));
+  private long tickedAtNanos;
 
   Loop(Recorder recorder, String bootstrapServers, long seed) {
     this.recorder = recorder;
@@ -47,7 +52,8 @@ final class Loop implements AutoCloseable {
     for (String server : bootstrapServers.trim().split("\\s*,\\s*", -1)) {
       bootstrap.add(new Node(-1 - bootstrap.size(), Utils.getHost(server), Utils.getPort(server)));
     }
-    thread.scheduleWithFixedDelay(this::fireTimers, 1, 1, TimeUnit.MILLISECONDS);
+    // Always due, so Netty polls the sockets once between ticks and never sleeps on them.
+    thread.scheduleWithFixedDelay(this::tick, 0, 1, TimeUnit.NANOSECONDS);
   }
 
   long nowNanos() {
@@ -116,8 +122,10 @@ final class Loop implements AutoCloseable {
     }
   }
 
-  private void fireTimers() {
+  private void tick() {
+    LockSupport.parkNanos(tickedAtNanos + TICK_NANOS - nowNanos());
     long nowNanos = nowNanos();
+    tickedAtNanos = nowNanos;
     while (!timers.isEmpty() && timers.element().atNanos() <= nowNanos) {
       guarded(timers.remove().action());
     }

@@ -1,0 +1,89 @@
+# How to run Baton. kafka.sh has the same functions, down to `admin`.
+
+move_options=(--planned)
+
+cluster_up() {
+  BATON_JAVA_OPTS="${BATON_JAVA_OPTS:-} $NODE_JAVA_OPTS" \
+    taskset -c "$SERVER_CORES" "$baton" local "$@" >/dev/null
+}
+
+# servers_up [spare]: starts the old nodes, and with `spare` the new ones too. Sets `bootstrap`.
+servers_up() {
+  cluster_up up "$work/realm" --heap "$HEAP" --cluster old --nodes "$OLD_NODES" --store segments
+  bootstrap=$(sed -n 's/^kafka.listen=//p' "$work"/realm/old/*/node.properties | paste -sd,)
+  [[ ${1:-} == spare ]] || return 0
+  cluster_up up "$work/realm" --heap "$HEAP" --cluster new --nodes "$NEW_NODES" --store packs --link old
+}
+
+servers_down() { "$baton" local down "$work/realm" &>/dev/null || true; }
+
+server_pids() {
+  local pid
+  for pid in $(cut -d' ' -f1 "$work"/realm/*/*/process); do [[ ! -e /proc/$pid ]] || echo "$pid"; done
+}
+
+pid_of() { cut -d" " -f1 "$work/realm/$1/process"; }
+
+move_there() { start_move old new && await_move; }
+
+move_back() { "$baton" move back --local "$work/realm" >/dev/null && await_move; }
+
+switch_old_off() {
+  "$baton" retire old --local "$work/realm" --wait --timeout 5m >/dev/null
+  echo "Retired after $(seconds_since "$began") s"
+  "$baton" local down "$work/realm" --cluster old >/dev/null
+  sleep 3
+}
+
+# kill_node [ID]: returns once the others have missed it.
+kill_node() {
+  "$baton" local stop "$work/realm" "${1:-1002}" --kill >/dev/null
+  await_status "any(.clusters[].nodes[]; .id == ${1:-1002} and .stage == \"down\")"
+}
+
+# restart_node [ID]: returns once every partition has all its members again.
+restart_node() {
+  cluster_up start "$work/realm" "${1:-1002}" --no-wait
+  await_status 'all(.clusters[].nodes[]; .stage == "serving") and .degraded + .unavailable == 0'
+}
+
+# admin PATH [CONFIG]: asks one node, by default the first that answers.
+admin() {
+  local address
+  for address in $(sed -n 's/^admin.listen=//p' ${2:-"$work"/realm/*/*/node.properties}); do
+    curl -sf -m 10 -H @<(printf 'Authorization: Bearer %s' "$(<"$work/realm/secret")") \
+      "http://$address$1" && return
+  done
+}
+
+await_status() {
+  local deadline=$((SECONDS + 180))
+  until [[ $(admin /v1/status | jq "$1") == true ]]; do
+    ((SECONDS < deadline)) || fail "gave up waiting for $1: $(admin /v1/status | jq -c '.problems[:2]')"
+    sleep 0.2
+  done
+}
+
+# start_move FROM TO [OPTION...]
+start_move() {
+  local options
+  read -ra options <<<"$MOVE_OPTIONS"
+  "$baton" move start --local "$work/realm" --from "$1" --to "$2" "${options[@]}" "${@:3}" >/dev/null
+}
+
+await_move() {
+  local phase since=$EPOCHREALTIME times=()
+  for phase in draining released; do
+    "$baton" move wait --local "$work/realm" --phase "$phase" --timeout "$MOVE_TIMEOUT" &>"$work/move.log" ||
+      { echo "FAILED: $(tail -n 1 "$work/move.log")" && status=1 && return; }
+    times+=("$(seconds_since "$since")")
+  done
+  echo "Cut over after ${times[0]} s, released after ${times[1]} s"
+}
+
+# check_move NAME: fails the job if a write waited too long.
+check_move() {
+  [[ $(report "$1" ".ackWait.maxMs <= $MAX_WAIT_MS") == false ]] || return 0
+  report "$1" '.ackWait | "FAILED: a write waited \(.maxMs | ms) ms; \(.partitionsOver3s) partitions over 3 s"'
+  status=1
+}

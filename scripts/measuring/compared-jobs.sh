@@ -1,0 +1,131 @@
+# The jobs that run on both systems. Each takes further options for its load.
+
+# So many producers that nearly every request holds one record.
+one_record=(--load northwind --scale 0.05 --producers 4000 --linger-ms 0 --dormant-groups 0 --warm-up 15s)
+
+job_control() {
+  servers_up
+  run_load load "$@"
+  report load 'summary, timeline'
+  cpu_for_a_million "$(report load .traffic.achievedPerSecond)"
+}
+
+job_move() { time_move switch_old_off "$@"; }
+
+job_move_back() { time_move move_back "$@"; }
+
+# time_move SECOND_STEP BENCH_OPTION...
+time_move() {
+  servers_up spare
+  start_load load "${move_options[@]}" "${@:2}"
+  begin load
+  move_there
+  ((status)) || "$1"
+  fill_time
+  finish load
+  report load 'summary, timeline'
+  check_move load
+}
+
+# The servers stay up, and so warm, from step to step. Two misses in a row end the climb.
+job_rate() {
+  local rate misses=0 under_25=0 under_100=0 workers
+  workers=$(taskset -c "$CLIENT_CORES" nproc)
+  servers_up
+  SECONDS_TIMED=20 run_load step "${one_record[@]}" --rate 10000 "$@"
+  echo "$system rate: messages a second, ack p50 / p99 / max ms, delivery p99, send delay p99, servers' cores"
+  for rate in $RATES; do
+    kafka_admin delete-topics
+    run_load step "${one_record[@]}" --rate "$rate" \
+      --workers $((rate / 4000 < workers ? rate / 4000 + 1 : workers)) "$@"
+    echo "$(report step '"  \(.traffic.achievedPerSecond), \(.latency | "\(.ack | percentiles), \(.delivery.p99Ms | ms), \(.sendDelay.p99Ms | ms)")"'), $cores, $(report step verdict)"
+    [[ $(report step 'keeps(25)') == false ]] || under_25=$rate
+    if [[ $(report step 'keeps(100)') == true ]]; then under_100=$rate misses=0; else ((++misses < 2)) || break; fi
+  done
+  echo "Highest rate with p99 under 25 ms: $under_25; under 100 ms: $under_100"
+}
+
+job_hot() {
+  servers_up
+  start_load others "${one_record[@]}" --rate $((RATE * 9 / 10)) "$@"
+  start_load hot "${one_record[@]}" --rate $((RATE / 10)) --producers 400 "$@" \
+    --topics 1 --partitions 1 --groups 1 --members 1 --workers 1
+  begin others hot
+  fill_time
+  finish others hot
+  report others summary
+  report hot summary
+  cpu_for_a_million "$RATE"
+}
+
+# Every byte is written three times and read once.
+job_batches() {
+  servers_up
+  run_load load --topics 4 --partitions 12 --producers 4 --groups 4 --members 1 --lagging-groups 0 \
+    --zipf 0 --min-value-bytes 10000 --max-value-bytes 10000 --rate $((MB_A_SECOND * 100)) \
+    --linger-ms 200 -X batch.size=1000000 --warm-up 20s "$@"
+  report load summary
+  report load "(.traffic.achievedPerSecond / 100) as \$mb
+    | \"Servers: $cores cores for \(\$mb | round) MB a second, \(\$mb / $cores | round) MB a second for a core\""
+}
+
+# Fills a backlog. Its slow group reads the rest at full speed when this load is stopped.
+start_backlog() {
+  start_load backlog --topics 1 --partitions 1 --producers 1 --groups 1 --lagging-groups 0 \
+    --rate 50 --warm-up 0s --backlog "${BACKLOG_MB}MB"
+  begin backlog
+}
+
+job_backlog() {
+  servers_up
+  start_backlog
+  run_load alone "$@"
+  start_load beside "$@"
+  begin beside
+  finish backlog
+  local reading_s
+  reading_s=$(seconds_since "$began")
+  finish beside
+  report alone summary
+  report beside summary
+  echo "The reader took $reading_s s for $BACKLOG_MB MB, and $(report backlog verdict)"
+}
+
+job_idle() {
+  local pid address=() resident heap n socket
+  servers_up
+  sleep 20
+  pid=$(server_pids | sed -n 1p)
+  echo "$system idle, a node: $(memory_of "$pid"), $(idle_use)"
+
+  resident=$(resident_kb "$pid") heap=$(live_heap_kb "$pid")
+  IFS=:, read -ra address <<<"$bootstrap"
+  for ((n = 0; n < CONNECTIONS; n++)); do
+    exec {socket}<>"/dev/tcp/${address[0]}/${address[1]}"
+    printf '\0\0\0\012\0\022\0\0\0\0\0\1\0\0' >&"$socket" # ApiVersions, version 0.
+  done
+  sleep 10
+  heap=$(($(live_heap_kb "$pid") - heap)) resident=$(($(resident_kb "$pid") - resident))
+  echo "With $CONNECTIONS connections to one node: $((resident * 1024 / CONNECTIONS)) bytes resident" \
+    "and $((heap * 1024 / CONNECTIONS)) of live heap for each, $(idle_use)"
+}
+
+idle_use() {
+  begin && fill_time && finish
+  echo "$cores cores for all $OLD_NODES nodes"
+}
+
+job_restart() {
+  local since
+  servers_up
+  start_load load "$@"
+  begin load
+  kill_node
+  sleep 5
+  since=$EPOCHREALTIME
+  restart_node
+  echo "All replicas whole $(seconds_since "$since") s after the node's start"
+  sleep 3
+  finish load
+  report load 'summary, timeline'
+}

@@ -1,0 +1,88 @@
+# Runs named loads, and watches the servers' processes. The load NAME has the files $work/NAME.*.
+
+declare -A load_pids
+
+fail() {
+  echo "measure: $*" >&2
+  exit 1
+}
+
+calc() { jq -n "$@"; }
+
+seconds_since() { calc "($EPOCHREALTIME - $1) * 10 | round / 10"; }
+
+# start_load NAME BENCH_OPTION...: returns once it is warm.
+# Kafka rewinds asynchronous commits when it is busy, so both systems get synchronous ones.
+start_load() {
+  local files=$work/$1
+  rm -f "$files".*
+  taskset -c "$CLIENT_CORES" "$baton" bench --bootstrap "$bootstrap" --commit sync --json \
+    --ready-file "$files.ready" --start-file "$files.start" --stop-file "$files.stop" "${@:2}" \
+    >"$files.json" 2>"$files.log" &
+  load_pids[$1]=$!
+  until [[ -e $files.ready ]]; do
+    kill -0 "${load_pids[$1]}" 2>/dev/null || fail "$1 did not start: $(tail -n 4 "$files.log")"
+    sleep 0.2
+  done
+}
+
+# begin NAME...: starts timing these loads and the servers' CPU.
+begin() {
+  local name
+  for name; do touch "$work/$name.start"; done
+  began=$EPOCHREALTIME began_cpu_s=$(server_cpu_s)
+}
+
+# finish NAME...: stops these loads, and waits for their reports. Sets `cores`, the servers' use.
+finish() {
+  local name
+  cores=$(calc "($(server_cpu_s) - $began_cpu_s) / ($EPOCHREALTIME - $began) * 100 | round / 100")
+  for name; do touch "$work/$name.stop"; done
+  for name; do
+    wait "${load_pids[$name]}" || status=1
+    [[ -s $work/$name.json ]] || fail "$name gave no report: $(tail -n 4 "$work/$name.log")"
+  done
+}
+
+# Waits out whatever is left of SECONDS_TIMED.
+fill_time() { sleep "$(calc "[$began + $SECONDS_TIMED - $EPOCHREALTIME, 0] | max | ceil")"; }
+
+# run_load NAME BENCH_OPTION...
+run_load() {
+  start_load "$@"
+  begin "$1"
+  fill_time
+  finish "$1"
+}
+
+# report NAME FILTER: applies a jq filter, which may use report.jq, to a load's report.
+report() {
+  jq -r -L scripts/measuring --arg title "$system $job" --arg name "$1" \
+    "include \"report\"; $2" "$work/$1.json"
+}
+
+cpu_for_a_million() {
+  echo "Servers: $cores cores, $(calc "$cores * 1e6 / $1 | round") s of CPU for a million messages"
+}
+
+# User and system time of the running servers. A killed one takes its time with it.
+server_cpu_s() {
+  local pid
+  for pid in $(server_pids); do cut -d')' -f2 "/proc/$pid/stat"; done |
+    awk -v hz="$(getconf CLK_TCK)" '{ticks += $12 + $13} END {print ticks / hz}'
+}
+
+resident_kb() { awk '/^VmRSS/ {print $2}' "/proc/$1/status"; }
+
+# What is left on a JVM's heap after a full collection.
+live_heap_kb() {
+  "$jdk/bin/jcmd" "$1" GC.class_histogram | awk '/^Total/ {print int($3 / 1024)}'
+}
+
+memory_of() { echo "resident $(($(resident_kb "$1") / 1000)) MB, live heap $(($(live_heap_kb "$1") / 1000)) MB"; }
+
+# The stock admin client, which works on both systems.
+kafka_admin() {
+  taskset -c "$CLIENT_CORES" "$jdk/bin/java" -cp "$(dirname "$(readlink -f "$baton")")/../lib/*" \
+    scripts/measuring/KafkaAdmin.java "$bootstrap" "$@"
+}

@@ -1,0 +1,28 @@
+# Short forms of a report of `baton bench --json`. Times are in ms.
+
+def ms: if type == "string" then "inf" elif . < 10 then . * 10 | round / 10 else round end;
+
+def percentiles: "\(.p50Ms | ms) / \(.p99Ms | ms) / \(.maxMs | ms)";
+
+def verdict: if .passed then "passed" else "FAILED: \(.failures[:2] | join("; ") | .[:300])" end;
+
+def summary:
+  "\($title), \($name): \(.traffic.achievedPerSecond) of \(.traffic.intendedPerSecond) messages a second for \(.timedSeconds | round) s, \(verdict)",
+  "  p50 / p99 / max in ms: worst wait \(.worstWait | percentiles), ack \(.latency.ack | percentiles), delivery \(.latency.delivery | percentiles), commit \(.latency.commit | percentiles), send delay \(.latency.sendDelay | percentiles)"
+    + (.latency.lateness | if .count > 0 then ", lateness \(percentiles)" else "" end),
+  (select(.clientErrors + .rebalances > 0)
+    | "  \(.clientErrors) client errors, \(.rebalances) rebalances: \([.incidents[] | select(.inWarmUp | not) | "\(.count) x \(.kind)"][:4] | join(", "))");
+
+# The longest wait in each second, or in several so that there are at most 100. See scripts/plot-waits.
+def timeline:
+  [.timeline[] | [.ackMs, .deliveryMs] | max] as $waits
+  | ([($waits | length) / 100 | ceil, 1] | max) as $step
+  | [range(0; $waits | length; $step) | $waits[.:. + $step] | max | ms]
+  | "Waits of \($title), ms in each \($step) s: \(join(" "))";
+
+def counts: "  " + (.counts | to_entries | map("\(.key) \(.value)") | join(", "));
+
+# Whether the load was carried in full, with its acknowledgements' p99 under a limit.
+def keeps($limit_ms):
+  .passed and .latency.ack.p99Ms < $limit_ms
+    and .traffic.achievedPerSecond > 0.97 * .traffic.intendedPerSecond;

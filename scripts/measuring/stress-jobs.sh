@@ -1,0 +1,82 @@
+# The jobs that only Baton can run. Each takes further options for its load.
+
+job_stress() { stress_move : "$@"; }
+
+job_stress_kill() { stress_move kill_until_released "$@"; }
+
+# stress_move DURING_THE_MOVE BENCH_OPTION...
+stress_move() {
+  servers_up spare
+  start_load load --load counts --commit mixed --churning-groups 200 --rewinding-groups 20 \
+    --scheduled-percent 5 --distant-percent 1 --backlog "${BACKLOG_MB}MB" \
+    --storm-file "$work/storm" --storm-every 20s "${@:2}"
+  begin load
+  start_move old new
+  await_move >"$work/move-times" &
+  local waiting=$!
+  await_move_status '.draining + .released > 0'
+  touch "$work/storm"
+  "$1"
+  wait "$waiting"
+  if tee /dev/stderr <"$work/move-times" | grep -q FAILED; then status=1; else switch_old_off; fi
+  finish load
+  report load 'summary, counts, timeline'
+  check_move load
+}
+
+await_move_status() {
+  until [[ $(admin /v1/move | jq "$1") == true || -s $work/move-times ]]; do sleep 0.2; done
+}
+
+# Takes the clusters in turn, and kills at least one node of each.
+kill_until_released() {
+  local kills=0 node since times=()
+  while ((kills < 2)) || [[ ! -s $work/move-times ]]; do
+    node=$((kills % 2 ? 2001 + kills / 2 % NEW_NODES : 1001 + kills / 2 % OLD_NODES))
+    kill_node "$node"
+    since=$EPOCHREALTIME
+    restart_node "$node"
+    times+=("$(seconds_since "$since")")
+    kills=$((kills + 1))
+  done
+  echo "Killed $kills nodes. Seconds from each start until renewed: ${times[*]:0:30}"
+}
+
+job_history() {
+  servers_up spare
+  start_backlog
+  run_load control "$@"
+  start_load move --planned "$@"
+  begin move
+  start_move old new --copy-rate "${COPY_MB_A_SECOND}MB"
+  await_move
+  finish move
+  ((status)) || switch_old_off
+  finish backlog
+  report control summary
+  report move 'summary, timeline'
+  local replicas=$((NEW_NODES < 3 ? NEW_NODES : 3))
+  echo "The backlog alone, $BACKLOG_MB MB in $replicas copies at $COPY_MB_A_SECOND MB a second on each of" \
+    "$NEW_NODES nodes, needs $((BACKLOG_MB * replicas / NEW_NODES / COPY_MB_A_SECOND)) s"
+  report backlog '"The slow group had \(.counts.backlogUnread * 16 / 1000 | round) MB unread after the source was off, and \(verdict)"'
+  check_move move
+}
+
+job_pending() {
+  servers_up spare
+  echo "Empty: $(memory_of "$(pid_of old/1001)")"
+  start_load load --topics 4 --partitions 48 --producers 8 --groups 4 --lagging-groups 0 --warm-up 0s \
+    --rate 100000 --min-value-bytes 100 --max-value-bytes 100 --distant-percent 99 "$@"
+  begin load
+  await_status ".scheduled >= $PENDING"
+  finish load
+  report load summary
+  local accepted
+  accepted=$(report load .counts.distant)
+  await_status ".scheduled == $accepted"
+  echo "With $accepted pending: $(memory_of "$(pid_of old/1001)")"
+  move_there
+  switch_old_off
+  await_status ".scheduled == $accepted"
+  echo "All still pending after the move. A new node: $(memory_of "$(pid_of new/2001)")"
+}
