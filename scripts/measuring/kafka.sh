@@ -6,10 +6,17 @@ old_brokers() { seq -s, 0 $((OLD_NODES - 1)); }
 
 new_brokers() { seq -s, "$OLD_NODES" $((OLD_NODES + NEW_NODES - 1)); }
 
+# Network threads, fetch sessions and the accept queue are sized for thousands of clients.
 brokers_up() {
+  local cores=$(($(taskset -c "$SERVER_CORES" nproc) / OLD_NODES)) setting
   local options=(--port "$KAFKA_PORT" --heap "$HEAP" "$@")
+  for setting in num.network.threads=$((cores > 3 ? cores : 3)) socket.listen.backlog.size=4096 \
+    max.incremental.fetch.session.cache.slots=100000 log.segment.delete.delay.ms=1000 $KAFKA_SETTINGS; do
+    options+=(--set "$setting")
+  done
   [[ $system == kafka ]] || options+=(--fsync)
-  taskset -c "$SERVER_CORES" scripts/kafka-local up "$work/kafka" "${options[@]}"
+  taskset -c "$SERVER_CORES" scripts/kafka-local up "$work/kafka" "${options[@]}" 2>"$work/up.log" ||
+    fail "$(tail -n 1 "$work/up.log")"
 }
 
 # The spare brokers are cordoned, so that new topics avoid them.

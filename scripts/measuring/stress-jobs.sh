@@ -18,7 +18,8 @@ stress_move() {
   touch "$work/storm"
   "$1"
   wait "$waiting"
-  if tee /dev/stderr <"$work/move-times" | grep -q FAILED; then status=1; else switch_old_off; fi
+  cat "$work/move-times"
+  if grep -q FAILED "$work/move-times"; then status=1; else switch_old_off; fi
   finish load
   report load 'summary, counts, timeline'
   check_move load
@@ -79,4 +80,41 @@ job_pending() {
   switch_old_off
   await_status ".scheduled == $accepted"
   echo "All still pending after the move. A new node: $(memory_of "$(pid_of new/2001)")"
+}
+
+# The many are past producers, which fill the partition's table and need no connection.
+job_seal() {
+  local past trip
+  for past in 0 $((MANY_PRODUCERS - 10)); do
+    servers_up spare
+    start_load load --light --topics 1 --partitions 1 --producers 10 --past-producers "$past" \
+      --groups 1 --members 1 --lagging-groups 0 --static-percent 0 --assign-percent 0 --planned "$@"
+    begin load
+    for ((trip = 0; trip < ROUND_TRIPS; trip++)); do
+      start_move old new --topics 'bench-*' && await_move
+      start_move new old --topics 'bench-*' && await_move
+    done >"$work/move-times"
+    finish load
+    grep FAILED "$work/move-times" || true
+    report load summary
+    echo "  With $((past + 10)) producers: $(seal_to_open)"
+    servers_down
+    rm -rf "$work/realm"
+  done
+}
+
+# Sums the nodes' histograms, whose buckets are cumulative.
+seal_to_open() {
+  local config
+  for config in "$work"/realm/*/*/node.properties; do admin /metrics "$config"; done | awk -F'[" ]' '
+    /^baton_seal_to_open_seconds_bucket/ { if (!($2 in within)) bounds[++buckets] = $2; within[$2] += $NF }
+    /^baton_seal_to_open_seconds_sum/ { sum += $NF }
+    END {
+      count = within["+Inf"]
+      printf "%d handoffs, seal to open %.1f ms on average;", count, 1000 * sum / count
+      for (n = 1; n <= buckets; n++) {
+        more = within[bounds[n]] - within[bounds[n - 1]]
+        if (more) printf " %d up to %g ms", more, 1000 * bounds[n]
+      }
+    }'
 }

@@ -24,6 +24,7 @@ final class Client implements Connection.Listener {
 
   final Loop loop;
   final Routes routes;
+  private final List<Node> bootstrap;
   private final int maxInFlight;
   private final Map<Integer, Connection> connections = new HashMap<>();
   private final Queue<Consumer<Connection>> waitingForAny = new ArrayDeque<>(2);
@@ -39,6 +40,7 @@ final class Client implements Connection.Listener {
   Client(Loop loop, List<PartitionLedger> partitions, int maxInFlight) {
     this.loop = loop;
     this.routes = new Routes(partitions);
+    this.bootstrap = loop.bootstrap();
     this.maxInFlight = maxInFlight;
   }
 
@@ -136,6 +138,7 @@ final class Client implements Connection.Listener {
     boolean news = false;
     if (answer != null && !answer.brokers().isEmpty()) {
       news = routes.update(answer);
+      loop.latestBrokers = routes.brokers();
       refreshWanted = !routes.allHaveLeaders();
       metadataExpiresAtNanos = loop.nanosIn(Stock.METADATA_MAX_AGE_MS);
       connections.values().stream()
@@ -156,7 +159,7 @@ final class Client implements Connection.Listener {
     while (!closed && !waitingForAny.isEmpty()) {
       Connection chosen = leastLoaded(routes.brokers());
       if (chosen == null) {
-        chosen = leastLoaded(loop.bootstrap);
+        chosen = leastLoaded(bootstrap);
       }
       if (chosen == null || !chosen.open() || chosen.inFlight() >= maxInFlight) {
         return;

@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -37,8 +38,11 @@ final class Loop implements AutoCloseable {
 
   final Recorder recorder;
   final RandomGenerator random;
-  final List<Node> bootstrap = new ArrayList<>();
 
+  /** As any client last heard of them. */
+  Collection<Node> latestBrokers = List.of();
+
+  private final List<Node> bootstrap = new ArrayList<>();
   private final EventLoop thread =
       new MultiThreadIoEventLoopGroup(
               1, new DefaultThreadFactory("bench-light", true), EpollIoHandler.newFactory())
@@ -54,6 +58,20 @@ final class Loop implements AutoCloseable {
     }
     // Always due, so Netty polls the sockets once between ticks and never sleeps on them.
     thread.scheduleWithFixedDelay(this::tick, 0, 1, TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Where a client that starts now finds the brokers. One that starts after the warm-up is given
+   * their present addresses, as an application must be once the cluster it knew is switched off.
+   */
+  List<Node> bootstrap() {
+    if (latestBrokers.isEmpty() || !recorder.clock.isTimed(nowNanos())) {
+      return bootstrap;
+    }
+    List<Node> present = new ArrayList<>();
+    latestBrokers.forEach(
+        each -> present.add(new Node(-1 - present.size(), each.host(), each.port())));
+    return present;
   }
 
   long nowNanos() {
