@@ -26,6 +26,9 @@ public final class Redirects {
   /** How long a request is held for a partition that is nowhere to be had. */
   private static final long HOLD_MS = 2_000;
 
+  /** Covers the time in which the old leader sends on the producers that name their library. */
+  static final long NEWCOMERS_MS = 10_000;
+
   private final Broker broker;
   private final Directory directory;
   private final Leaders leaders;
@@ -69,6 +72,16 @@ public final class Redirects {
   /** Whether the route is so recent that things may yet fall into place. */
   public boolean isWorthHolding(PartitionId partition) {
     return leaderAgeMs(partition) < HOLD_MS;
+  }
+
+  /** Whether a producer that writes here may still have batches on their way from another node. */
+  boolean expectsNewcomers(PartitionId partition, @Nullable Route route) {
+    if (route == null) {
+      return false;
+    }
+    return isLedHere(route)
+        ? route.getLeaderEpoch() > 0 && leaderAgeMs(partition) < NEWCOMERS_MS
+        : isComingHere(route);
   }
 
   /** A client may hear of a seal before the next leader does, and must not be sent back. */

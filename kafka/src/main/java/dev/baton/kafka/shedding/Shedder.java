@@ -34,6 +34,9 @@ public final class Shedder implements AutoCloseable {
    */
   private static final long UNNAMED_QUIET_MS = 1_000;
 
+  /** A shorter silence may be no more than the gap between two requests of a burst. */
+  static final long NAMED_QUIET_MS = 15;
+
   /** A client that was served this recently is still at work here. */
   private static final long ACTIVE_MS = 1_500;
 
@@ -112,16 +115,23 @@ public final class Shedder implements AutoCloseable {
     }
   }
 
+  /** For how long a producer should have been gone. Negative if it may stay. */
+  static long overdueMs(Client client, long nowMs) {
+    long misdirectedAtMs = client.usage().misdirectedAtMs;
+    return misdirectedAtMs == Usage.NEVER
+        ? -1
+        : Math.min(nowMs - misdirectedAtMs, client.ageMs() - MIN_CONNECTION_AGE_MS);
+  }
+
   private static void shedProducer(Client client, long nowMs) {
     Usage usage = client.usage();
-    long overdueMs =
-        Math.min(nowMs - usage.misdirectedAtMs, client.ageMs() - MIN_CONNECTION_AGE_MS);
+    long overdueMs = overdueMs(client, nowMs);
     if (overdueMs < 0) {
       return;
     }
     if (usage.namedItsSoftware && overdueMs >= PATIENCE_MS) {
       client.closeAfterAnswers();
-    } else if (client.quietMs() > (usage.namedItsSoftware ? 0 : UNNAMED_QUIET_MS)) {
+    } else if (client.quietMs() > (usage.namedItsSoftware ? NAMED_QUIET_MS : UNNAMED_QUIET_MS)) {
       client.closeIfQuiet();
     }
   }
