@@ -22,10 +22,7 @@ public record LocalNode(
   }
 
   static LocalNode read(Path folder) throws IOException {
-    Properties config = new Properties();
-    try (Reader reader = Files.newBufferedReader(folder.resolve(CONFIG))) {
-      config.load(reader);
-    }
+    Properties config = load(folder);
     return new LocalNode(
         folder,
         setting(folder, config, "cluster"),
@@ -36,12 +33,24 @@ public record LocalNode(
         setting(folder, config, "admin.listen"));
   }
 
+  private static Properties load(Path folder) throws IOException {
+    Properties config = new Properties();
+    try (Reader reader = Files.newBufferedReader(folder.resolve(CONFIG))) {
+      config.load(reader);
+    }
+    return config;
+  }
+
   private static String setting(Path folder, Properties config, String name) {
     String value = config.getProperty(name);
     if (value == null) {
       throw new Failure(folder.resolve(CONFIG) + " lacks " + name);
     }
     return value.strip();
+  }
+
+  String zone() throws IOException {
+    return setting(folder, load(folder), "zone");
   }
 
   public Path data() {
