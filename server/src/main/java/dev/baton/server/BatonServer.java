@@ -33,6 +33,11 @@ public final class BatonServer {
     }
   }
 
+  /** Reads the files that the settings name, as a start would. It touches no port and no data. */
+  public static void check(NodeConfig config) throws StartupException {
+    new NodeSecurity(config).close();
+  }
+
   private static void halt(Throwable failure) {
     try {
       LOG.error("Halting after a failure: {}", failure.toString(), failure);

@@ -15,6 +15,7 @@ import dev.baton.server.security.Watched;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -40,7 +41,7 @@ final class NodeSecurity implements AutoCloseable {
     try {
       if (config.security().tls().isPresent()) {
         TlsFiles files = config.security().tls().get();
-        Watched<Certificates> certificates = keepWatching(Certificates.watch(files));
+        var certificates = keepWatching(Certificates.watch(files, hosts(config, files)));
         files.ports().forEach(port -> encryption.put(port, new Tls(port, certificates)));
       }
       if (config.security().operatorsFile().isPresent()) {
@@ -72,6 +73,15 @@ final class NodeSecurity implements AutoCloseable {
   @Override
   public void close() {
     watcher.shutdownNow();
+  }
+
+  /** Those that nodes and clients are told to dial. Operators pick their own addresses. */
+  private static List<String> hosts(NodeConfig config, TlsFiles files) {
+    return files.ports().stream()
+        .filter(port -> port != Port.ADMIN)
+        .map(port -> (port == Port.PEER ? config.peer() : config.kafka()).advertise().host())
+        .distinct()
+        .toList();
   }
 
   private <T> Watched<T> keepWatching(Watched<T> files) {

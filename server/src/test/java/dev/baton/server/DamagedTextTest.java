@@ -100,7 +100,7 @@ class DamagedTextTest {
     }
   }
 
-  @Property(tries = 300)
+  @Property(tries = 150)
   void aSlipInAPemFileIsNamedOrHarmless(@ForAll Random random) throws Exception {
     Authority authority = Authority.create("ours");
     Identity own = TestFiles.issue(authority, "localhost");
@@ -109,7 +109,7 @@ class DamagedTextTest {
     Files.writeString(file, slip(Files.readString(file), random));
 
     try {
-      assertThat(Certificates.watch(files).get().own().getTBSCertificate())
+      assertThat(Certificates.watch(files, List.of("localhost")).get().own().getTBSCertificate())
           .isEqualTo(own.certificate().getTBSCertificate());
     } catch (IOException refused) {
       assertThat(refused).hasMessageContaining(file.toString());

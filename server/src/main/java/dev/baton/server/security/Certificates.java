@@ -3,7 +3,11 @@ package dev.baton.server.security;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.server.security.TlsFiles.Port;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -27,13 +31,22 @@ import javax.net.ssl.X509TrustManager;
 public record Certificates(
     X509Certificate own, SslContext server, SslContext peerServer, SslContext peerClient) {
 
-  private static final SslProvider PROVIDER =
-      SslProvider.valueOf(System.getProperty("baton.tls.provider", "OPENSSL"));
-
-  public static Watched<Certificates> watch(TlsFiles files) throws IOException {
+  /** The node's certificate must be good for each of the {@code hosts}. */
+  public static Watched<Certificates> watch(TlsFiles files, List<String> hosts) throws IOException {
+    if (!OpenSsl.isAvailable()) {
+      throw new IOException(
+          "cannot load BoringSSL; if java.io.tmpdir forbids programs, set -Dio.netty.native.workdir: "
+              + Tls.rootCause(OpenSsl.unavailabilityCause()));
+    }
     return new Watched<>(
         List.of(files.certificate(), files.key(), files.authorities()),
-        texts -> parse(files, texts));
+        texts -> {
+          Certificates certificates = parse(files, texts);
+          for (String host : hosts) {
+            certificates.rehearse(files, host);
+          }
+          return certificates;
+        });
   }
 
   private static Certificates parse(TlsFiles files, Map<Path, String> texts) throws IOException {
@@ -63,7 +76,7 @@ public record Certificates(
   }
 
   private static SslContext build(SslContextBuilder builder) throws IOException {
-    return builder.sslProvider(PROVIDER).build();
+    return builder.sslProvider(SslProvider.OPENSSL).build();
   }
 
   /** A renewal replaces two files, so for a moment they may not belong together. */
@@ -107,6 +120,33 @@ public record Certificates(
           "%s does not pass a check against %s: %s"
               .formatted(files.certificate(), files.authorities(), Tls.rootCause(e)),
           e);
+    }
+  }
+
+  /**
+   * Shakes hands with itself in memory, which checks the name by TLS's own rules. It also loads
+   * much code that would otherwise hold up the protocol loop at the first connection.
+   */
+  private void rehearse(TlsFiles files, String host) throws IOException {
+    var client = new EmbeddedChannel(peerClient.newHandler(ByteBufAllocator.DEFAULT, host, -1));
+    var listener = new EmbeddedChannel(server.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        relay(client, listener);
+        relay(listener, client);
+      }
+    } catch (DecoderException e) {
+      throw new IOException(
+          files.certificate() + " is not good for " + host + ": " + Tls.rootCause(e), e);
+    } finally {
+      client.finishAndReleaseAll();
+      listener.finishAndReleaseAll();
+    }
+  }
+
+  private static void relay(EmbeddedChannel from, EmbeddedChannel to) {
+    while (!from.outboundMessages().isEmpty()) {
+      to.writeInbound(from.outboundMessages().remove());
     }
   }
 

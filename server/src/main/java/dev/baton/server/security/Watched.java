@@ -58,7 +58,7 @@ public final class Watched<T> implements Supplier<T> {
       }
       lastSeen = seen;
       lastProblem = "";
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) { // To throw would end the watching.
       String problem = String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "?");
       if (!problem.equals(lastProblem)) {
         LOG.warn("Keeping {}, because {}", value, problem);

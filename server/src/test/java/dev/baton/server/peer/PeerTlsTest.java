@@ -95,6 +95,6 @@ class PeerTlsTest {
     TlsFiles files = TestFiles.write(dir, issue(issuer, host), issuer);
     Files.writeString(
         files.authorities(), ours.identity().certificatePem(), StandardOpenOption.APPEND);
-    return new Tls(TlsFiles.Port.PEER, Certificates.watch(files));
+    return new Tls(TlsFiles.Port.PEER, Certificates.watch(files, List.of(host)));
   }
 }

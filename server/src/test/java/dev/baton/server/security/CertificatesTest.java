@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CertificatesTest {
+  private static final List<String> HOSTS = List.of("localhost");
+
   @TempDir Path dir;
   private Authority authority;
   private Identity first;
@@ -28,7 +30,7 @@ class CertificatesTest {
 
   @Test
   void aRenewalIsTakenUpOnlyOnceItIsWhole() throws Exception {
-    Watched<Certificates> watched = Certificates.watch(files);
+    Watched<Certificates> watched = Certificates.watch(files, HOSTS);
     Identity second = issue(authority, "localhost");
 
     Files.writeString(files.certificate(), second.certificatePem().substring(0, 200));
@@ -50,15 +52,28 @@ class CertificatesTest {
     String all = "\uFEFFBag Attributes\n" + first.keyPem() + "\n" + first.certificatePem();
     Path both = Files.writeString(dir.resolve("both.pem"), all.replace("\n", " \r\n  "));
 
-    var watched = Certificates.watch(new TlsFiles(both, both, files.authorities(), files.ports()));
+    var watched =
+        Certificates.watch(new TlsFiles(both, both, files.authorities(), files.ports()), HOSTS);
 
     assertThat(watched.get().own()).isEqualTo(first.certificate());
+  }
+
+  @Test
+  void anIpv6AddressMatchesDespiteItsBrackets() throws Exception {
+    Identity own = issue(authority, "::1");
+    TestFiles.write(dir, own, authority);
+
+    assertThat(Certificates.watch(files, List.of("[::1]")).get().own())
+        .isEqualTo(own.certificate());
   }
 
   @Test
   void whatCouldNeverWorkIsNamed() throws Exception {
     TestFiles.write(dir, authority.issue("old", List.of("a"), Duration.ofHours(-1)), authority);
     assertRefused("node.pem is valid only from");
+
+    TestFiles.write(dir, issue(authority, "elsewhere"), authority);
+    assertRefused("node.pem is not good for localhost");
 
     TestFiles.write(dir, first, Authority.create("theirs"));
     assertRefused("node.pem does not pass a check against " + files.authorities());
@@ -74,7 +89,7 @@ class CertificatesTest {
   }
 
   private void assertRefused(String message) {
-    assertThatThrownBy(() -> Certificates.watch(files)).hasMessageContaining(message);
+    assertThatThrownBy(() -> Certificates.watch(files, HOSTS)).hasMessageContaining(message);
   }
 
   private static Certificates afterTwoLooks(Watched<Certificates> watched) {
