@@ -225,6 +225,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public Watch watchRoutes(Consumer<PartitionId> listener) {
+    throw unused();
+  }
+
+  @Override
   public void setDependentClients(int connections) {
     throw unused();
   }

@@ -68,6 +68,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public Watch watchRoutes(Consumer<PartitionId> listener) {
+    return core.watchRoutes(listener);
+  }
+
+  @Override
   public void changeAccess(AccessChange change, Consumer<Reply> done) {
     guard(() -> core.changeAccess(change, done));
   }

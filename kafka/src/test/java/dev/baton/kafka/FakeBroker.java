@@ -182,6 +182,12 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public Watch watchRoutes(Consumer<PartitionId> listener) {
+    realm.routeWatchers.add(listener);
+    return () -> realm.routeWatchers.remove(listener);
+  }
+
+  @Override
   public void setDependentClients(int connections) {
     dependentClients = connections;
   }

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Two one-node clusters, {@code old} and {@code fresh}, that share their logs in memory. */
@@ -60,6 +61,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final FakeBroker old = new FakeBroker(this, 1, "old");
   final FakeBroker fresh = new FakeBroker(this, 2, "new");
   final AccessTable access = new AccessTable(AccessState.getDefaultInstance());
+  final Set<Consumer<PartitionId>> routeWatchers = new LinkedHashSet<>();
   Route shardRoute;
   long catalogVersion;
   long nextProducerId;
@@ -157,6 +159,8 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
           Log log = log(topic, index);
           log.route =
               change.apply(log.route.toBuilder()).setVersion(log.route.getVersion() + 1).build();
+          var partition = new PartitionId(topics.get(topic).getNumber(), index);
+          routeWatchers.forEach(watcher -> watcher.accept(partition));
           log.changed();
         });
   }

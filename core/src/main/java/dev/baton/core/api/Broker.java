@@ -104,6 +104,9 @@ public interface Broker {
   /** Runs the listener whenever the partition's end offset here, or its route, changes. */
   Watch watch(PartitionId partition, Runnable listener);
 
+  /** Tells of every partition's changes of route. The listener may only read from the broker. */
+  Watch watchRoutes(Consumer<PartitionId> listener);
+
   /** Reports how many client connections would suffer if this node went away for good. */
   void setDependentClients(int connections);
 }

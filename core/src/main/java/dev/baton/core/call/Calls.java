@@ -3,6 +3,7 @@ package dev.baton.core.call;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
@@ -62,7 +63,7 @@ public final class Calls {
   private record Served(Leadership term, Service service) {}
 
   private final Host host;
-  private final Map<PartitionId, Served> served = new HashMap<>();
+  private final PartitionMap<Served> served = new PartitionMap<>();
 
   /** In order of arrival, so that a call that comes back keeps its place. */
   private final Map<PartitionId, Queue<Pending>> held = new LinkedHashMap<>();

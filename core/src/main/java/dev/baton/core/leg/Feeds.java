@@ -12,6 +12,7 @@ import dev.baton.core.proto.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's log to others: a leader's to members and shadows, a relay's to shadows. */
@@ -19,11 +20,23 @@ final class Feeds {
   private static final int MAX_APPEND_BYTES = 1 << 20;
   private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
+  /**
+   * Control and the catalog have more shadows than this in a large realm. They are then fed
+   * together, with a rest of a millisecond for each of them, so their number does not multiply the
+   * work.
+   */
+  private static final int FEEDS_OF_A_CROWD = 8;
+
   private final Replica replica;
   private final Ledger ledger;
   private final Log log;
   private final List<Feed> feeds = new ArrayList<>(0);
   private long round = 1;
+
+  /** As of the last pump. */
+  private long settledIndex;
+
+  private boolean shadowsRest;
 
   /** The term that this replica leads, or zero. */
   private long term;
@@ -67,10 +80,12 @@ final class Feeds {
       }
     }
     feeds.removeIf(feed -> !audience.containsKey(feed.node));
+    Map<Integer, Feed> kept =
+        feeds.stream().collect(Collectors.toMap(feed -> feed.node, feed -> feed));
     audience.forEach(
         (node, relayTo) -> {
           boolean toMember = term != 0 && Routes.member(ledger.leg(), node) != null;
-          Feed feed = to(node);
+          Feed feed = kept.get(node);
           if (feed == null) {
             long sentIndex = toMember ? log.lastIndex() : ledger.commitIndex();
             feed = new Feed(node, sentIndex, log.baseIndex(), ++round);
@@ -135,7 +150,7 @@ final class Feeds {
       }
       return;
     }
-    boolean asMember = feed.toMember && ack.getTerm() == term && leg == ledger.leg().getNumber();
+    boolean asMember = feed.toMember && ack.getTerm() == term && leg == ledger.legNumber();
     long index = asMember ? ack.getIndex() : Math.min(ack.getIndex(), ledger.commitIndex());
     if (asMember) {
       feed.matchIndex = Math.max(feed.matchIndex, index);
@@ -157,12 +172,15 @@ final class Feeds {
    * @return whether some news is left for later
    */
   boolean pump(boolean withNews) {
+    settledIndex = settledIndex();
     boolean newsLeft = false;
+    boolean fedShadow = false;
     for (int i = 0; i < feeds.size(); i++) {
       Feed feed = feeds.get(i);
       if (mustWait(feed)) {
         continue;
       }
+      long sentBefore = feed.sentIndex;
       if (feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex()) {
         sendSnapshot(feed);
         continue;
@@ -172,6 +190,14 @@ final class Feeds {
         send(feed, append(feed, feed.sentIndex).setQuiet(!feed.prompted));
       }
       newsLeft |= hasNews(feed);
+      fedShadow |= !feed.toMember && feed.sentIndex > sentBefore;
+    }
+    if (fedShadow
+        && !shadowsRest
+        && feeds.size() > FEEDS_OF_A_CROWD
+        && Audience.isEveryone(replica.id())) {
+      shadowsRest = true;
+      replica.host().scheduler().after(feeds.size(), this::endRest);
     }
     return newsLeft;
   }
@@ -190,9 +216,15 @@ final class Feeds {
     }
   }
 
+  private void endRest() {
+    shadowsRest = false;
+    replica.flushSoon();
+  }
+
   /** A slow receiver answers all that it has been sent before it is given a snapshot. */
   private boolean mustWait(Feed feed) {
     return feed.awaitsSnapshot
+        || (shadowsRest && !feed.toMember && !feed.prompted)
         || feed.wantedSnapshot > replica.route().getVersion()
         || (feed.sentIndex < log.baseIndex()
             && feed.windowStart < feed.sentIndex
@@ -231,7 +263,7 @@ final class Feeds {
 
   private boolean hasNews(Feed feed) {
     return (feed.toldCommit < Math.min(ledger.commitIndex(), feed.sentIndex)
-        || feed.toldSettled < settledIndex()
+        || feed.toldSettled < settledIndex
         || feed.toldHistoryWhole != replica.isHistoryWhole());
   }
 
@@ -248,7 +280,7 @@ final class Feeds {
     return after(previousIndex)
         .setTerm(term)
         .setRound(round)
-        .setSettledIndex(settledIndex())
+        .setSettledIndex(settledIndex)
         .setHistoryWhole(replica.isHistoryWhole())
         .addAllRelayTo(feed.relayTo);
   }

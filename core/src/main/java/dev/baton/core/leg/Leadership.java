@@ -141,7 +141,7 @@ public final class Leadership {
 
   /** Takes every step that the members' progress allows. */
   void advance() {
-    long commitIndex = quorumIndex();
+    long commitIndex = ledger.commitIndex() < ledger.log().lastIndex() ? quorumIndex() : 0;
     if (commitIndex >= firstIndex && commitIndex > ledger.commitIndex()) {
       replica.commit(commitIndex);
     }

@@ -40,12 +40,19 @@ final class Ledger {
   private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
 
+  // Derived from the state and the vote. Every message asks for them, and should touch little
+  // memory.
+  private long legNumber;
+  private long term;
+  private boolean isMember;
+
   Ledger(Host host, Log.Usage usage, Snapshot snapshot) {
     this.host = host;
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
     this.log = new Log(usage, state.index(), state.ballot());
     this.toStore = host.store()::add;
+    derive();
   }
 
   PartitionState state() {
@@ -65,15 +72,22 @@ final class Ledger {
     return state.route().getLeg();
   }
 
+  long legNumber() {
+    return legNumber;
+  }
+
+  /** Whether the leg is in force, and names this node. */
+  boolean isMember() {
+    return isMember;
+  }
+
   Ballot lastBallot() {
     return log.ballot(log.lastIndex());
   }
 
   /** The latest term of this leg that the replica knows of. */
   long term() {
-    long leg = leg().getNumber();
-    long voted = vote.getLeg() == leg ? vote.getTerm() : Ballot.FIRST_TERM;
-    return state.ballot().leg() == leg ? Math.max(voted, state.ballot().term()) : voted;
+    return term;
   }
 
   /** Votes are cast for an incarnation, since a restarted candidate may forget what it wrote. */
@@ -86,6 +100,7 @@ final class Ledger {
     check(term >= term(), "terms only rise", id);
     var next = JournalRecord.Vote.newBuilder().setLeg(leg().getNumber()).setTerm(term);
     vote = (candidate == null ? next : next.setCandidate(candidate)).build();
+    derive();
     write(JournalRecord.newBuilder().setVote(vote));
   }
 
@@ -175,6 +190,7 @@ final class Ledger {
       }
       case TOMBSTONE, KIND_NOT_SET -> throw new IllegalStateException("cannot replay " + record);
     }
+    derive();
     log.forgetThrough(commitIndex());
   }
 
@@ -200,6 +216,7 @@ final class Ledger {
     fold(vouched, Outcomes.IGNORE);
     if (snapshot.getIndex() > commitIndex()) {
       state = new PartitionState(snapshot);
+      derive();
       log.restartAfter(state.index(), state.ballot());
       removeExpired();
     }
@@ -210,6 +227,10 @@ final class Ledger {
       long index = commitIndex() + 1;
       Entry entry = log.entry(index);
       Reply reply = state.apply(entry, toStore);
+      // A leg or a term begins only with an entry of another kind.
+      if (!entry.hasRecords() && !entry.hasCommit()) {
+        derive();
+      }
       host.observer().applied(id, index, entry);
       if (entry.hasTrim() || entry.hasDeliver()) {
         removeExpired();
@@ -220,6 +241,13 @@ final class Ledger {
       }
       outcomes.accept(index, reply);
     }
+  }
+
+  private void derive() {
+    legNumber = leg().getNumber();
+    long voted = vote.getLeg() == legNumber ? vote.getTerm() : Ballot.FIRST_TERM;
+    term = state.ballot().leg() == legNumber ? Math.max(voted, state.ballot().term()) : voted;
+    isMember = !state.route().getDeleted() && Routes.member(leg(), host.node()) != null;
   }
 
   private boolean holds(long index, Entry entry) {

@@ -1,29 +1,41 @@
 package dev.baton.core.leg;
 
+import static dev.baton.core.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.model.Ballot;
 import dev.baton.core.proto.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The entries of one partition that are in memory: all uncommitted ones, and some before them. */
+/**
+ * The entries of one partition that are in memory: all uncommitted ones, and some before them. They
+ * lie in a ring, each at its index modulo the ring's size.
+ */
 final class Log {
   /** The bytes in all of a node's logs. */
   static final class Usage {
     long bytes;
   }
 
-  private record Slot(Entry entry, long bytesThrough) {}
+  private static final int MIN_SLOTS = 8;
+
+  /** A ring that has grown beyond this shrinks again once it is nearly empty. */
+  private static final int MAX_IDLE_SLOTS = 256;
 
   private final Usage usage;
-  private final ArrayList<Slot> slots = new ArrayList<>();
+  private @Nullable Entry[] entries = new Entry[MIN_SLOTS];
+  private long[] bytesThrough = new long[MIN_SLOTS];
   private long baseIndex;
-  private Ballot baseBallot;
+  private long lastIndex;
+  private long baseLeg;
+  private long baseTerm;
   private long baseBytes;
 
   Log(Usage usage, long baseIndex, Ballot baseBallot) {
     this.usage = usage;
-    this.baseIndex = baseIndex;
-    this.baseBallot = baseBallot;
+    restartAfter(baseIndex, baseBallot);
   }
 
   /** The index just before the first entry in memory. */
@@ -32,62 +44,94 @@ final class Log {
   }
 
   long lastIndex() {
-    return baseIndex + slots.size();
+    return lastIndex;
   }
 
   Entry entry(long index) {
-    return slot(index).entry();
+    return requireNonNull(entries[slot(index)]);
   }
 
   Ballot ballot(long index) {
-    return index == baseIndex ? baseBallot : Ballot.of(entry(index));
+    return index == baseIndex ? new Ballot(baseLeg, baseTerm) : Ballot.of(entry(index));
   }
 
   /** The size of the entries after one index and up to another. */
   long bytes(long after, long through) {
-    return bytesThrough(through) - bytesThrough(after);
+    return after == through ? 0 : bytesThrough(through) - bytesThrough(after);
   }
 
   /** The entries after one index and up to another, ending with the one that reaches the size. */
   List<Entry> slice(long after, long through, long maxBytes) {
-    var entries = new ArrayList<Entry>();
+    var slice = new ArrayList<Entry>(Math.clamp(through - after, 0, MIN_SLOTS));
     for (long index = after; index < through && bytes(after, index) < maxBytes; index++) {
-      entries.add(entry(index + 1));
+      slice.add(entry(index + 1));
     }
-    return entries;
+    return slice;
   }
 
   void append(Entry entry) {
-    slots.add(new Slot(entry, bytesThrough(lastIndex()) + entry.getSerializedSize()));
+    if (lastIndex - baseIndex == entries.length) {
+      resize(entries.length * 2);
+    }
+    long bytesBefore = bytesThrough(lastIndex);
+    int slot = slot(++lastIndex);
+    entries[slot] = entry;
+    bytesThrough[slot] = bytesBefore + entry.getSerializedSize();
     usage.bytes += entry.getSerializedSize();
   }
 
   void truncateAfter(long index) {
-    usage.bytes -= bytes(index, lastIndex());
-    slots.subList((int) (index - baseIndex), slots.size()).clear();
+    clear(index, lastIndex);
+    lastIndex = index;
   }
 
   void forgetThrough(long index) {
-    if (index > baseIndex) {
-      usage.bytes -= bytes(baseIndex, index);
-      baseBallot = ballot(index);
-      baseBytes = bytesThrough(index);
-      slots.subList(0, (int) (index - baseIndex)).clear();
-      baseIndex = index;
+    if (index <= baseIndex) {
+      return;
+    }
+    Entry base = entry(index);
+    clear(baseIndex, index);
+    baseLeg = base.getLeg();
+    baseTerm = base.getTerm();
+    baseBytes = bytesThrough(index);
+    baseIndex = index;
+    if (entries.length > MAX_IDLE_SLOTS && lastIndex - baseIndex < MIN_SLOTS) {
+      resize(MAX_IDLE_SLOTS);
     }
   }
 
   void restartAfter(long index, Ballot ballot) {
     truncateAfter(baseIndex);
     baseIndex = index;
-    baseBallot = ballot;
+    lastIndex = index;
+    baseLeg = ballot.leg();
+    baseTerm = ballot.term();
+  }
+
+  private void clear(long after, long through) {
+    usage.bytes -= bytes(after, through);
+    for (long index = after + 1; index <= through; index++) {
+      entries[slot(index)] = null;
+    }
+  }
+
+  private void resize(int slots) {
+    @Nullable Entry[] movedEntries = new Entry[slots];
+    var movedBytes = new long[slots];
+    for (long index = baseIndex + 1; index <= lastIndex; index++) {
+      movedEntries[(int) index & (slots - 1)] = entry(index);
+      movedBytes[(int) index & (slots - 1)] = bytesThrough(index);
+    }
+    entries = movedEntries;
+    bytesThrough = movedBytes;
   }
 
   private long bytesThrough(long index) {
-    return index == baseIndex ? baseBytes : slot(index).bytesThrough();
+    return index == baseIndex ? baseBytes : bytesThrough[slot(index)];
   }
 
-  private Slot slot(long index) {
-    return slots.get((int) (index - baseIndex - 1));
+  private int slot(long index) {
+    check(baseIndex < index && index <= lastIndex, "an entry that is used is in memory");
+    return (int) index & (entries.length - 1);
   }
 }

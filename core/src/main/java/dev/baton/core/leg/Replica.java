@@ -41,6 +41,11 @@ public final class Replica {
   private boolean historyWhole;
   private boolean changed;
   private boolean flushDue;
+
+  /** Where the log ended when news began to wait for an entry to travel with, or -1. */
+  private long newsWaitsAtIndex = -1;
+
+  private boolean newsDue;
   private boolean dropped;
 
   Replica(Replicas replicas, Snapshot snapshot) {
@@ -82,10 +87,7 @@ public final class Replica {
 
   /** Whether this node may vote and acknowledge in the leg that its state shows. */
   public boolean mayTakePart() {
-    return !dropped
-        && !route().getDeleted()
-        && Routes.member(ledger.leg(), host.node()) != null
-        && replicas.admits(id, ledger.leg().getNumber());
+    return !dropped && ledger.isMember() && replicas.admits(id, ledger.legNumber());
   }
 
   public boolean leaderHasHistory() {
@@ -95,6 +97,7 @@ public final class Replica {
   public void setHistoryWhole(boolean whole) {
     if (historyWhole != whole) {
       historyWhole = whole;
+      newsDue = true;
       flushSoon();
     }
   }
@@ -106,6 +109,7 @@ public final class Replica {
   /** Begins to act, after recovery or creation, or when the node is admitted. */
   void start() {
     host.routes().offer(route());
+    replicas.neighbours().reconsider();
     sealNotices.restart();
     election.enterLeg();
     noteChange();
@@ -121,7 +125,7 @@ public final class Replica {
 
   void receive(Member from, PeerMessage message) {
     long leg = message.getLeg();
-    long ownLeg = ledger.leg().getNumber();
+    long ownLeg = ledger.legNumber();
     if (message.hasAppend()) {
       follower.onAppend(from, leg, message.getAppend());
       flushSoon();
@@ -165,7 +169,7 @@ public final class Replica {
   void lead() {
     var term = new Leadership(this);
     leadership = term;
-    host.observer().leading(id, ledger.leg().getNumber(), term.term());
+    host.observer().leading(id, ledger.legNumber(), term.term());
     feeds.setTerm(term.term());
     retarget();
     term.start();
@@ -198,6 +202,7 @@ public final class Replica {
 
   /** Works out anew whom this replica feeds, and whom a leader should hand over to. */
   void retarget() {
+    replicas.neighbours().reconsider();
     feeds.retarget(leadership == null ? follower.audience() : Audience.ofLeader(this));
     if (leadership != null) {
       leadership.reconsiderHandoff();
@@ -221,12 +226,12 @@ public final class Replica {
   void flushSoon() {
     if (!flushDue) {
       flushDue = true;
-      replicas.flushSoon(this);
+      replicas.flusher().flushSoon(this);
     }
   }
 
   /** Acts once on all that has happened in a turn of the loop. */
-  void flush(boolean withNews) {
+  void flush() {
     flushDue = false;
     if (leadership != null) {
       leadership.advance();
@@ -237,15 +242,25 @@ public final class Replica {
     if (leadership != null) {
       leadership.sync();
     }
-    // Nodes act on their copies of control and the catalog, so those hear of a commit at once.
-    if (feeds.pump(withNews || Audience.isEveryone(id))) {
-      replicas.sendNewsLater(this);
+    // Nodes act on routes, control and the catalog, so they hear of those commits at once.
+    boolean newsLeft = feeds.pump(newsDue || changed || Audience.isEveryone(id));
+    newsDue = false;
+    if (newsLeft && newsWaitsAtIndex < 0) {
+      newsWaitsAtIndex = ledger.log().lastIndex();
+      replicas.flusher().offerNewsLater(this);
     }
     forgetSettledEntries();
     if (changed) {
       changed = false;
       replicas.listener().onChanged(this);
     }
+  }
+
+  /** News goes alone only once the entries have stopped, so a busy partition sends none. */
+  void offerNews() {
+    newsDue = newsWaitsAtIndex == ledger.log().lastIndex();
+    newsWaitsAtIndex = -1;
+    flushSoon();
   }
 
   boolean isQuorumUp() {
@@ -257,7 +272,7 @@ public final class Replica {
   }
 
   PeerMessage address(PeerMessage.Builder message) {
-    return message.setPartition(id.packed()).setLeg(ledger.leg().getNumber()).build();
+    return message.setPartition(id.packed()).setLeg(ledger.legNumber()).build();
   }
 
   void send(int node, PeerMessage.Builder message) {
@@ -301,7 +316,7 @@ public final class Replica {
   }
 
   private void onAck(Member from, long leg, Ack ack) {
-    if (ack.getTerm() != 0 && leg == ledger.leg().getNumber() && mayTakePart()) {
+    if (ack.getTerm() != 0 && leg == ledger.legNumber() && mayTakePart()) {
       election.learnTerm(ack.getTerm());
       if (leadership == null) {
         send(from, resignation(ack.getTerm()));
@@ -319,7 +334,7 @@ public final class Replica {
     if (route.getVersion() != before.getVersion()) {
       // No later leader will speak for a deleted partition, so whoever learns of it does.
       if (leadership != null || route.getDeleted()) {
-        host.routes().announce(route);
+        host.routes().announce(before, route);
       }
       if (route.getLeg().getNumber() != before.getLeg().getNumber() || route.getDeleted()) {
         endTerm();

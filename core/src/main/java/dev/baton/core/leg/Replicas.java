@@ -3,6 +3,7 @@ package dev.baton.core.leg;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Observer;
@@ -15,13 +16,9 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.ControlContent;
-import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,23 +29,21 @@ import org.jspecify.annotations.Nullable;
  * when a committed route, at least as late as its own, no longer names this node.
  */
 public final class Replicas {
-  /** How long a commit point may wait for an entry to travel with. */
-  private static final long NEWS_DELAY_MS = 100;
-
   private final Host host;
   private final PartitionId control;
   private final ReplicaListener listener;
-  private final Map<PartitionId, Replica> replicas = new HashMap<>();
+  private final PartitionMap<Replica> replicas = new PartitionMap<>();
   private final Map<PartitionId, Route> tombstones = new HashMap<>();
   private final Log.Usage logUsage = new Log.Usage();
-  private final Set<Replica> withNews = new LinkedHashSet<>();
-  private final Queue<Replica> unflushed = new ArrayDeque<>();
-  private boolean flushDue;
+  private final Flusher flusher;
+  private final Neighbours neighbours;
 
   public Replicas(Host host, ReplicaListener listener) {
     this.host = host;
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;
+    this.neighbours = new Neighbours(host, this);
+    this.flusher = new Flusher(host.scheduler());
     host.routes().onChange(this::dropSoonIfUnneeded);
   }
 
@@ -156,7 +151,7 @@ public final class Replicas {
 
   /** The partitions that a checkpoint must cover. */
   List<PartitionId> partitions() {
-    return Stream.concat(replicas.keySet().stream(), tombstones.keySet().stream()).toList();
+    return Stream.concat(replicas.keys().stream(), tombstones.keySet().stream()).toList();
   }
 
   void checkpoint(PartitionId partition) {
@@ -189,19 +184,12 @@ public final class Replicas {
         && leg >= state.floor(partition);
   }
 
-  void flushSoon(Replica replica) {
-    unflushed.add(replica);
-    if (!flushDue) {
-      flushDue = true;
-      host.scheduler().soon(this::flush);
-    }
+  Neighbours neighbours() {
+    return neighbours;
   }
 
-  void sendNewsLater(Replica replica) {
-    if (withNews.isEmpty()) {
-      host.scheduler().after(NEWS_DELAY_MS, this::sendNews);
-    }
-    withNews.add(replica);
+  Flusher flusher() {
+    return flusher;
   }
 
   Host host() {
@@ -214,19 +202,6 @@ public final class Replicas {
 
   Log.Usage logUsage() {
     return logUsage;
-  }
-
-  private void flush() {
-    for (Replica replica = unflushed.poll(); replica != null; replica = unflushed.poll()) {
-      replica.flush(false);
-    }
-    flushDue = false;
-  }
-
-  private void sendNews() {
-    List<Replica> due = List.copyOf(withNews);
-    withNews.clear();
-    due.forEach(replica -> replica.flush(true));
   }
 
   private void removeRecords(PartitionId partition) {
@@ -308,6 +283,7 @@ public final class Replicas {
     replica.drop();
     removeRecords(replica.id());
     replica.report(Observer.Event.REPLICA_DROPPED);
+    neighbours.reconsider();
     listener.onDropped(replica.id());
   }
 }

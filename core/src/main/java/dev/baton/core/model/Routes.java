@@ -51,7 +51,7 @@ public final class Routes {
     return !route.getDeleted()
         && (member(route.getLeg(), node) != null
             || route.getPlanned().getNodesList().contains(node)
-            || formerNodes(route).contains(node));
+            || (route.getFormerCount() > 0 && formerNodes(route).contains(node)));
   }
 
   public static boolean isPlannedOn(Route route, String cluster) {

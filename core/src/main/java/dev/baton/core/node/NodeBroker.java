@@ -11,6 +11,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
@@ -115,6 +116,13 @@ record NodeBroker(
   @Override
   public Watch watch(PartitionId partition, Runnable listener) {
     return watches.watch(partition, listener);
+  }
+
+  @Override
+  public Watch watchRoutes(Consumer<PartitionId> listener) {
+    Consumer<Route> onChange = route -> listener.accept(Routes.partition(route));
+    host.routes().onChange(onChange);
+    return () -> host.routes().stopTelling(onChange);
   }
 
   @Override

@@ -1,19 +1,27 @@
 package dev.baton.core.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.PartitionMap;
 import dev.baton.core.port.Scheduler;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tells waiting readers when a partition has new records here, or a new route. */
 final class Watches {
   private final Scheduler scheduler;
-  private final Map<PartitionId, Set<Watcher>> watchers = new HashMap<>();
-  private final Set<PartitionId> changed = new LinkedHashSet<>();
+  private final PartitionMap<Watched> watched = new PartitionMap<>();
+  private List<Watched> changed = new ArrayList<>();
+
+  private static final class Watched {
+    /** Replaced at every change, as a listener may start or cancel a watch. */
+    List<Watcher> watchers = List.of();
+
+    boolean isChanged;
+  }
 
   private final class Watcher implements Broker.Watch {
     final PartitionId partition;
@@ -27,9 +35,14 @@ final class Watches {
 
     @Override
     public void cancel() {
-      cancelled = true;
-      watchers.computeIfPresent(
-          partition, (_, all) -> all.remove(this) && all.isEmpty() ? null : all);
+      if (!cancelled) {
+        cancelled = true;
+        Watched all = requireNonNull(watched.get(partition));
+        all.watchers = all.watchers.stream().filter(watcher -> !watcher.cancelled).toList();
+        if (all.watchers.isEmpty()) {
+          watched.remove(partition);
+        }
+      }
     }
   }
 
@@ -39,25 +52,29 @@ final class Watches {
 
   Broker.Watch watch(PartitionId partition, Runnable listener) {
     var watcher = new Watcher(partition, listener);
-    watchers.computeIfAbsent(partition, _ -> new LinkedHashSet<>()).add(watcher);
+    Watched all = watched.computeIfAbsent(partition, _ -> new Watched());
+    all.watchers = Stream.concat(all.watchers.stream(), Stream.of(watcher)).toList();
     return watcher;
   }
 
   /** Listeners run later, so that they see a settled replica, and once for many changes. */
   void onChanged(PartitionId partition) {
-    if (watchers.containsKey(partition)) {
+    Watched all = watched.get(partition);
+    if (all != null && !all.isChanged) {
       if (changed.isEmpty()) {
         scheduler.soon(this::notifyWatchers);
       }
-      changed.add(partition);
+      all.isChanged = true;
+      changed.add(all);
     }
   }
 
   private void notifyWatchers() {
-    List<PartitionId> partitions = List.copyOf(changed);
-    changed.clear();
-    for (PartitionId partition : partitions) {
-      for (Watcher watcher : List.copyOf(watchers.getOrDefault(partition, Set.of()))) {
+    List<Watched> due = changed;
+    changed = new ArrayList<>();
+    for (Watched all : due) {
+      all.isChanged = false;
+      for (Watcher watcher : all.watchers) {
         if (!watcher.cancelled) {
           watcher.listener.run();
         }

@@ -10,11 +10,10 @@ import dev.baton.core.proto.Standing;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one knows of, itself included, and how each of them stands. */
@@ -24,9 +23,11 @@ public final class Directory {
   private final Scheduler scheduler;
   private final Observer observer;
   private final long startedAtMs;
-  private final Map<Integer, Link> links = new LinkedHashMap<>();
+  private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private final Set<String> retiredClusters = new HashSet<>();
   private Standing standing = Standing.getDefaultInstance();
+  private @Nullable List<NodeInfo> sortedNodes;
+  private int linksUp;
   private long lastStranger;
 
   public Directory(Member self, NodeInfo selfInfo, Scheduler scheduler, Observer observer) {
@@ -60,9 +61,13 @@ public final class Directory {
 
   /** All known nodes, alive or not, by rising id. */
   public List<NodeInfo> nodes() {
-    return Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info))
-        .sorted(Comparator.comparingInt(NodeInfo::getId))
-        .toList();
+    if (sortedNodes == null) {
+      sortedNodes =
+          Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info))
+              .sorted(Comparator.comparingInt(NodeInfo::getId))
+              .toList();
+    }
+    return sortedNodes;
   }
 
   public List<NodeInfo> nodesOf(String cluster) {
@@ -150,6 +155,7 @@ public final class Directory {
       return ignore(from, "its id belongs to cluster " + link.info.getCluster());
     }
     link.info = hello;
+    sortedNodes = null;
     return link;
   }
 
@@ -159,6 +165,7 @@ public final class Directory {
     if (link == null && node.getId() != self.getNode()) {
       link = new Link(node, scheduler.nowMs());
       links.put(node.getId(), link);
+      sortedNodes = null;
       return link;
     }
     if (link == null
@@ -168,13 +175,23 @@ public final class Directory {
       return null;
     }
     link.info = node;
+    sortedNodes = null;
     return link;
   }
 
   void setUp(Link link, boolean up) {
     link.up = up;
+    linksUp += up ? 1 : -1;
     link.changedAtMs = scheduler.nowMs();
     observer.log("node " + link.info.getId() + " is " + (up ? "up" : "down"));
+  }
+
+  int linksUp() {
+    return linksUp;
+  }
+
+  boolean isInOwnCluster(Link link) {
+    return link.info.getCluster().equals(selfInfo.getCluster());
   }
 
   boolean isGoneForGood(Link link) {

@@ -7,14 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's conversation with one other node. */
 final class Link {
-  private static final int SILENT_BEATS = 5;
-
-  /**
-   * A peer that has said that it is short of CPU gets longer, as a failover would only add work.
-   */
-  private static final int MAX_SILENT_BEATS = 15;
-
-  private static final int LAG_MS_PER_EXTRA_BEAT = 5;
   NodeInfo info;
 
   /** The incarnation last heard from, if any. */
@@ -27,10 +19,9 @@ final class Link {
   boolean up;
   long changedAtMs;
 
-  /** Counted in this node's own heartbeats, so that a pause here is not taken for silence there. */
-  int silentBeats = MAX_SILENT_BEATS;
-
+  final Pulse pulse = new Pulse();
   boolean hearsUs;
+  boolean wantsIntroductions;
   long sentSequence;
   long receivedSequence;
   int gapsInBeat;
@@ -50,12 +41,7 @@ final class Link {
   }
 
   boolean isHeard() {
-    return silentBeats
-        < Math.min(SILENT_BEATS + standing.getLagMs() / LAG_MS_PER_EXTRA_BEAT, MAX_SILENT_BEATS);
-  }
-
-  void fallSilent() {
-    silentBeats = MAX_SILENT_BEATS;
+    return pulse.isHeard();
   }
 
   void meet(Member incarnation) {

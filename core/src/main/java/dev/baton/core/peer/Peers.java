@@ -9,6 +9,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Turns a network that loses and reorders into ordered links that say when they have failed.
@@ -32,6 +33,16 @@ public final class Peers {
   private static final int BEATS_BETWEEN_GREETINGS = 3;
   private static final int BEATS_IN_LAG = 4;
 
+  /** Links that nobody watches rest for so long that each beat has about this many of them. */
+  private static final int UNWATCHED_LINKS_PER_BEAT = 4;
+
+  private static final int MAX_REST_BEATS = 40;
+
+  /**
+   * A node with this many links up has been introduced to the others, or will be by the catalog.
+   */
+  private static final int LINKS_OF_A_NEWCOMER = 8;
+
   private final Member self;
   private final Network network;
   private final Scheduler scheduler;
@@ -39,6 +50,7 @@ public final class Peers {
   private final List<String> seedAddresses;
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
+  private IntPredicate needed = _ -> true;
   private long beats;
   private long beatDueMs;
   private double lagMs;
@@ -63,10 +75,16 @@ public final class Peers {
     beat();
   }
 
+  /** Names the nodes whose silence must be noticed at once, even while their links are idle. */
+  public void watch(IntPredicate nodes) {
+    needed = nodes;
+  }
+
   /** Sends to the node's present incarnation. */
   public void send(int node, PeerMessage message) {
     Link link = directory.link(node);
     if (link != null && link.peer != null) {
+      link.pulse.use();
       link.outbox.add(message);
       flushSoon(link);
     }
@@ -77,6 +95,17 @@ public final class Peers {
     Link link = directory.link(to.getNode());
     if (link != null && to.equals(link.peer)) {
       send(to.getNode(), message);
+    }
+  }
+
+  /** Sends news that needs no answer. Unless it is urgent, it leaves a resting link to rest. */
+  void tell(int node, List<PeerMessage> news, boolean urgent) {
+    Link link = directory.link(node);
+    if (link != null && link.up && !news.isEmpty()) {
+      news.forEach(link.outbox::add);
+      if (urgent || !link.pulse.isResting()) {
+        flushSoon(link);
+      }
     }
   }
 
@@ -110,7 +139,8 @@ public final class Peers {
     if (!link.isHeard()) {
       flushSoon(link);
     }
-    link.silentBeats = 0;
+    link.pulse.received(envelope);
+    link.wantsIntroductions = envelope.getWantsIntroductions();
     if (!forUs) {
       update(link, lost, false);
       return;
@@ -139,7 +169,7 @@ public final class Peers {
   public void connectionLost(Member peer) {
     Link link = directory.link(peer.getNode());
     if (link != null && peer.equals(link.peer)) {
-      link.fallSilent();
+      link.pulse.fallSilent();
       update(link, false, false);
     }
   }
@@ -182,34 +212,44 @@ public final class Peers {
     if (lost || resetByPeer) {
       link.pieces.clear();
       link.outbox.dropBulk();
-      if (up) {
-        introduceOthersTo(link);
-      } else {
+      if (!up) {
         link.outbox.clear();
+      } else if (link.wantsIntroductions) {
+        introduceOthersTo(link);
       }
       listener.onReset(link.info.getId());
     }
   }
 
   private void introduceOthersTo(Link link) {
-    for (Link other : directory.links()) {
-      if (other.isHeard() && other != link) {
-        send(link.info.getId(), PeerMessage.newBuilder().setIntroduction(other.info).build());
-      }
-    }
+    List<PeerMessage> introductions =
+        directory.links().stream()
+            .filter(other -> other.isHeard() && !other.equals(link))
+            .map(other -> PeerMessage.newBuilder().setIntroduction(other.info).build())
+            .toList();
+    tell(link.info.getId(), introductions, true);
   }
 
   private void beat() {
     measureLag();
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
+    // A node that has lost all its neighbours must find out quickly whether it is cut off.
+    boolean alone =
+        directory.links().stream()
+            .noneMatch(
+                link ->
+                    link.up && directory.isInOwnCluster(link) && needed.test(link.info.getId()));
     for (Link link : List.copyOf(directory.links())) {
       boolean gapUnanswered = link.gapsInBeat > 1;
       link.gapsInBeat = 0;
-      if (link.isHeard()) {
-        link.silentBeats++;
+      boolean wasHeard = link.isHeard();
+      boolean due =
+          link.pulse.beat(
+              needed.test(link.info.getId()) || (alone && directory.isInOwnCluster(link)));
+      if (wasHeard) {
         update(link, gapUnanswered, false);
       }
-      if (link.isHeard() || (greet && !directory.isGoneForGood(link))) {
+      if (due && (link.isHeard() || (greet && !directory.isGoneForGood(link)))) {
         flushSoon(link);
       }
     }
@@ -262,7 +302,10 @@ public final class Peers {
             .setSequence(++link.sentSequence)
             .setResets(link.resets)
             .setConfirmsSequence(link.receivedSequence)
-            .setHearsYou(link.isHeard() && !aside);
+            .setHearsYou(link.isHeard() && !aside)
+            .setWantsIntroductions(directory.linksUp() < LINKS_OF_A_NEWCOMER);
+    int restBeats = Math.min(directory.links().size() / UNWATCHED_LINKS_PER_BEAT, MAX_REST_BEATS);
+    link.pulse.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats);
     return link.up ? envelope : envelope.setHello(directory.selfInfo());
   }
 

@@ -1,15 +1,13 @@
 package dev.baton.core.peer;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,14 +16,14 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The latest known route of every partition in the realm.
  *
  * <p>A leader announces each change to all nodes, and all of its routes to a node whose link was
- * reset. So the table is whole again soon after any loss, and needs no controller.
+ * reset. So the table is whole again soon after any loss, and needs no controller. Only a change
+ * that clients must hear of wakes a resting link.
  */
 public final class RouteTable {
   private static final long ANNOUNCE_DELAY_MS = 10;
@@ -33,13 +31,18 @@ public final class RouteTable {
   private final Directory directory;
   private final Peers peers;
   private final Scheduler scheduler;
-  private final Map<PartitionId, Route> routes = new HashMap<>();
+  private final PartitionMap<Route> routes = new PartitionMap<>();
+
+  /** Those that this node leads, and deleted ones, which have no leader to speak for them. */
+  private final PartitionMap<Route> spokenFor = new PartitionMap<>();
+
   private final List<Consumer<Route>> listeners = new ArrayList<>();
   private final Map<PartitionId, Route> unannounced = new LinkedHashMap<>();
   private final Set<Integer> uninformed = new LinkedHashSet<>();
   private IntPredicate purgedTopics = _ -> false;
   private BiConsumer<Route, Route> replacementListener = (_, _) -> {};
   private boolean announceDue;
+  private boolean urgent;
 
   public RouteTable(Directory directory, Peers peers, Scheduler scheduler) {
     this.directory = directory;
@@ -52,11 +55,15 @@ public final class RouteTable {
   }
 
   public Collection<Route> all() {
-    return Collections.unmodifiableCollection(routes.values());
+    return routes.values();
   }
 
   public void onChange(Consumer<Route> listener) {
     listeners.add(listener);
+  }
+
+  public void stopTelling(Consumer<Route> listener) {
+    listeners.remove(listener);
   }
 
   /** The one listener gets the route that was known, and the one that replaces it. */
@@ -70,6 +77,11 @@ public final class RouteTable {
     Route known = routes.get(partition);
     if (known == null ? !isPurged(partition) : route.getVersion() > known.getVersion()) {
       routes.put(partition, route);
+      if (route.getLeader() == directory.self().getNode() || route.getDeleted()) {
+        spokenFor.put(partition, route);
+      } else {
+        spokenFor.remove(partition);
+      }
       if (known != null) {
         replacementListener.accept(known, route);
       }
@@ -80,14 +92,22 @@ public final class RouteTable {
   /** The catalog remembers which topics are gone for good, so nothing else needs to. */
   public void forget(IntPredicate purged) {
     purgedTopics = purged;
-    routes.keySet().removeIf(this::isPurged);
+    for (PartitionId partition : routes.keys()) {
+      if (isPurged(partition)) {
+        routes.remove(partition);
+        spokenFor.remove(partition);
+      }
+    }
   }
 
   public boolean isPurged(PartitionId partition) {
     return purgedTopics.test(partition.topic());
   }
 
-  public void announce(Route route) {
+  public void announce(Route before, Route route) {
+    boolean opened =
+        route.getOpen() && (!before.getOpen() || route.getLeaderEpoch() != before.getLeaderEpoch());
+    urgent |= opened || route.getDeleted() || !Routes.partition(route).isData();
     unannounced.put(Routes.partition(route), route);
     announceSoon();
   }
@@ -110,24 +130,18 @@ public final class RouteTable {
 
   private void flush() {
     announceDue = false;
-    send(unannounced.values().stream(), directory.nodes().stream().map(NodeInfo::getId).toList());
+    List<PeerMessage> news = messages(unannounced.values());
+    directory.nodes().forEach(node -> peers.tell(node.getId(), news, urgent));
     unannounced.clear();
+    urgent = false;
     if (!uninformed.isEmpty()) {
-      // A deleted partition has no leader to speak for it.
-      int self = directory.self().getNode();
-      send(
-          routes.values().stream().filter(r -> r.getLeader() == self || r.getDeleted()),
-          uninformed);
+      List<PeerMessage> all = messages(spokenFor.values());
+      uninformed.forEach(node -> peers.tell(node, all, true));
       uninformed.clear();
     }
   }
 
-  private void send(Stream<Route> batch, Collection<Integer> nodes) {
-    List<PeerMessage> messages = batch.map(RouteTable::message).toList();
-    for (int node : nodes) {
-      if (directory.isUp(node)) {
-        messages.forEach(message -> peers.send(node, message));
-      }
-    }
+  private static List<PeerMessage> messages(Collection<Route> batch) {
+    return batch.stream().map(RouteTable::message).toList();
   }
 }

@@ -1,12 +1,15 @@
 package dev.baton.core.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProducerTable {
   private static final int MAX_PRODUCERS = 250_000;
+
+  /** Finding the idlest producers takes a sort, so many go at once. */
+  private static final int EVICTED_AT_ONCE = MAX_PRODUCERS / 50;
+
   private static final long WEEK_MS = 7 * 24 * 3_600_000L;
   private static final int SHRINK_AFTER_WEEKS = 2;
   private static final int FORGET_AFTER_WEEKS = 26;
 
-  /** Those idle for longest come first. */
-  private final SequencedMap<Long, Sequences> producers = new LinkedHashMap<>();
-
+  private final Long2ObjectHashMap<Sequences> producers = new Long2ObjectHashMap<>();
   private int week;
   private long weekStartMs;
 
@@ -37,7 +42,8 @@ final class ProducerTable {
 
   /** Returns the answer for a batch that must not be stored, or null after noting its offset. */
   @Nullable Reply admit(Records batch, long offset) {
-    Sequences known = producers.get(batch.getProducerId());
+    Sequences stored = producers.get(batch.getProducerId());
+    Sequences known = stored;
     if (known != null && batch.getProducerEpoch() < known.epoch) {
       return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch);
     }
@@ -51,12 +57,16 @@ final class ProducerTable {
     }
     Reply verdict = known.judge(batch);
     if (verdict == null) {
-      age(batch.getAppendTimeMs());
       known.add(batch, offset);
+      if (!known.equals(stored)) {
+        producers.put(batch.getProducerId(), known);
+      }
+      // It must not age with the others.
+      known.week = week + 1;
+      age(batch.getAppendTimeMs());
       known.week = week;
-      producers.putLast(batch.getProducerId(), known);
       if (producers.size() > MAX_PRODUCERS) {
-        producers.pollFirstEntry();
+        evictIdlest();
       }
     }
     return verdict;
@@ -64,7 +74,24 @@ final class ProducerTable {
 
   void writeTo(DataState.Builder state) {
     state.setWeek(week).setWeekStartMs(weekStartMs);
-    producers.forEach((id, sequences) -> state.addProducers(sequences.stored().setId(id)));
+    ids().forEach(id -> state.addProducers(of(id).stored().setId(id)));
+  }
+
+  /** The map's own order depends on its past, which differs between replicas. */
+  private Stream<Long> ids() {
+    return producers.keySet().stream().sorted();
+  }
+
+  private Sequences of(long id) {
+    return requireNonNull(producers.get(id));
+  }
+
+  private void evictIdlest() {
+    ids()
+        .sorted(Comparator.comparing(this::of, Sequences.IDLEST_FIRST))
+        .limit(EVICTED_AT_ONCE)
+        .toList()
+        .forEach(producers::remove);
   }
 
   private void age(long nowMs) {
@@ -73,7 +100,7 @@ final class ProducerTable {
       weekStartMs = nowMs;
       producers.values().removeIf(idle -> week - idle.week > FORGET_AFTER_WEEKS);
       producers.values().stream()
-          .takeWhile(idle -> week - idle.week > SHRINK_AFTER_WEEKS)
+          .filter(idle -> week - idle.week > SHRINK_AFTER_WEEKS)
           .forEach(Sequences::shrinkToLastBatch);
     }
   }

@@ -6,6 +6,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.Arrays;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ final class Sequences {
 
   // Each batch takes three slots, oldest first: its offset, its sequences, and its node and time.
   private static final int SLOTS = 3;
+
+  static final Comparator<Sequences> IDLEST_FIRST =
+      Comparator.<Sequences>comparingInt(it -> it.week)
+          .thenComparingInt(it -> it.second(it.size() - 1));
 
   final int epoch;
   int week;
@@ -119,7 +124,7 @@ final class Sequences {
   }
 
   private boolean isFromOldNode(int index, int node, int second) {
-    return node(index) != node && second - (int) batches[index * SLOTS + 2] > OLD_NODE_MS / 1000;
+    return node(index) != node && second - second(index) > OLD_NODE_MS / 1000;
   }
 
   private int size() {
@@ -136,6 +141,10 @@ final class Sequences {
 
   private int node(int index) {
     return (int) (batches[index * SLOTS + 2] >>> 32);
+  }
+
+  private int second(int index) {
+    return (int) batches[index * SLOTS + 2];
   }
 
   private Reply mismatch(Status status, Records batch) {

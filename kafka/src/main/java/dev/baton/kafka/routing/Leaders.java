@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leaders implements AutoCloseable {
   private final Broker broker;
   private final int self;
+  private final Broker.Watch watch;
   private final Map<Integer, Followed> topics = new HashMap<>();
   private IntConsumer gainListener = _ -> {};
   private long catalogVersion = -1;
@@ -24,6 +25,7 @@ public final class Leaders implements AutoCloseable {
   public Leaders(Broker broker) {
     this.broker = broker;
     this.self = broker.self().getId();
+    this.watch = broker.watchRoutes(this::onRouteChanged);
   }
 
   /** The listener gets a topic's number when this node takes one of its partitions over. */
@@ -63,9 +65,7 @@ public final class Leaders implements AutoCloseable {
     if (followed == null) {
       return 0;
     }
-    Partition partition = followed.partitions.get(id.index());
-    partition.run();
-    return partition.leaderSinceMs;
+    return followed.partitions.get(id.index()).leaderSinceMs;
   }
 
   /** Whether clients have a reason to be here: a partition or a group shard. */
@@ -79,8 +79,16 @@ public final class Leaders implements AutoCloseable {
 
   @Override
   public void close() {
+    watch.cancel();
     topics.values().forEach(Followed::close);
     topics.clear();
+  }
+
+  private void onRouteChanged(PartitionId id) {
+    Followed followed = topics.get(id.topic());
+    if (followed != null && id.index() < followed.partitions.size()) {
+      followed.partitions.get(id.index()).update();
+    }
   }
 
   private boolean leads(@Nullable Route route) {
@@ -95,23 +103,22 @@ public final class Leaders implements AutoCloseable {
       for (int index = partitions.size(); index < topic.getFirstLegsCount(); index++) {
         var partition = new Partition(this, new PartitionId(topic.getNumber(), index));
         partitions.add(partition);
-        partition.watch = broker.watch(partition.id, partition);
-        partition.run();
+        partition.update();
       }
     }
 
     void close() {
       for (Partition partition : partitions) {
-        partition.watch.cancel();
+
         partitionsLed -= leads(partition.route) ? 1 : 0;
       }
     }
   }
 
-  private final class Partition implements Runnable {
+  private final class Partition {
     final Followed topic;
     final PartitionId id;
-    Broker.Watch watch = () -> {};
+
     @Nullable Route route;
     long leaderSinceMs;
 
@@ -120,9 +127,7 @@ public final class Leaders implements AutoCloseable {
       this.id = id;
     }
 
-    /** Also runs for every append here, when it must cost no more than a look-up. */
-    @Override
-    public void run() {
+    void update() {
       Route before = route;
       Route now = broker.route(id);
       if (now == null || (before != null && before.getVersion() == now.getVersion())) {

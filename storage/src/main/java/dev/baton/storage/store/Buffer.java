@@ -34,14 +34,18 @@ final class Buffer {
 
   void add(PartitionState partition, Batch batch) {
     long offset = batch.getBaseOffset();
-    Range<Stretch> before = partition.inMemory.at(offset - 1);
+    Range<Stretch> before = partition.inMemory().at(offset - 1);
     Stretch stretch = before == null ? null : before.value();
     if (stretch == null || stretch.state != Stretch.State.OPEN || stretch.endOffset != offset) {
       stretch = new Stretch(partition, offset);
       open.add(stretch);
     }
+    extend(stretch, batch);
+    partition.placed(stretch, offset);
+  }
+
+  void extend(Stretch stretch, Batch batch) {
     stretch.add(batch);
-    partition.inMemory.put(offset, stretch.endOffset, stretch);
     openBytes += Stretch.bytesOf(batch);
   }
 
@@ -90,13 +94,11 @@ final class Buffer {
 
   private static boolean isBehindAHole(Stretch stretch) {
     PartitionState partition = stretch.partition;
-    return partition.held.atOrAfter(partition.firstMissing(stretch.endOffset)) != null;
+    return partition.held().atOrAfter(partition.firstMissing(stretch.endOffset)) != null;
   }
 
   private void evict(Stretch stretch) {
     cachedBytes -= stretch.bytes + STRETCH_OVERHEAD_BYTES;
-    for (Range<Stretch> part : stretch.partition.partsOf(stretch)) {
-      stretch.partition.inMemory.remove(part.from(), part.to());
-    }
+    stretch.partition.evict(stretch);
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.storage.store;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.PartitionMap;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.StorageSettings;
@@ -15,9 +16,8 @@ import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Run;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -32,7 +32,7 @@ public final class BufferedStore implements RecordStore {
     T run() throws IOException;
   }
 
-  private final Map<PartitionId, PartitionState> partitions = new HashMap<>();
+  private final PartitionMap<PartitionState> partitions = new PartitionMap<>();
   private final RecordFiles files;
 
   private final Workers workers;
@@ -47,7 +47,7 @@ public final class BufferedStore implements RecordStore {
     buffer = new Buffer(settings.cacheBytes());
     writeBehind = new WriteBehind(files, buffer, settings, workers, this::dropDamaged);
     for (Range<Run> extent : files.held()) {
-      stateOf(extent.value().partition()).held.put(extent.from(), extent.to(), true);
+      stateOf(extent.value().partition()).held().put(extent.from(), extent.to(), true);
     }
   }
 
@@ -75,20 +75,21 @@ public final class BufferedStore implements RecordStore {
     long to = Batches.endOffset(batch);
     Invariants.check(from >= 0 && to > from, "a batch has offsets", partition);
     PartitionState state = stateOf(partition);
-    Range<Boolean> next = state.held.atOrAfter(from);
-    if (next != null && next.from() < to) {
-      Invariants.check(
-          next.from() <= from && to <= next.to(), "a batch is held whole or not at all", partition);
+    Stretch tail = state.tail();
+    if (tail != null && tail.endOffset == from) {
+      buffer.extend(tail, batch);
+    } else if (isNew(state, from, to)) {
+      state.held().put(from, to, true);
+      buffer.add(state, batch);
+    } else {
       return;
     }
-    state.held.put(from, to, true);
-    buffer.add(state, batch);
     writeBehind.added();
   }
 
   @Override
   public List<PartitionId> partitions() {
-    return List.copyOf(partitions.keySet());
+    return partitions.keys();
   }
 
   @Override
@@ -100,13 +101,13 @@ public final class BufferedStore implements RecordStore {
   @Override
   public void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
     PartitionState state = partitions.get(partition);
-    if (state == null || state.held.at(offset) == null) {
+    if (state == null) {
       done.accept(List.of());
       return;
     }
     var answer = new BatchLimit(maxBytes);
     visitMemory(state, offset, answer::offer);
-    if (!answer.batches.isEmpty()) {
+    if (!answer.batches.isEmpty() || state.held().at(offset) == null) {
       done.accept(answer.batches);
       return;
     }
@@ -149,11 +150,12 @@ public final class BufferedStore implements RecordStore {
 
   @Override
   public void digest(PartitionId partition, long fromOffset, long toOffset, LongConsumer done) {
-    PartitionState state = partitions.getOrDefault(partition, new PartitionState(partition));
+    PartitionState state =
+        Objects.requireNonNullElse(partitions.get(partition), new PartitionState(partition));
     var written = new RangeMap<Boolean>();
-    state.held.within(fromOffset, toOffset).forEach(it -> written.put(it.from(), it.to(), true));
+    state.held().within(fromOffset, toOffset).forEach(it -> written.put(it.from(), it.to(), true));
     var unwritten = new ArrayList<Batch>();
-    for (Range<Stretch> part : state.inMemory.within(fromOffset, toOffset)) {
+    for (Range<Stretch> part : state.inMemory().within(fromOffset, toOffset)) {
       if (part.value().state != Stretch.State.WRITTEN) {
         written.remove(part.from(), part.to());
         unwritten.addAll(part.value().batches(part.from(), part.to()));
@@ -176,12 +178,10 @@ public final class BufferedStore implements RecordStore {
   @Override
   public void remove(PartitionId partition, long fromOffset, long toOffset) {
     PartitionState state = partitions.get(partition);
-    if (state == null || state.held.remove(fromOffset, toOffset).isEmpty()) {
+    if (state == null || !state.remove(fromOffset, toOffset)) {
       return;
     }
-    state.inMemory.remove(fromOffset, toOffset);
-    state.removals++;
-    if (state.held.isEmpty()) {
+    if (state.held().isEmpty()) {
       partitions.remove(partition);
     }
     writeBehind.removed(partition, fromOffset, toOffset);
@@ -202,19 +202,31 @@ public final class BufferedStore implements RecordStore {
     damageListener = listener;
   }
 
+  private static boolean isNew(PartitionState state, long from, long to) {
+    Range<Boolean> next = state.held().atOrAfter(from);
+    boolean isNew = next == null || next.from() >= to;
+    Invariants.check(
+        isNew || (next.from() <= from && to <= next.to()),
+        "a batch is held whole or not at all",
+        state.id);
+    return isNew;
+  }
+
   private PartitionState stateOf(PartitionId partition) {
     return partitions.computeIfAbsent(partition, PartitionState::new);
   }
 
   /** Visits consecutive batches in memory, and gives the offset at which it stopped. */
   private static long visitMemory(PartitionState state, long from, Predicate<Batch> visitor) {
+    Stretch tail = state.tail();
+    if (tail != null && state.tailFrom() <= from && from < tail.endOffset) {
+      return tail.visit(from, tail.endOffset, visitor);
+    }
     long offset = from;
-    for (var part = state.inMemory.at(offset); part != null; part = state.inMemory.at(offset)) {
-      for (Batch batch : part.value().batches(offset, part.to())) {
-        if (!visitor.test(batch)) {
-          return offset;
-        }
-        offset = Batches.endOffset(batch);
+    for (var part = state.inMemory().at(offset); part != null; part = state.inMemory().at(offset)) {
+      offset = part.value().visit(offset, part.to(), visitor);
+      if (offset < part.to()) {
+        break;
       }
     }
     return offset;

@@ -4,6 +4,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.storage.run.Batches;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Consecutive batches in memory, which are written together and later evicted together. */
 final class Stretch {
@@ -44,6 +45,15 @@ final class Stretch {
    */
   List<Batch> batches(long from, long to) {
     return batches.subList(indexOf(from), to >= endOffset ? batches.size() : indexOf(to - 1) + 1);
+  }
+
+  /** Offers the batches of a range in turn, and gives the offset after the last one taken. */
+  long visit(long from, long to, Predicate<Batch> visitor) {
+    long offset = from;
+    for (int index = indexOf(from); offset < to && visitor.test(batches.get(index)); index++) {
+      offset = Batches.endOffset(batches.get(index));
+    }
+    return offset;
   }
 
   private int indexOf(long offset) {

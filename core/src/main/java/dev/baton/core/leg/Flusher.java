@@ -1,0 +1,53 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.port.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** Has each replica act once on all that has happened in a turn of the loop. */
+final class Flusher {
+  /** How long a commit point waits, at least, for an entry to travel with. */
+  private static final long NEWS_DELAY_MS = 250;
+
+  /** Each sweep takes the news of a short span, so that they do not all leave at once. */
+  private static final int SWEEPS_PER_DELAY = 10;
+
+  private final Scheduler scheduler;
+  private final Queue<Replica> unflushed = new ArrayDeque<>();
+  private List<Replica> withNews = new ArrayList<>();
+  private boolean flushDue;
+
+  Flusher(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  void flushSoon(Replica replica) {
+    unflushed.add(replica);
+    if (!flushDue) {
+      flushDue = true;
+      scheduler.soon(this::flush);
+    }
+  }
+
+  void offerNewsLater(Replica replica) {
+    if (withNews.isEmpty()) {
+      scheduler.after(NEWS_DELAY_MS / SWEEPS_PER_DELAY, this::closeSweep);
+    }
+    withNews.add(replica);
+  }
+
+  private void flush() {
+    for (Replica replica = unflushed.poll(); replica != null; replica = unflushed.poll()) {
+      replica.flush();
+    }
+    flushDue = false;
+  }
+
+  private void closeSweep() {
+    List<Replica> sweep = withNews;
+    withNews = new ArrayList<>();
+    scheduler.after(NEWS_DELAY_MS, () -> sweep.forEach(Replica::offerNews));
+  }
+}

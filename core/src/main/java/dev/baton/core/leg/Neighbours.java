@@ -1,0 +1,48 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Route;
+import org.agrona.collections.IntHashSet;
+
+/** Has this node watch the peers whose silence it would have to act on. */
+final class Neighbours {
+  /** A link that is in use is watched anyway, so there is no hurry. */
+  private static final long DELAY_MS = 500;
+
+  private final Host host;
+  private final Replicas replicas;
+  private boolean due;
+
+  Neighbours(Host host, Replicas replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  /** Call this when a replica has come or gone, or its route or role has changed. */
+  void reconsider() {
+    if (!due) {
+      due = true;
+      host.scheduler().after(DELAY_MS, this::update);
+    }
+  }
+
+  private void update() {
+    due = false;
+    var nodes = new IntHashSet();
+    for (Replica replica : replicas.all()) {
+      Route route = replica.route();
+      if (replica.id().isControl() && replica.leadership() != null) {
+        // A controller repairs its own cluster, and moves partitions from any other.
+        host.peers().watch(_ -> true);
+        return;
+      }
+      nodes.add(route.getLeader());
+      if (Routes.names(route, host.node())) {
+        route.getLeg().getMembersList().forEach(member -> nodes.add(member.getNode()));
+        nodes.addAll(route.getPlanned().getNodesList());
+        route.getFormerList().forEach(seats -> nodes.addAll(seats.getNodesList()));
+      }
+    }
+    host.peers().watch(nodes::contains);
+  }
+}
