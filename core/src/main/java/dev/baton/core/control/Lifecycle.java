@@ -46,6 +46,7 @@ public final class Lifecycle {
   private final CatalogCopy catalog;
   private final Runnable onServing;
   private final ProducerIds producerIds = new ProducerIds();
+  private final CatalogNews news;
   private boolean registering;
 
   public Lifecycle(
@@ -55,6 +56,7 @@ public final class Lifecycle {
     this.shared = shared;
     this.catalog = catalog;
     this.onServing = onServing;
+    this.news = new CatalogNews(host);
     var times = new HandoffTimes(host.directory(), host.scheduler(), host.observer());
     host.routes().onReplaced(times::onReplaced);
   }
@@ -88,6 +90,7 @@ public final class Lifecycle {
   }
 
   public void onCatalogChanged() {
+    news.onChanged(catalog.content());
     for (Cluster cluster : catalog.content().clusters()) {
       if (cluster.getRetired()) {
         host.directory().markRetired(cluster.getName());

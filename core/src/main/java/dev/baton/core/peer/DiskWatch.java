@@ -31,7 +31,7 @@ public final class DiskWatch {
     if (checksWaited++ == 0) {
       journal.whenDurable(this::onAnswered);
     } else if (checksWaited == CHECKS_UNTIL_STALLED + 1) {
-      observer.log("the disk has stalled, so this node stands aside until it answers");
+      observer.warn("the disk has stalled, so this node stands aside until it answers");
       peers.setAside(true);
     }
     scheduler.after(CHECK_MS, this::start);

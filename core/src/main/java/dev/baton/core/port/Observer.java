@@ -63,6 +63,11 @@ public interface Observer {
   /** Something that an operator would want in the log. */
   default void log(String message) {}
 
+  /** Something that may need an operator. */
+  default void warn(String message) {
+    log(message);
+  }
+
   /** The node has begun to lead a term of a leg. */
   default void leading(PartitionId partition, long leg, long term) {}
 

@@ -13,7 +13,6 @@ import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -22,6 +21,7 @@ import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -59,7 +59,6 @@ final class Metrics {
     List.of(
             new JvmMemoryMetrics(),
             new JvmGcMetrics(),
-            new ProcessorMetrics(),
             new FileDescriptorMetrics(),
             new UptimeMetrics(),
             new DiskSpaceMetrics(dataDir.toFile()))
@@ -98,9 +97,16 @@ final class Metrics {
           .tag("event", NodeLog.label(event))
           .register(registry);
     }
+    FunctionCounter.builder("process.cpu.seconds", meters, _ -> cpuSeconds())
+        .description("CPU time of this process")
+        .register(registry);
     FunctionCounter.builder("baton.history.copied.bytes", meters, Meters::copiedBytes)
         .description("History copied to this node")
         .register(registry);
+  }
+
+  private static double cpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
   }
 
   private void addNodeGauges() {

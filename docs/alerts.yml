@@ -1,0 +1,114 @@
+# Example alerts for Prometheus. They expect one realm in a job named "baton". See monitoring.md.
+groups:
+  - name: baton
+    rules:
+      - alert: BatonNodeDown
+        expr: up{job="baton"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          action: Start it. If it belongs to a retired cluster, stop scraping it.
+
+      - alert: BatonNodeNotReady
+        expr: baton_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but serves no clients"
+          action: Its /readyz gives the reason.
+
+      # A sealed partition has no leader for some milliseconds, and a move always has a few.
+      - alert: BatonPartitionsUnavailable
+        expr: >
+          max by (job) (
+            (baton_realm_partitions_unavailable - ignoring (phase) baton_move_partitions{phase="sealed"})
+            and baton_ready == 1
+          ) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions have no leader"
+          action: "`baton status` names them, and says what helps."
+
+      - alert: BatonRequestsTimeOut
+        expr: sum by (job) (increase(baton_events_total{event="call_timed_out"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Requests keep finding no leader within 2 s
+          action: Run `baton status`. In a move, check the link between the clusters.
+
+      # While a move copies history, its partitions count as degraded.
+      - alert: BatonPartitionsDegraded
+        expr: max by (job) (baton_realm_partitions_degraded and baton_ready == 1 and baton_move_running == 0) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions are below full strength"
+          action: "`baton status` names them, and says what helps."
+
+      - alert: BatonMoveStalled
+        expr: >
+          max by (job) (baton_move_running) == 1
+          and max by (job) (changes(baton_move_partitions[5m])) == 0
+          and sum by (job) (increase(baton_history_copied_bytes_total[5m])) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The move has neither changed a phase nor copied a byte for 10 minutes
+          action: "`baton move status` says what it waits for."
+
+      - alert: BatonWritesSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(baton_write_wait_seconds_bucket[2m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of writes is {{ $value | humanizeDuration }}"
+          action: Look at baton_journal_sync_seconds and baton_loop_lag_seconds. Slow or pause any move.
+
+      - alert: BatonHandoffsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(baton_seal_to_open_seconds_bucket[2m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 from seal to open is {{ $value | humanizeDuration }}"
+          action: Check the nodes' clocks, then the link and the target's CPU. Lower the move's pace.
+
+      - alert: BatonFailoversRecur
+        expr: count_over_time((sum by (job) (increase(baton_events_total{event="elected"}[1m])) > 0)[30m:1m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: Leaders were elected in over 5 of the last 30 minutes
+          action: The logs say which node keeps going down.
+
+      - alert: BatonScheduledMessagesLate
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(baton_scheduled_lateness_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of scheduled messages' lateness is {{ $value | humanizeDuration }}"
+          action: Look for overloaded leaders, and in a move for a source that is out of reach.
+
+      - alert: BatonDiskSlow
+        expr: histogram_quantile(0.99, rate(baton_journal_sync_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of fsync on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+          action: Lower any move's copy rate, or replace the disk.
+
+      - alert: BatonDiskFilling
+        expr: disk_free_bytes{job="baton"} / disk_total_bytes{job="baton"} < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+          action: Shorten retention, or add nodes.
+
+      - alert: BatonDataDamaged
+        expr: sum by (job, instance) (increase(baton_events_total{event=~"damage_found|digest_mismatch"}[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged records"
+          action: It copies them again from its peers. Check the disk.
