@@ -50,14 +50,16 @@ public final class GroupApi {
    * A client's connection.
    *
    * @param host its IP address
+   * @param user whom it has logged in as, or empty
    * @param connectionId random, and unique in the realm
    * @param connectedAtMs by the wall clock
    * @param spared whether its heartbeats are forwarded for a while, as the caller has a better way
    *     to shed it
    */
-  public record Client(String host, long connectionId, long connectedAtMs, boolean spared) {
+  public record Client(
+      String host, String user, long connectionId, long connectedAtMs, boolean spared) {
     public Client(String host, long connectionId, long connectedAtMs) {
-      this(host, connectionId, connectedAtMs, false);
+      this(host, "", connectionId, connectedAtMs, false);
     }
   }
 
@@ -225,6 +227,7 @@ public final class GroupApi {
         .setReceivedAtMs(broker.scheduler().nowMs())
         .setClientId(Objects.requireNonNullElse(header.clientId(), ""))
         .setClientHost(client.host())
+        .setUser(client.user())
         .build();
   }
 

@@ -9,6 +9,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnknownServerException;
+import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.metrics.Metrics;
@@ -28,6 +30,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.timeline.SnapshotRegistry;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +80,8 @@ final class KafkaShard {
     this.broker = shard.broker();
     this.log = log;
     tasks = new LoopTasks(broker.scheduler(), this::runTask);
-    groups = build(shard.index(), broker.scheduler(), tasks);
+    var visibility = new TopicVisibility(() -> broker.catalog().access());
+    groups = build(shard.index(), broker.scheduler(), tasks, Optional.of(visibility));
     image = new CatalogImage(broker.catalog());
     shard.state().forEach((key, value) -> load(groups, key, value));
     groups.onLoaded(image);
@@ -93,11 +97,12 @@ final class KafkaShard {
     }
   }
 
-  static GroupCoordinatorShard build(int index, Scheduler scheduler, LoopTasks tasks) {
+  static GroupCoordinatorShard build(
+      int index, Scheduler scheduler, LoopTasks tasks, Optional<Authorizer> authorizer) {
     var time = new LoopTime(scheduler);
     var logContext = new LogContext("[groups-" + index + "] ");
     var builder = new GroupCoordinatorShard.Builder(Settings.KAFKA, Settings.PER_GROUP);
-    builder.withAuthorizerPlugin(Optional.empty());
+    builder.withAuthorizerPlugin(authorizer.map(it -> Plugin.wrapInstance(it, null, Map::of)));
     return builder
         .withLogContext(logContext)
         .withSnapshotRegistry(new SnapshotRegistry(logContext))

@@ -7,6 +7,7 @@ import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupCall;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -49,7 +50,8 @@ final class Rehearsal {
 
   static void run() {
     var scheduler = new Stopped();
-    var groups = KafkaShard.build(0, scheduler, new LoopTasks(scheduler, _ -> {}));
+    var groups =
+        KafkaShard.build(0, scheduler, new LoopTasks(scheduler, _ -> {}), Optional.empty());
     var topic = Topic.newBuilder().setName(TOPIC).addFirstLegs(Leg.getDefaultInstance()).build();
     groups.onLoaded(new CatalogImage(1, 1, List.of(topic)));
 

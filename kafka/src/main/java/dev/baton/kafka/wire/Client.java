@@ -91,7 +91,8 @@ public final class Client {
   }
 
   public GroupApi.Client identity(boolean spared) {
-    return new GroupApi.Client(host, id, connectedAtWallMs, spared);
+    return new GroupApi.Client(
+        host, login == null ? "" : login.user(), id, connectedAtWallMs, spared);
   }
 
   /** For the log. The client's own id is cut short, and keeps only printable characters. */

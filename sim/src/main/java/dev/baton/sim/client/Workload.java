@@ -58,6 +58,11 @@ public final class Workload {
           () -> running,
           (via, next) -> topics.changeSomething(via, ok(next)));
     }
+    if (dice.chance(0.3)) {
+      var access = new AccessAdmin(clients);
+      loop(dice.spread(200, 2_000), () -> running, (via, next) -> access.revoke(via, ok(next)));
+      loop(paceMs, () -> running, (via, next) -> access.renewLease(via, ok(next)));
+    }
     if (dice.chance(0.85)) {
       var moves = new MoveAdmin(clients);
       int gapMs = dice.spread(200, 6_000);
