@@ -20,7 +20,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** The driver for Kafka's Java client, 2.8 and later. {@code __init__.py} says what a driver does. */
+/**
+ * The driver for Kafka's Java client, 2.8 and later. {@code __init__.py} says what a driver does.
+ */
 public record Driver(String bootstrap, String name, List<String> options) {
   private static final int MEMBERS = 2;
   private static final int LONGEST_COMMIT_GAP_MS = 1_000;
