@@ -29,6 +29,7 @@ import picocli.CommandLine.TypeConversionException;
       InitCommand.class,
       StatusCommand.class,
       MoveCommand.class,
+      InspectionCommand.Verify.class,
       RetireCommand.class,
       AuditCommand.class,
       OperatorCommand.class,

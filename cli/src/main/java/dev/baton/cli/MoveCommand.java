@@ -4,15 +4,17 @@ import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
+import dev.baton.cli.operate.MoveText;
 import dev.baton.cli.operate.Phase;
-import dev.baton.cli.operate.StatusText;
+import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +28,16 @@ import picocli.CommandLine.Option;
     description = "Move partitions from one cluster to another, under running clients.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      MoveCommand.Plan.class,
       MoveCommand.Start.class,
       MoveCommand.Status.class,
       MoveCommand.Wait.class,
+      MoveCommand.Limit.class,
       MoveCommand.Pause.class,
       MoveCommand.Resume.class,
       MoveCommand.Cancel.class,
-      MoveCommand.Back.class
+      MoveCommand.Back.class,
+      InspectionCommand.Report.class
     })
 final class MoveCommand {
   private MoveCommand() {}
@@ -49,63 +54,78 @@ final class MoveCommand {
       Admin admin = target.connect();
       apply(admin);
       Optional<MoveStatus> move = admin.client().moveStatus();
-      output.print(move.orElse(null), move.map(StatusText::of).orElse("There has been no move."));
+      output.print(move.orElse(null), move.map(MoveText::of).orElse("There has been no move."));
+      return ExitCode.OK;
+    }
+  }
+
+  /** Stops the move, and waits until that holds for every partition. */
+  abstract static class Stop extends Step {
+    @Option(
+        names = "--timeout",
+        paramLabel = "TIME",
+        description = "How long to wait for every partition to stop. Default: 30s.")
+    Duration timeout = Duration.ofSeconds(30);
+
+    abstract Admin.Request request();
+
+    @Override
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      admin.insist(request());
+      admin.awaitStopped(Deadline.after(timeout));
+    }
+  }
+
+  @Command(name = "plan", description = "Check and estimate a move. Changes nothing.")
+  static final class Plan implements Callable<Integer> {
+    @Mixin final MoveOptions options = new MoveOptions();
+    @Mixin final Target target = new Target();
+    @Mixin final Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      MoveRequest request = options.request();
+      var plans = new ArrayList<MovePlan>();
+      target.connect().insist(client -> plans.add(client.planMove(request)));
+      MovePlan plan = plans.getFirst();
+      output.print(plan, MoveText.of(plan));
+      for (MovePlan.Check check : plan.checks()) {
+        if (check.result() == MovePlan.Result.BLOCKED) {
+          throw new Failure("the move would not start: " + check.detail());
+        }
+      }
       return ExitCode.OK;
     }
   }
 
   @Command(name = "start", description = "Start a move. Returns once the plan is durable.")
   static final class Start extends Step {
-    @Option(names = "--from", required = true, paramLabel = "CLUSTER", description = "The source.")
-    String from = "";
-
-    @Option(names = "--to", required = true, paramLabel = "CLUSTER", description = "The target.")
-    String to = "";
-
-    @Option(
-        names = "--topics",
-        split = ",",
-        paramLabel = "GLOB",
-        description = "Only these topics; * stands for any text. Default: everything.")
-    @Nullable List<String> topics;
-
-    @Option(
-        names = "--handoffs-per-second",
-        paramLabel = "N",
-        description = "The most partitions to hand over in a second.")
-    @Nullable Integer handoffsPerSecond;
-
-    @Option(
-        names = "--copy-rate",
-        paramLabel = "SIZE",
-        description = "The most history that each target node copies in a second, as in 50MB.")
-    @Nullable Size copyRate;
+    @Mixin final MoveOptions options = new MoveOptions();
 
     @Override
     void apply(Admin admin) throws AdminException, InterruptedException {
-      // Zero and "no topics" mean "the default" and "everything" to a node, so a slip such as an
-      // empty shell variable must not get that far.
-      if (topics != null && (topics.isEmpty() || topics.stream().anyMatch(String::isBlank))) {
-        throw new Failure("--topics has an empty name; leave it out to move everything");
-      }
-      if (handoffsPerSecond != null && handoffsPerSecond < 1) {
-        throw new Failure("--handoffs-per-second must be at least 1");
-      }
-      if (copyRate != null && copyRate.bytes() < 1) {
-        throw new Failure("--copy-rate must be more than zero");
-      }
-      MoveRequest request =
-          new MoveRequest(
-              from,
-              to,
-              topics == null ? List.of() : topics,
-              handoffsPerSecond == null ? 0 : handoffsPerSecond,
-              copyRate == null ? 0 : copyRate.bytes());
+      MoveRequest request = options.request();
       admin.insist(client -> client.startMove(request));
     }
   }
 
-  @Command(name = "status", description = "Show how many partitions are in each phase.")
+  @Command(name = "limit", description = "Change the pace of the move, running or paused.")
+  static final class Limit extends Step {
+    @Mixin final MoveOptions.Limits options = new MoveOptions.Limits();
+
+    @Override
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      MoveLimits limits = options.get();
+      if (limits.equals(new MoveLimits(0, 0))) {
+        throw new Failure("give --handoffs-per-second, --copy-rate or both");
+      }
+      admin.insist(client -> client.limitMove(limits));
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Show the phases, the pace, the time left and what is stuck.")
   static final class Status extends Step {
     @Override
     void apply(Admin admin) {}
@@ -144,10 +164,10 @@ final class MoveCommand {
   }
 
   @Command(name = "pause", description = "Start no more handoffs until the move is resumed.")
-  static final class Pause extends Step {
+  static final class Pause extends Stop {
     @Override
-    void apply(Admin admin) throws AdminException, InterruptedException {
-      admin.insist(AdminClient::pauseMove);
+    Admin.Request request() {
+      return AdminClient::pauseMove;
     }
   }
 
@@ -160,14 +180,14 @@ final class MoveCommand {
   }
 
   @Command(name = "cancel", description = "End the move, and leave every partition where it is.")
-  static final class Cancel extends Step {
+  static final class Cancel extends Stop {
     @Override
-    void apply(Admin admin) throws AdminException, InterruptedException {
-      admin.insist(AdminClient::cancelMove);
+    Admin.Request request() {
+      return AdminClient::cancelMove;
     }
   }
 
-  @Command(name = "back", description = "Move everything back, from any phase.")
+  @Command(name = "back", description = "Move back what the latest move selects, from any phase.")
   static final class Back extends Step {
     @Override
     void apply(Admin admin) throws AdminException, InterruptedException {

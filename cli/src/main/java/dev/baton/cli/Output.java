@@ -32,6 +32,10 @@ final class Output {
     return json ? commandLine().getErr() : commandLine().getOut();
   }
 
+  PrintWriter errors() {
+    return commandLine().getErr();
+  }
+
   private CommandLine commandLine() {
     return Objects.requireNonNull(command).commandLine();
   }

@@ -79,6 +79,7 @@ class OperatingTest {
     startMove("--topics", "").assertFailsWith("--topics");
     startMove("--topics", ",").assertFailsWith("--topics");
     startMove("--handoffs-per-second", "0").assertFailsWith("--handoffs-per-second");
+    startMove("--share", "0%").assertFailsWith("--share");
     startMove("--copy-rate", "0").assertFailsWith("--copy-rate");
     assertThat(starts).isEmpty();
   }
@@ -89,6 +90,14 @@ class OperatingTest {
     node.on(Route.MOVE_STATUS, move("running", true, 9, 0, 0));
     assertThat(run("move", "back").exitCode()).isZero();
     assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void pauseReturnsOnlyOnceNothingIsSealed() {
+    node.on(Route.PAUSE_MOVE, Answer.DONE);
+    node.on(Route.MOVE_STATUS, move("paused", true, 2, 0, 0), move("paused", true, 0, 2, 0));
+
+    assertThat(run("move", "pause").out()).contains("paused, started", "0 sealed, 2 draining");
   }
 
   @Test
@@ -119,7 +128,23 @@ class OperatingTest {
     return new Answer(
         200,
         new MoveStatus(
-            1, "old", "new", state, confirmed, 0, 0, 0, sealed, draining, released, List.of()));
+            1,
+            "old",
+            "new",
+            state,
+            confirmed,
+            0,
+            0,
+            0,
+            sealed,
+            draining,
+            released,
+            List.of(),
+            sealed,
+            "",
+            new MoveStatus.Terms(List.of(), 0, false, 0, 1),
+            new MoveStatus.Progress(0, 0, 0, 0, 0),
+            List.of()));
   }
 
   private Invocation startMove(String... options) {

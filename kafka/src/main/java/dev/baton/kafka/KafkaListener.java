@@ -2,8 +2,10 @@ package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Invariants;
+import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.wire.Acceptor;
+import dev.baton.kafka.wire.ClientKinds;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,6 +19,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -94,6 +97,11 @@ public final class KafkaListener implements AutoCloseable {
   /** Call it on the protocol loop. */
   public void addVitals(Vitals.Builder vitals) {
     services.addVitals(vitals);
+  }
+
+  /** Call it on the protocol loop. */
+  public List<ClientKind> clientKinds() {
+    return ClientKinds.of(services.clients());
   }
 
   /** Drops all clients. Call it off the event loops, while they still run. */

@@ -6,6 +6,8 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
 import dev.baton.core.api.Audit;
+import dev.baton.core.api.Inspection;
+import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
@@ -77,6 +79,18 @@ public final class AdminClient {
 
   public Audit.Trail audit() throws AdminException {
     return read(call(Route.AUDIT, NO_BODY), Audit.Trail.class);
+  }
+
+  public Inspection inspect(Inspection.Request request) throws AdminException {
+    return read(call(Route.INSPECT, Bodies.write(request)), Inspection.class);
+  }
+
+  public MovePlan planMove(MoveRequest request) throws AdminException {
+    return read(call(Route.PLAN_MOVE, Bodies.write(request)), MovePlan.class);
+  }
+
+  public void limitMove(Operator.MoveLimits limits) throws AdminException {
+    call(Route.LIMIT_MOVE, Bodies.write(limits));
   }
 
   public void startMove(MoveRequest request) throws AdminException {

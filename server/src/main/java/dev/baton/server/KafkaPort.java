@@ -1,6 +1,7 @@
 package dev.baton.server;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.KafkaListener;
 import dev.baton.server.net.Encryption;
@@ -9,6 +10,7 @@ import dev.baton.server.net.Sockets;
 import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +68,12 @@ final class KafkaPort {
     if (open != null) {
       open.addVitals(vitals);
     }
+  }
+
+  /** For the protocol loop. */
+  List<ClientKind> clientKinds() {
+    KafkaListener open = listener;
+    return open == null ? List.of() : open.clientKinds();
   }
 
   void close() {

@@ -21,6 +21,7 @@ import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -48,6 +49,7 @@ final class RunningNode implements AutoCloseable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(BatonServer.class);
+  private static final long DISK_CHECK_MS = 500;
   private static final long STOP_TIMEOUT_MS = 1_000;
 
   private final NodeConfig config;
@@ -149,7 +151,9 @@ final class RunningNode implements AutoCloseable {
     }
     Node node = core;
     // The loop runs tasks in order, so the core has started before either port is bound.
+    loop.execute(() -> node.setClientKinds(kafka::clientKinds));
     loop.execute(node::start);
+    var _ = adminLoop.scheduleAtFixedRate(() -> measureDisk(node), 0, DISK_CHECK_MS, MILLISECONDS);
     var peers =
         new PeerListener(loop, secret, security.on(Port.PEER), node::receive, node::connectionLost);
     awaitBound("peer.listen", config.peer().listen(), peers.bind(config.peer().listen()));
@@ -174,6 +178,13 @@ final class RunningNode implements AutoCloseable {
         config.peer().advertise(),
         config.admin().advertise(),
         Sockets.transportName());
+  }
+
+  private void measureDisk(Node node) {
+    File folder = config.dataDir().toFile();
+    long freeBytes = folder.getUsableSpace();
+    long totalBytes = folder.getTotalSpace();
+    loop.execute(() -> node.setDiskSpace(freeBytes, totalBytes));
   }
 
   private Node recover(Recovery recovery) throws IOException {

@@ -51,7 +51,24 @@ class AdminClientTest {
 
     first.move =
         Optional.of(
-            new MoveStatus(1, "a", "b", "paused", true, 1L << 41, 2, 3, 4, 5, 6, List.of(7)));
+            new MoveStatus(
+                1,
+                "a",
+                "b",
+                "paused",
+                true,
+                1L << 41,
+                2,
+                3,
+                4,
+                5,
+                6,
+                List.of(7),
+                8,
+                "a gate",
+                new MoveStatus.Terms(List.of(), 0, false, 0, 1),
+                new MoveStatus.Progress(0, 0, 0, 0, 0),
+                List.of(new MoveStatus.Stuck("sealed", "why", "help", 9, 1, List.of("a-0")))));
     assertThat(client.moveStatus()).isEqualTo(first.move);
   }
 

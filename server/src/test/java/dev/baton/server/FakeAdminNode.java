@@ -1,5 +1,7 @@
 package dev.baton.server;
 
+import dev.baton.core.api.Inspection;
+import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.PartitionStatus;
@@ -74,6 +76,22 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   @Override
   public void startMove(MoveRequest request, Consumer<Reply> done) {
     answer(request, done);
+  }
+
+  @Override
+  public void planMove(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed) {
+    answer(request, failed);
+  }
+
+  @Override
+  public void inspect(
+      Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed) {
+    answer(request, failed);
+  }
+
+  @Override
+  public void limitMove(MoveLimits limits, Consumer<Reply> done) {
+    answer(limits, done);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.baton.sim;
 
+import dev.baton.core.api.Inspection;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.RealmStatus;
@@ -46,6 +47,7 @@ final class Recovery {
     demand("status is clean", this::problem);
     demandDeliveries();
     clients.partitions().forEach(this::readBackFromEveryMember);
+    demand("every replica verifies", this::flawedPartition);
     for (Committer committer : committers) {
       if (clients.partitions().contains(committer.partition())) {
         scenario.insist("fetch a commit", committer::fetch, Committer.Result::isOk);
@@ -98,7 +100,20 @@ final class Recovery {
       return move;
     }
     int unstarted = move.state().equals("cancelled") ? move.planned() : 0;
-    return move.confirmed() && move.released() + unstarted == move.total() ? null : move;
+    return move.confirmed() && move.unsettled() == 0 && move.released() + unstarted == move.total()
+        ? null
+        : move;
+  }
+
+  /** An inspection has what it finds damaged repaired, so a later one must find nothing. */
+  private @Nullable Object flawedPartition() {
+    List<Inspection.Partition> found = scenario.inspect(Inspection.Depth.ALL).orElse(null);
+    // The clients leave out a topic that someone has tried in vain to delete.
+    if (found == null || found.size() < clients.partitions().size()) {
+      return "the inspection gave " + found;
+    }
+    found.forEach(partition -> realm.trace().count("inspection: " + partition.verdict()));
+    return firstOf(found.stream().filter(it -> it.verdict() != Inspection.Verdict.INTACT).toList());
   }
 
   /** Believes a clean status only if every node's routes bear it out. */

@@ -1,7 +1,7 @@
 package dev.baton.sim;
 
 import dev.baton.core.api.Broker.Reading;
-import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Inspection;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
@@ -170,8 +170,38 @@ public final class Scenario {
 
   /** Starts a move of everything. */
   public void startMove(String from, String to) {
-    var request = new MoveRequest(from, to, List.of(), 0, 0);
+    var request = MoveAdmin.everything(from, to);
     order("start move", (operator, done) -> operator.startMove(request, done));
+  }
+
+  /** Inspects every partition through one node. Empty if it failed to finish. */
+  public Optional<List<Inspection.Partition>> inspect(Inspection.Depth depth) {
+    Incarnation server = anyServer();
+    long run = dice.nextLong();
+    var found = new ArrayList<Inspection.Partition>();
+    for (var page = new Inspection(List.of(), 0, 1); page.remaining() > 0; ) {
+      var request = new Inspection.Request(run, page.next(), depth, List.of(), 0);
+      Optional<Optional<Inspection>> answer =
+          ask(
+              server,
+              (via, next) ->
+                  via.ask(
+                      "inspect",
+                      (it, done) ->
+                          it.operator()
+                              .inspect(
+                                  request,
+                                  got -> done.accept(Optional.of(got)),
+                                  _ -> done.accept(Optional.empty())),
+                      _ -> {},
+                      next));
+      if (answer.flatMap(got -> got).isEmpty()) {
+        return Optional.empty();
+      }
+      page = answer.orElseThrow().orElseThrow();
+      found.addAll(page.partitions());
+    }
+    return Optional.of(found);
   }
 
   /** Repeats an operator's command until it is accepted. */

@@ -3,7 +3,6 @@ package dev.baton.sim;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
-import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.proto.Reply;
 import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.MoveAdmin;
@@ -109,7 +108,7 @@ public final class Simulation {
 
   private void retireTheOldCluster() {
     var admin = new MoveAdmin(scenario.clients());
-    var everything = new MoveRequest(OLD, NEW, List.of(), 0, 0);
+    var everything = MoveAdmin.everything(OLD, NEW);
     realm.demand(
         "the old cluster retires",
         Scenario.STEP_LIMIT_MS,

@@ -133,8 +133,6 @@ class MoveStoriesTest extends Stories {
     (cluster.equals(OLD) ? source : realm.machine(target)).powerOff();
     scenario.order("cancel move", Operator::cancelMove);
 
-    // Until a failover is over, the move's status may rest on routes from before the cancel.
-    scenario.runFor(2_000);
     new Recovery(scenario).demandThatTheMoveEnds();
     scenario.write(partition, 1);
     assertThat(phase()).isIn("planned", "released");

@@ -49,7 +49,7 @@ public record Admin(AdminClient client) {
       try {
         MoveStatus move =
             client.moveStatus().orElseThrow(() -> new Failure("there has been no move"));
-        onProgress.accept(StatusText.progress(move));
+        onProgress.accept(MoveText.progress(move));
         if (phase.isReachedBy(move)) {
           return move;
         }
@@ -59,6 +59,26 @@ public record Admin(AdminClient client) {
         onProgress.accept("Waiting: " + obstacle);
       }
       deadline.pauseOrFail(obstacle);
+    }
+  }
+
+  /** Returns once a pause or a cancel has reached every partition, so that none is left sealed. */
+  public void awaitStopped(Deadline deadline) throws AdminException, InterruptedException {
+    while (true) {
+      String obstacle;
+      try {
+        MoveStatus move = client.moveStatus().orElseThrow();
+        if (move.confirmed() && move.state().equals("running")) {
+          throw new Failure("someone has started the move again");
+        }
+        if (move.confirmed() && move.unsettled() == 0) {
+          return;
+        }
+        obstacle = move.unsettled() + " partitions have yet to stop; see baton move status";
+      } catch (AdminException failure) {
+        obstacle = passingObstacle(failure);
+      }
+      deadline.pauseOrFail("the request is recorded, but " + obstacle);
     }
   }
 

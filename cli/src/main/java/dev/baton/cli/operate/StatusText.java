@@ -1,20 +1,15 @@
 package dev.baton.cli.operate;
 
 import dev.baton.cli.console.Table;
-import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.ClusterStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.StringJoiner;
 
 /** A realm's and a move's status, for people. */
 public final class StatusText {
-  private static final int BAR_WIDTH = 20;
-
   private StatusText() {}
 
   public static String of(RealmStatus realm) {
@@ -65,33 +60,6 @@ public final class StatusText {
           each.former());
     }
     return table.toString();
-  }
-
-  public static String of(MoveStatus move) {
-    return "Move from %s to %s: %s, started %s\n%s"
-        .formatted(
-            move.from(),
-            move.to(),
-            move.state(),
-            Instant.ofEpochMilli(move.startedMs()).truncatedTo(ChronoUnit.SECONDS),
-            progress(move));
-  }
-
-  /** One line, with a bar in which # is released and = is draining. */
-  public static String progress(MoveStatus move) {
-    int released = BAR_WIDTH * move.released() / Math.max(1, move.total());
-    int opened = BAR_WIDTH * (move.released() + move.draining()) / Math.max(1, move.total());
-    return "[%s] %d planned, %d shadowing, %d sealed, %d draining, %d released%s%s%s"
-        .formatted(
-            "#".repeat(released) + "=".repeat(opened - released) + ".".repeat(BAR_WIDTH - opened),
-            move.planned(),
-            move.shadowing(),
-            move.sealed(),
-            move.draining(),
-            move.released(),
-            move.state().equals("running") ? "" : " (" + move.state() + ")",
-            move.confirmed() ? "" : " (unconfirmed)",
-            move.nodesDown().isEmpty() ? "" : " (nodes " + move.nodesDown() + " are down)");
   }
 
   private static String of(ClusterStatus cluster) {

@@ -7,13 +7,40 @@ import java.util.function.Consumer;
 
 /** What an operator can ask of any node. A reply other than {@code OK} has a one-line reason. */
 public interface Operator {
-  /** Zero for a limit asks for its default. No topics means everything. */
+  /** What an operator may accept, so that a move starts or goes on in spite of it. */
+  enum Risk {
+    REPLICATION,
+    DISK,
+    HEALTH
+  }
+
+  /**
+   * Zero for a limit asks for its default. No topics and zero percent means everything.
+   *
+   * @param percent the share of the topics' partitions to move
+   * @param copyFirst whether history is copied before each seal
+   */
   record MoveRequest(
       String from,
       String to,
       List<String> topics,
       int handoffsPerSecond,
-      long copyBytesPerSecond) {}
+      long copyBytesPerSecond,
+      int percent,
+      boolean copyFirst,
+      List<Risk> accept) {
+    public MoveRequest(
+        String from,
+        String to,
+        List<String> topics,
+        int handoffsPerSecond,
+        long copyBytesPerSecond) {
+      this(from, to, topics, handoffsPerSecond, copyBytesPerSecond, 0, false, List.of());
+    }
+  }
+
+  /** Zero leaves a limit as it is. */
+  record MoveLimits(int handoffsPerSecond, long copyBytesPerSecond) {}
 
   /**
    * Starts this node's cluster, once, on the nodes that are connected now. Only the cluster's first
@@ -27,8 +54,14 @@ public interface Operator {
   /** Every partition's route, also from this node's present view. */
   PartitionStatus.All partitions();
 
+  /** Checks and estimates a move, and changes nothing. */
+  void planMove(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed);
+
   /** Answered once the move is durable. It takes over from a move the other way. */
   void startMove(MoveRequest request, Consumer<Reply> done);
+
+  /** Changes the latest move's pace, and leaves it paused if it is. */
+  void limitMove(MoveLimits limits, Consumer<Reply> done);
 
   void pauseMove(Consumer<Reply> done);
 
@@ -40,6 +73,8 @@ public interface Operator {
 
   /** The latest move, if there has been one. */
   void moveStatus(Consumer<Optional<MoveStatus>> done);
+
+  void inspect(Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed);
 
   /** {@code OK} only when the cluster may be switched off for good. */
   void retire(String cluster, Consumer<Reply> done);

@@ -109,11 +109,13 @@ public final class Controller {
     Move move = scope.move();
     boolean plannedHere = Routes.isPlannedOn(route, host.cluster());
     boolean outdatedPlan = route.hasPlanned() && !plannedHere && route.getMoveId() < move.getId();
-    boolean willHearFromMover = move.getFrom().equals(host.cluster());
+    boolean unaware =
+        scope.isOnSource(item)
+            ? move.getState() != Move.State.RUNNING && route.getMoveId() < move.getId()
+            : !scope.isKnownTo(route);
     if (item.topic().getDeleting()) {
       steering.delete(item);
-    } else if (outdatedPlan
-        || (scope.selects(item) && !scope.isKnownTo(route) && !willHearFromMover)) {
+    } else if (outdatedPlan || (unaware && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
       steering.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else {

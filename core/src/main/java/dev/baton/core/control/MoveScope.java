@@ -1,14 +1,9 @@
 package dev.baton.core.control;
 
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.Selection;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Which partitions a move concerns, and how far each has got. */
 public final class MoveScope {
@@ -24,12 +19,11 @@ public final class MoveScope {
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 100_000_000;
 
   private final Move move;
-  private final List<Pattern> patterns;
-  private final Map<String, Boolean> selected = new HashMap<>();
+  private final Selection selection;
 
   public MoveScope(Move move) {
     this.move = move;
-    this.patterns = move.getTopicsList().stream().map(MoveScope::glob).toList();
+    this.selection = new Selection(move.getTopicsList(), move.getPercent());
   }
 
   public Move move() {
@@ -38,7 +32,7 @@ public final class MoveScope {
 
   public static boolean takesEverythingFrom(Move move, String cluster) {
     return move.getFrom().equals(cluster)
-        && move.getTopicsCount() == 0
+        && Selection.isEverything(move)
         && move.getState() != Move.State.CANCELLED;
   }
 
@@ -53,11 +47,23 @@ public final class MoveScope {
     if (move.getId() == 0 || item.id().isControl() || item.topic().getDeleting()) {
       return false;
     }
-    return patterns.isEmpty()
-        || (item.id().isData()
-            && selected.computeIfAbsent(
-                item.topic().getName(),
-                name -> patterns.stream().anyMatch(pattern -> pattern.matcher(name).matches())));
+    return Selection.isEverything(move) || selection.includes(item.topic().getName(), item.id());
+  }
+
+  public boolean isOnSource(Survey.Item item) {
+    return item.route().getLeg().getCluster().equals(move.getFrom());
+  }
+
+  /**
+   * Whether the move will not take the partition anywhere from here. A route may be old, and a plan
+   * on its way, so one that stays on the source must show that it has recorded the pause or cancel.
+   */
+  public boolean isSettled(Route route) {
+    return switch (phase(route)) {
+      case PLANNED -> move.getState() != Move.State.RUNNING && route.getMoveId() >= move.getId();
+      case SHADOWING, SEALED -> false;
+      case DRAINING, RELEASED -> true;
+    };
   }
 
   /** Until a partition has heard of the move, an earlier plan may still take it anywhere. */
@@ -76,10 +82,5 @@ public final class MoveScope {
       return route.getOpen() ? Phase.DRAINING : Phase.SEALED;
     }
     return Phase.RELEASED;
-  }
-
-  private static Pattern glob(String glob) {
-    return Pattern.compile(
-        Stream.of(glob.split("\\*", -1)).map(Pattern::quote).collect(Collectors.joining(".*")));
   }
 }

@@ -3,13 +3,14 @@ package dev.baton.core.control;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Brings partitions to this cluster, at the pace that the move allows. */
-final class Mover {
+public final class Mover {
   /** Bounds the partitions that shadow at once, and so those that a cut can catch at their seal. */
   private static final int MAX_SHADOWING = 128;
 
@@ -34,10 +35,20 @@ final class Mover {
   private long allowanceAtMs;
   private long pacedMoveId;
   private long pacedSinceMs;
+  private String gateCause = "";
 
   Mover(Host host, Steering steering) {
     this.host = host;
     this.steering = steering;
+  }
+
+  /** How long a move takes to hand over that many partitions, if nothing slows it. */
+  public static long secondsFor(int partitions, Move move) {
+    long seconds = 0;
+    for (double left = partitions; left > 0; seconds++) {
+      left -= handoffsPerSecond(move, seconds * 1000);
+    }
+    return seconds;
   }
 
   /** Returns whether partitions are left that could not be planned yet. */
@@ -49,13 +60,16 @@ final class Mover {
     var waiting = new ArrayList<Survey.Item>();
     int shadowing = 0;
     for (Survey.Item item : items) {
-      if (item.route().getLeg().getCluster().equals(move.getFrom()) && scope.selects(item)) {
+      if (scope.isOnSource(item) && scope.selects(item)) {
         if (!steering.awaits(item) && !isUnderWay(item, move)) {
           waiting.add(item);
         } else if (isLed(item)) {
           shadowing++;
         }
       }
+    }
+    if (!waiting.isEmpty() && isGated(move, items)) {
+      return true;
     }
     refillAllowance(move, roundMs);
     for (Survey.Item item : waiting) {
@@ -68,6 +82,15 @@ final class Mover {
       }
     }
     return !waiting.isEmpty() || shadowing > 0;
+  }
+
+  private boolean isGated(Move move, List<Survey.Item> items) {
+    String cause = HealthGate.check(host, move, items).map(HealthGate.Closure::cause).orElse("");
+    if (!cause.equals(gateCause)) {
+      gateCause = cause;
+      host.observer().log(cause.isEmpty() ? "the move goes on" : "the move waits: " + cause);
+    }
+    return !cause.isEmpty();
   }
 
   private boolean isUnderWay(Survey.Item item, Move move) {
@@ -83,6 +106,11 @@ final class Mover {
   }
 
   private boolean plan(Survey.Item item, Move move, Placer placer) {
+    boolean copyFirst = move.getCopyFirst() && item.id().isData();
+    // Any other plan is as quick as a repair on the source, and as good.
+    if (copyFirst && Routes.isPlannedOn(item.route(), move.getFrom())) {
+      return false;
+    }
     int count = placer.replicas(item.id(), item.topic().getReplicas());
     List<Integer> nodes =
         placer.choose(
@@ -93,7 +121,10 @@ final class Mover {
     if (nodes.size() < count) {
       return false;
     }
-    steering.plan(item, move.getId(), placer.seat(nodes));
+    steering.plan(
+        item,
+        Plan.newBuilder().setMoveId(move.getId()).setCopyFirst(copyFirst),
+        placer.seat(nodes));
     return true;
   }
 
@@ -103,15 +134,16 @@ final class Mover {
       pacedMoveId = move.getFirstId();
       pacedSinceMs = nowMs;
     }
-    double ramp =
-        FIRST_HANDOFFS_PER_SECOND
-            * StrictMath.pow(2, (double) (nowMs - pacedSinceMs) / DOUBLING_MS);
-    int asked = move.getHandoffsPerSecond();
-    double perMs =
-        (asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND)) * yielding(move) / 1000.0;
+    double perMs = handoffsPerSecond(move, nowMs - pacedSinceMs) * yielding(move) / 1000.0;
     double burst = Math.max(1, perMs * 2 * roundMs);
     allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
     allowanceAtMs = nowMs;
+  }
+
+  private static double handoffsPerSecond(Move move, long ageMs) {
+    double ramp = FIRST_HANDOFFS_PER_SECOND * StrictMath.pow(2, (double) ageMs / DOUBLING_MS);
+    int asked = move.getHandoffsPerSecond();
+    return asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND);
   }
 
   /** The share of its pace that the move may use now. */

@@ -54,6 +54,11 @@ final class Repairer {
 
   /** Whether the plan can still be sealed. A dead node may stay a member, but not become one. */
   private boolean isViable(Route route) {
+    // A plan that copies first may last for hours, so it yields to a repair.
+    if (route.getCopyFirst()
+        && Routes.nodes(route.getLeg()).stream().anyMatch(node -> isDead(host, node))) {
+      return false;
+    }
     List<Integer> planned = route.getPlanned().getNodesList();
     return !isDead(host, planned.getFirst())
         && planned.stream()

@@ -55,8 +55,11 @@ final class Steering {
   }
 
   void plan(Survey.Item item, long moveId, @Nullable Seats target) {
-    Plan.Builder plan =
-        Plan.newBuilder().setMoveId(moveId).setPlacementVersion(item.route().getPlacementVersion());
+    plan(item, Plan.newBuilder().setMoveId(moveId), target);
+  }
+
+  void plan(Survey.Item item, Plan.Builder plan, @Nullable Seats target) {
+    plan.setPlacementVersion(item.route().getPlacementVersion());
     send(item, target, Entry.newBuilder().setPlan(target == null ? plan : plan.setTarget(target)));
   }
 

@@ -2,6 +2,7 @@ package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
@@ -32,6 +33,7 @@ final class Copier {
   private final HistoryPeers peers;
   private final Verifier verifier;
   private final Pace pace;
+  private final Meter copied = new Meter();
 
   /** History that has too few copies goes first, and is not throttled. */
   private final Deque<Job> urgent = new ArrayDeque<>();
@@ -44,6 +46,10 @@ final class Copier {
     this.peers = peers;
     this.verifier = verifier;
     this.pace = new Pace(host.scheduler(), pacedBytesPerSecond, this::next);
+  }
+
+  Meter copied() {
+    return copied;
   }
 
   /** Runs {@code done} when the holes are filled, or after a pause if no holder could help. */
@@ -72,7 +78,8 @@ final class Copier {
   /** The history is at full strength only while all its earlier holders are there. */
   private boolean isUrgent(Replica replica) {
     List<Integer> former = Routes.formerNodes(replica.route());
-    return former.isEmpty() || !former.stream().allMatch(host.directory()::isUp);
+    return replica.mayTakePart()
+        && (former.isEmpty() || !former.stream().allMatch(host.directory()::isUp));
   }
 
   private void next() {
@@ -99,7 +106,9 @@ final class Copier {
   }
 
   private Verifier.@Nullable Hole nextHole(Job job) {
-    return job.replica().mayTakePart() ? verifier.firstHole(job.replica(), job.passedOver()) : null;
+    return Keeper.keepsHistory(host, job.replica())
+        ? verifier.firstHole(job.replica(), job.passedOver())
+        : null;
   }
 
   private void store(Job job, Verifier.Hole hole, List<Batch> batches) {
@@ -128,6 +137,7 @@ final class Copier {
       bytes += batch.getPayload().size();
     }
     host.observer().copied(bytes);
+    copied.add(bytes, host.scheduler().nowMs());
     if (!isUrgent(job.replica())) {
       pace.spend(bytes);
     }

@@ -138,6 +138,9 @@ public final class HistoryPeers {
   private Set<Integer> holders(Replica replica) {
     Route route = replica.route();
     var holders = new LinkedHashSet<Integer>();
+    if (EarlyCopies.isDue(host, replica)) {
+      holders.add(route.getPlanned().getNodes(0));
+    }
     holders.add(route.getLeader());
     holders.addAll(Routes.formerNodes(route));
     holders.addAll(Routes.nodes(route.getLeg()));

@@ -3,6 +3,7 @@ package dev.baton.core.history;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * a hole in the store       copy: a leader from anyone, a follower once its leader has it all
+ * no hole, not yet a member report to a plan that copies first
  * no hole, leg unreleased   flush, check the digests if others are to let go, and report
  * a digest differs          remove that chunk, which leaves a hole
  * </pre>
@@ -68,6 +70,11 @@ public final class Keeper {
     host.store().onDamage(this::onDamage);
   }
 
+  /** The bytes that this node has copied from others. */
+  public Meter copied() {
+    return copier.copied();
+  }
+
   public void onReset() {
     copier.onReset();
   }
@@ -78,7 +85,7 @@ public final class Keeper {
 
   /** Takes the next step, if any. Calling it too often does no harm. */
   public void reconsider(Replica replica) {
-    if (!replica.mayTakePart()) {
+    if (!keepsHistory(host, replica)) {
       return;
     }
     Progress state = progressOf(replica);
@@ -105,6 +112,8 @@ public final class Keeper {
               resume.run();
             });
       }
+    } else if (!replica.mayTakePart()) {
+      EarlyCopies.report(host, replica);
     } else if (route.getUnreleased() && route.getOpen()) {
       if (state.heldInLeg == leg) {
         report(replica);
@@ -131,6 +140,10 @@ public final class Keeper {
           resume.run();
           done.run();
         });
+  }
+
+  static boolean keepsHistory(Host host, Replica replica) {
+    return replica.mayTakePart() || EarlyCopies.isDue(host, replica);
   }
 
   static Stream<Piece> pieces(Replica replica) {

@@ -83,7 +83,7 @@ final class Verifier {
         });
   }
 
-  private static boolean isExpired(Replica replica, PartitionId key, Chunk chunk) {
+  static boolean isExpired(Replica replica, PartitionId key, Chunk chunk) {
     return replica.isDropped()
         || replica.state().content().histories().stream()
             .anyMatch(

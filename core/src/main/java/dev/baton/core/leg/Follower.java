@@ -87,6 +87,9 @@ final class Follower {
     if (sender.term() != 0 && sender.compareTo(upstreamBallot) >= 0) {
       relayFor(from, sender, append.getRelayToList());
     }
+    if (replica.route().getCopyFirst() && !replica.mayTakePart()) {
+      learnOfHistory(append);
+    }
     acknowledge(from, append, continues ? asShadow() : refusal(append));
   }
 
@@ -120,10 +123,7 @@ final class Follower {
       return refusal(append).setTerm(ledger.term());
     }
     replica.election().follow(from, append.getTerm());
-    if (leaderHasHistory != append.getHistoryWhole()) {
-      leaderHasHistory = append.getHistoryWhole();
-      replica.noteChange();
-    }
+    learnOfHistory(append);
     if (!continues) {
       return refusal(append).setTerm(append.getTerm());
     }
@@ -131,6 +131,16 @@ final class Follower {
     return Ack.newBuilder()
         .setTerm(append.getTerm())
         .setIndex(append.getPreviousIndex() + append.getEntriesCount());
+  }
+
+  /**
+   * A shadow that copies history before the seal waits for its relay as a member for its leader.
+   */
+  private void learnOfHistory(Append append) {
+    if (leaderHasHistory != append.getHistoryWhole()) {
+      leaderHasHistory = append.getHistoryWhole();
+      replica.noteChange();
+    }
   }
 
   private Ack.Builder asShadow() {

@@ -36,7 +36,7 @@ final class Handoff {
   /** To be called whenever the route or a link has changed. */
   void reconsider() {
     Route route = replica.route();
-    Leg wanted = route.hasPlanned() ? legOn(route.getPlanned()) : null;
+    Leg wanted = route.hasPlanned() && !route.getCopyFirst() ? legOn(route.getPlanned()) : null;
     if (wanted == null && hasRestartedMember(route.getLeg())) {
       var nodes = new LinkedHashSet<>(Routes.nodes(route.getLeg()));
       nodes.addFirst(host.node());

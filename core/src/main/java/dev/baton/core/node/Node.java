@@ -13,11 +13,15 @@ import dev.baton.core.control.Founding;
 import dev.baton.core.control.Lifecycle;
 import dev.baton.core.control.MoveScope;
 import dev.baton.core.control.TopicAdmin;
+import dev.baton.core.history.EarlyCopies;
+import dev.baton.core.history.Examiner;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.Keeper;
 import dev.baton.core.history.Reader;
 import dev.baton.core.history.Releases;
 import dev.baton.core.history.Scrubber;
+import dev.baton.core.inquiry.Inquiries;
+import dev.baton.core.inquiry.NodeCounter;
 import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
@@ -36,6 +40,7 @@ import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
@@ -43,6 +48,7 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.service.Services;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -80,6 +86,9 @@ public final class Node {
   private final HistoryPeers historyPeers;
   private final Releases releases;
   private final Keeper keeper;
+  private final EarlyCopies earlyCopies = new EarlyCopies();
+  private final NodeCounter counter;
+  private final Inquiries inquiries;
   private final Watches watches;
   private final FirstLegs firstLegs;
   private final Controller controller;
@@ -113,13 +122,9 @@ public final class Node {
     catalog = new CatalogCopy(replicas, shared);
     historyPeers = new HistoryPeers(host);
     releases = new Releases(host, calls);
-    keeper =
-        new Keeper(
-            host,
-            replicas,
-            historyPeers,
-            releases,
-            () -> MoveScope.copyBytesPerSecond(catalog.content().move()));
+    keeper = new Keeper(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
+    counter = new NodeCounter(host, replicas, catalog, keeper.copied());
+    inquiries = new Inquiries(host, counter, new Examiner(host, replicas, keeper));
     watches = new Watches(scheduler);
     routes.onChange(route -> watches.onChanged(Routes.partition(route)));
     firstLegs = new FirstLegs(host, replicas);
@@ -139,7 +144,7 @@ public final class Node {
             lifecycle);
     services = new Services(host, replicas, reader, calls, catalog, broker, ports.coordinators());
     var founding = new Founding(host, replicas, calls, config.seeds(), !config.link().isEmpty());
-    operator = new NodeOperator(host, catalog, founding);
+    operator = new NodeOperator(host, catalog, founding, inquiries);
   }
 
   /** Takes the journal's next record. All come before {@link #start}. */
@@ -179,6 +184,22 @@ public final class Node {
     return operator;
   }
 
+  /** Until the host reports it, the disk is taken to have room. */
+  public void setDiskSpace(long freeBytes, long totalBytes) {
+    counter.setDiskSpace(freeBytes, totalBytes);
+  }
+
+  /** The supplier is asked, on the protocol loop, when an operator plans a move. */
+  public void setClientKinds(Supplier<List<ClientKind>> kinds) {
+    counter.setClients(kinds);
+  }
+
+  private long pacedCopyBytesPerSecond() {
+    return host.directory().standing().getDiskLow()
+        ? 0
+        : MoveScope.copyBytesPerSecond(catalog.content().move());
+  }
+
   private void onServing() {
     services.onCatalogCurrent();
   }
@@ -195,6 +216,7 @@ public final class Node {
         firstLegs.onCatalogChanged(catalog.content());
         services.onCatalogChanged();
         lifecycle.onCatalogChanged();
+        counter.onCatalogChanged();
         controller.wake();
       }
       shared.onAdvanced();
@@ -215,6 +237,7 @@ public final class Node {
     @Override
     public void onLeading(Replica replica, Leadership leadership) {
       releases.onLeading(replica, leadership);
+      earlyCopies.onLeading(replica, leadership);
       services.onLeading(replica, leadership);
     }
 
@@ -239,6 +262,9 @@ public final class Node {
             historyPeers.onRequest(from, partition, message.getHistoryRequest());
         case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());
         case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
+        case HISTORY_COPIED -> earlyCopies.onCopied(from, partition, message.getHistoryCopied());
+        case INQUIRY -> inquiries.onInquiry(from, partition, message.getInquiry());
+        case FINDING -> inquiries.onFinding(from, message.getFinding());
         // Introductions end at the link, and a later version's news can be done without.
         case INTRODUCTION, KIND_NOT_SET -> {}
       }
@@ -249,6 +275,7 @@ public final class Node {
       replicas.onReset(node);
       calls.onReset(node);
       historyPeers.onReset(node);
+      inquiries.onReset(node);
       keeper.onReset();
       host.routes().onReset(node);
       controller.wake();

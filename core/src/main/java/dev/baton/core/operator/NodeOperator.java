@@ -1,11 +1,15 @@
 package dev.baton.core.operator;
 
+import dev.baton.core.api.Inspection;
+import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.Founding;
+import dev.baton.core.inquiry.Inquiries;
+import dev.baton.core.inquiry.Inspections;
 import dev.baton.core.leg.Host;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
@@ -18,13 +22,17 @@ public final class NodeOperator implements Operator {
   private final CatalogCopy catalog;
   private final Founding founding;
   private final Moves moves;
+  private final MoveWatch moveWatch;
+  private final Inspections inspections;
   private final Retirement retirement;
 
-  public NodeOperator(Host host, CatalogCopy catalog, Founding founding) {
+  public NodeOperator(Host host, CatalogCopy catalog, Founding founding, Inquiries inquiries) {
     this.host = host;
     this.catalog = catalog;
     this.founding = founding;
-    this.moves = new Moves(host, catalog);
+    this.moves = new Moves(host, catalog, inquiries);
+    this.moveWatch = new MoveWatch(host, catalog, inquiries);
+    this.inspections = new Inspections(host, catalog, inquiries);
     this.retirement = new Retirement(host, catalog);
   }
 
@@ -41,6 +49,16 @@ public final class NodeOperator implements Operator {
   @Override
   public PartitionStatus.All partitions() {
     return new StatusReport(host, catalog).partitions();
+  }
+
+  @Override
+  public void planMove(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed) {
+    moves.plan(request, done, failed);
+  }
+
+  @Override
+  public void limitMove(MoveLimits limits, Consumer<Reply> done) {
+    moves.limit(limits, done);
   }
 
   @Override
@@ -70,7 +88,13 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void moveStatus(Consumer<Optional<MoveStatus>> done) {
-    moves.status(done);
+    moveWatch.status(done);
+  }
+
+  @Override
+  public void inspect(
+      Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed) {
+    inspections.page(request, done, failed);
   }
 
   @Override

@@ -41,6 +41,15 @@ public final class CommitTable {
     return Collections.unmodifiableCollection(byGroup.values());
   }
 
+  /** By group, without those whose offset was deleted. */
+  public Map<String, Long> offsets() {
+    var offsets = new LinkedHashMap<String, Long>();
+    all().stream()
+        .filter(Commit::hasOffset)
+        .forEach(commit -> offsets.put(commit.getGroup(), commit.getOffset()));
+    return offsets;
+  }
+
   /** The lowest epoch of the shard that may still commit. */
   public int fence(int shard) {
     return fenceByShard.getOrDefault(shard, 0);

@@ -22,6 +22,7 @@ public final class DataContent implements Content {
   private final Schedule schedule;
   private final ProducerTable producers;
   private final CommitTable commits;
+  private final Crossings crossings;
   private long startOffset;
 
   DataContent(PartitionId partition, DataState state) {
@@ -29,13 +30,14 @@ public final class DataContent implements Content {
     schedule = new Schedule(partition, state.getLanesList());
     producers = new ProducerTable(state);
     commits = new CommitTable(state.getCommitsList(), state.getFencesList());
+    crossings = new Crossings(state.getCrossingsList());
     startOffset = state.getStartOffset();
   }
 
   @Override
   public void writeTo(Snapshot.Builder snapshot) {
     var state = DataState.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset());
-    state.addAllChunks(records.chunks());
+    state.addAllChunks(records.chunks()).addAllCrossings(crossings.all());
     schedule.writeTo(state);
     producers.writeTo(state);
     commits.writeTo(state);
@@ -63,6 +65,10 @@ public final class DataContent implements Content {
 
   public Schedule schedule() {
     return schedule;
+  }
+
+  public Crossings crossings() {
+    return crossings;
   }
 
   public CommitTable commits() {
@@ -121,6 +127,7 @@ public final class DataContent implements Content {
       return Replies.of(Status.OFFSET_OUT_OF_RANGE, "the partition ends at offset " + endOffset());
     }
     startOffset = Math.max(startOffset, beforeOffset);
+    crossings.expire(records, startOffset);
     records.dropBefore(startOffset);
     return Reply.newBuilder().setStartOffset(startOffset).build();
   }

@@ -91,6 +91,9 @@ public final class PartitionState {
       if (next.getFormerCount() > 0) {
         data.histories().forEach(History::closeChunk);
       }
+      if (seal.hasNext() && !seal.getNext().getCluster().equals(route.getLeg().getCluster())) {
+        data.crossings().add(route, seal.getNext(), data);
+      }
     }
     return reroute(next);
   }

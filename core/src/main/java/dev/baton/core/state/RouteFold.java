@@ -43,6 +43,7 @@ final class RouteFold {
     Route.Builder next =
         route.toBuilder()
             .setMoveId(plan.getMoveId())
+            .setCopyFirst(plan.getCopyFirst())
             .setPlacementVersion(route.getPlacementVersion() + 1);
     return plan.hasTarget() ? next.setPlanned(plan.getTarget()) : next.clearPlanned();
   }
@@ -50,7 +51,7 @@ final class RouteFold {
   static Route.Builder seal(Route route, Seal seal) {
     Route.Builder next = route.toBuilder();
     if (!seal.hasNext()) {
-      return next.setDeleted(true).clearPlanned().clearFormer();
+      return next.setDeleted(true).clearPlanned().clearCopyFirst().clearFormer();
     }
     Leg leg = seal.getNext();
     check(leg.getNumber() == route.getLeg().getNumber() + 1, "legs are numbered in order", leg);

@@ -137,6 +137,9 @@ public final class ProduceApi {
         fail(write.answer, Directory.missing(confirmed, topic, write.topic.topicId()), null);
         return;
       }
+      Usage usage = exchange.client().usage();
+      usage.producedWithoutIdempotence |= !write.records().hasProducerId();
+      usage.producedWithoutHints |= !takesHints();
       int bytes = write.sentBytes;
       long maxBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
       if (bytes > maxBytes) {

@@ -11,6 +11,15 @@ public final class Usage {
   /** It gave its library's name in ApiVersions. */
   public boolean namedItsSoftware;
 
+  /** That name, and the library's version, cut short and printable. */
+  public String software = "";
+
+  public String softwareVersion = "";
+  public boolean producedWithoutIdempotence;
+
+  /** It has produced at a version whose answer cannot name a new leader. */
+  public boolean producedWithoutHints;
+
   public boolean isJava;
   public boolean runsGroups;
   public boolean isClassicMember;

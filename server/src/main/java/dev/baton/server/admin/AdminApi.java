@@ -4,9 +4,10 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
+import dev.baton.core.api.Inspection;
+import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
-import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.server.monitor.Document;
@@ -14,6 +15,7 @@ import dev.baton.server.monitor.Monitor;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -78,8 +80,22 @@ public final class AdminApi {
       case AUDIT -> throw new IllegalStateException("the gate answers for its own record");
       case INIT -> change(operator::init);
       case START_MOVE -> {
-        var request = moveRequest(body);
+        var request = MoveRequests.move(body);
         yield change(done -> operator.startMove(request, done));
+      }
+      case PLAN_MOVE -> {
+        var request = MoveRequests.move(body);
+        yield AdminApi.<MovePlan>question(
+            (done, failed) -> operator.planMove(request, done, failed));
+      }
+      case LIMIT_MOVE -> {
+        var limits = MoveRequests.limits(body);
+        yield change(done -> operator.limitMove(limits, done));
+      }
+      case INSPECT -> {
+        var request = MoveRequests.inspection(body);
+        yield AdminApi.<Inspection>question(
+            (done, failed) -> operator.inspect(request, done, failed));
       }
       case PAUSE_MOVE -> change(operator::pauseMove);
       case RESUME_MOVE -> change(operator::resumeMove);
@@ -106,15 +122,10 @@ public final class AdminApi {
         .orElse(answer);
   }
 
-  private static MoveRequest moveRequest(byte[] body) {
-    var fields =
-        new RequestFields(body, "from", "to", "topics", "handoffsPerSecond", "copyBytesPerSecond");
-    return new MoveRequest(
-        fields.name("from"),
-        fields.name("to"),
-        fields.names("topics"),
-        (int) fields.count("handoffsPerSecond", Integer.MAX_VALUE),
-        fields.count("copyBytesPerSecond", Long.MAX_VALUE));
+  private static <T extends Record> Action question(BiConsumer<Consumer<T>, Consumer<Reply>> ask) {
+    return done ->
+        ask.accept(
+            answer -> done.accept(new Answer(OK, answer)), reply -> done.accept(Answer.of(reply)));
   }
 
   private static Action change(Consumer<Consumer<Reply>> operation) {

@@ -46,7 +46,7 @@ public final class HttpCall {
       if (secret != null) {
         connection.setRequestProperty("Authorization", "Bearer " + secret);
       }
-      if (route.isChange()) {
+      if (route.hasBody()) {
         connection.setRequestProperty("Content-Type", "application/json");
         // In any other mode the JDK silently repeats a POST whose connection broke.
         connection.setFixedLengthStreamingMode(body.length);

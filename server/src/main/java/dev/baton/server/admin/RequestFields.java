@@ -49,6 +49,14 @@ final class RequestFields {
     return count;
   }
 
+  /** False, if the field is left out. */
+  boolean flag(String field) {
+    if (fields.getOrDefault(field, false) instanceof Boolean flag) {
+      return flag;
+    }
+    throw new IllegalArgumentException(field + " must be true or false");
+  }
+
   private static String name(@Nullable Object value, String rule) {
     if (value instanceof String text && !text.isEmpty()) {
       return text;

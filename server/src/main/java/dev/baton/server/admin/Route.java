@@ -19,6 +19,9 @@ public enum Route {
   PARTITIONS("GET", "/v1/partitions"),
   AUDIT("GET", "/v1/audit"),
   MOVE_STATUS("GET", "/v1/move"),
+  PLAN_MOVE("POST", "/v1/move/plan"),
+  LIMIT_MOVE("POST", "/v1/move/limit"),
+  INSPECT("POST", "/v1/inspect"),
   START_MOVE("POST", "/v1/move/start"),
   PAUSE_MOVE("POST", "/v1/move/pause"),
   RESUME_MOVE("POST", "/v1/move/resume"),
@@ -42,6 +45,10 @@ public enum Route {
 
   /** The {@link Gate} lets only operators make a change, and records it. */
   boolean isChange() {
+    return hasBody() && this != PLAN_MOVE && this != INSPECT;
+  }
+
+  boolean hasBody() {
     return method.equals("POST");
   }
 

@@ -26,6 +26,11 @@ public final class MoveAdmin {
     dice = clients.dice();
   }
 
+  /** A move of everything, even to a cluster that is too small to keep every replica. */
+  public static MoveRequest everything(String from, String to) {
+    return new MoveRequest(from, to, List.of(), 0, 0, 0, false, List.of(Operator.Risk.REPLICATION));
+  }
+
   public void order(
       Connection through, String name, Command command, Consumer<Optional<Reply>> next) {
     through.<Reply>ask(
@@ -59,7 +64,12 @@ public final class MoveAdmin {
   void doSomething(Connection through, boolean mayRetire, Consumer<Optional<Reply>> next) {
     switch (dice.nextInt(mayRetire ? 12 : 10)) {
       case 0 -> order(through, "pause move", Operator::pauseMove, next);
-      case 1, 2 -> order(through, "resume move", Operator::resumeMove, next);
+      case 1 -> order(through, "resume move", Operator::resumeMove, next);
+      case 2 -> {
+        var limits =
+            new Operator.MoveLimits(dice.spread(10, 1_000), dice.spread(100_000, 10_000_000));
+        order(through, "limit move", (operator, done) -> operator.limitMove(limits, done), next);
+      }
       case 3 -> order(through, "cancel move", Operator::cancelMove, next);
       case 4, 5 -> order(through, "move back", Operator::moveBack, next);
       case 6 -> start(through, NEW, OLD, next);
@@ -75,7 +85,10 @@ public final class MoveAdmin {
             to,
             dice.chance(0.6) ? List.of() : List.of(dice.pick(List.of("a", "b", "*"))),
             dice.nextBoolean() ? 0 : dice.spread(10, 1_000),
-            dice.nextBoolean() ? 0 : dice.spread(100_000, 10_000_000));
+            dice.nextBoolean() ? 0 : dice.spread(100_000, 10_000_000),
+            dice.chance(0.8) ? 0 : dice.between(20, 100),
+            dice.chance(0.3),
+            dice.chance(0.8) ? List.of(Operator.Risk.REPLICATION) : List.of(Operator.Risk.HEALTH));
     clients.realm().trace().headline("ask " + through.server() + " for " + request);
     order(through, "start move", (operator, done) -> operator.startMove(request, done), next);
   }

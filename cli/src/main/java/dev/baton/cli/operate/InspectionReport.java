@@ -1,0 +1,110 @@
+package dev.baton.cli.operate;
+
+import dev.baton.cli.console.Failure;
+import dev.baton.core.api.Inspection;
+import dev.baton.server.AdminException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/**
+ * A whole inspection.
+ *
+ * @param verdict the worst of any partition
+ * @param totals for each way that partitions last went
+ * @param unmoved for each cluster, the partitions that have always been there
+ */
+public record InspectionReport(
+    String madeAt,
+    Inspection.Depth depth,
+    Inspection.Verdict verdict,
+    long bytesRead,
+    List<Total> totals,
+    Map<String, Integer> unmoved,
+    List<Inspection.Partition> partitions) {
+
+  /** If nothing was lost, {@code target} and {@code expired} add up to {@code source}. */
+  public record Total(
+      String from,
+      String to,
+      int partitions,
+      Inspection.Contents source,
+      Inspection.Contents target,
+      Inspection.Contents expired) {
+
+    Total plus(Total other) {
+      return new Total(
+          from,
+          to,
+          partitions + other.partitions,
+          sum(source, other.source),
+          sum(target, other.target),
+          sum(expired, other.expired));
+    }
+  }
+
+  public static InspectionReport collect(
+      Admin admin,
+      Inspection.Depth depth,
+      List<String> topics,
+      long bytesPerSecond,
+      Consumer<String> onProgress)
+      throws AdminException, InterruptedException {
+    long run = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    var pages = new ArrayList<Inspection>();
+    var partitions = new ArrayList<Inspection.Partition>();
+    while (pages.isEmpty() || pages.getLast().remaining() > 0) {
+      if (!pages.isEmpty()) {
+        onProgress.accept("%,d partitions are left to read".formatted(pages.getLast().remaining()));
+      }
+      long after = pages.isEmpty() ? 0 : pages.getLast().next();
+      var request = new Inspection.Request(run, after, depth, topics, bytesPerSecond);
+      admin.insist(client -> pages.add(client.inspect(request)));
+      partitions.addAll(pages.getLast().partitions());
+    }
+    if (partitions.isEmpty() && !topics.isEmpty()) {
+      throw new Failure("no topic matches " + topics);
+    }
+    return of(depth, partitions);
+  }
+
+  static Inspection.Contents sum(Inspection.Contents a, Inspection.Contents b) {
+    long digest = Long.parseUnsignedLong(a.digest(), 16) + Long.parseUnsignedLong(b.digest(), 16);
+    return new Inspection.Contents(
+        a.records() + b.records(), a.bytes() + b.bytes(), "%016x".formatted(digest));
+  }
+
+  private static InspectionReport of(
+      Inspection.Depth depth, List<Inspection.Partition> partitions) {
+    var totals = new TreeMap<String, Total>();
+    var unmoved = new TreeMap<String, Integer>();
+    for (Inspection.Partition each : partitions) {
+      if (!each.handovers().isEmpty()) {
+        Inspection.Handover last = each.handovers().getLast();
+        totals.merge(
+            last.from() + " " + last.to(),
+            new Total(last.from(), last.to(), 1, last.source(), each.target(), each.expired()),
+            Total::plus);
+      } else if (each.verdict() != Inspection.Verdict.UNANSWERED) {
+        unmoved.merge(each.cluster(), 1, Integer::sum);
+      }
+    }
+    return new InspectionReport(
+        Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+        depth,
+        partitions.stream()
+            .map(Inspection.Partition::verdict)
+            .max(Comparator.naturalOrder())
+            .orElse(Inspection.Verdict.INTACT),
+        partitions.stream().mapToLong(Inspection.Partition::bytesRead).sum(),
+        List.copyOf(totals.values()),
+        unmoved,
+        partitions);
+  }
+}

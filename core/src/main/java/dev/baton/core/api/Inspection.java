@@ -1,0 +1,91 @@
+package dev.baton.core.api;
+
+import java.util.List;
+
+/**
+ * One page of an inspection of the users' partitions.
+ *
+ * @param partitions the next ones in order; none if the next is still being read
+ * @param next the {@code after} with which to ask again
+ * @param remaining how many partitions follow
+ */
+public record Inspection(List<Partition> partitions, long next, int remaining) {
+  /** How much is read back from the disks. */
+  public enum Depth {
+    /** Nothing: the leader says what it holds, which was verified before the release. */
+    QUICK,
+    /** The records that came from another cluster, on the leader. */
+    MOVED,
+    /** All records and scheduled messages, on every member. */
+    ALL
+  }
+
+  /**
+   * Asks for a page.
+   *
+   * @param run a number of the caller's, the same for all pages of one inspection
+   * @param after zero for the first page
+   * @param topics names or patterns, or none for all
+   * @param bytesPerSecond the most that each node reads, or zero for the default
+   */
+  public record Request(
+      long run, long after, Depth depth, List<String> topics, long bytesPerSecond) {}
+
+  /** From best to worst. */
+  public enum Verdict {
+    /** All that was examined is what the log says. */
+    INTACT,
+    /** A handoff has yet to bring some history. */
+    COPYING,
+    /** A node that should have been examined gave no answer. */
+    UNANSWERED,
+    DAMAGED
+  }
+
+  /**
+   * What was found of one partition.
+   *
+   * @param handovers its latest changes of cluster, oldest first
+   * @param target the last handover's records that are held now
+   * @param expired those that retention has removed since; with the target they add up to the
+   *     handover's {@code source}
+   * @param flaws in words, for any verdict but {@code INTACT}
+   */
+  public record Partition(
+      String name,
+      Verdict verdict,
+      String cluster,
+      long leg,
+      List<Integer> members,
+      long startOffset,
+      long endOffset,
+      long scheduled,
+      List<Handover> handovers,
+      Contents target,
+      Contents expired,
+      List<Group> groups,
+      long bytesRead,
+      List<String> flaws) {}
+
+  /**
+   * A seal that took the partition from {@code leg} to the next, on another cluster.
+   *
+   * @param source the records retained at that moment, which end at the seal offset
+   * @param scheduled the scheduled messages that were pending
+   */
+  public record Handover(
+      long leg,
+      String from,
+      List<Integer> fromNodes,
+      String to,
+      List<Integer> toNodes,
+      long sealOffset,
+      Contents source,
+      long scheduled) {}
+
+  /** Some records. Digests are 16 hexadecimal digits, and add up modulo 2^64. */
+  public record Contents(long records, long bytes, String digest) {}
+
+  /** A group's committed offset at the last handover and now, or -1 where it had none. */
+  public record Group(String name, long atSeal, long now) {}
+}

@@ -1,0 +1,137 @@
+package dev.baton.core.inquiry;
+
+import dev.baton.core.history.Examiner;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Finding;
+import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Puts questions to any node, this one included, and answers those of others. */
+public final class Inquiries {
+  private static final Finding NOTHING = Finding.getDefaultInstance();
+
+  private final Host host;
+  private final NodeCounter counter;
+  private final Examiner examiner;
+  private final Map<Integer, Map<Long, Consumer<Finding>>> awaited = new HashMap<>();
+  private long lastId;
+
+  public Inquiries(Host host, NodeCounter counter, Examiner examiner) {
+    this.host = host;
+    this.counter = counter;
+    this.examiner = examiner;
+  }
+
+  /** Gives the counts of those nodes of the move's clusters that answer in time, by node. */
+  public void count(
+      Move move, boolean withClients, long patienceMs, Consumer<Map<Integer, NodeCount>> done) {
+    var count = Inquiry.Count.newBuilder().setMove(move).setWithClients(withClients);
+    List<Integer> nodes = nodesOf(host, move);
+    var poll = new Poll(nodes.size(), patienceMs, done);
+    for (int node : nodes) {
+      ask(
+          node,
+          PartitionId.CATALOG,
+          Inquiry.newBuilder().setCount(count),
+          finding -> poll.add(node, finding));
+    }
+  }
+
+  public void onInquiry(Member from, PartitionId partition, Inquiry inquiry) {
+    answer(
+        partition,
+        inquiry,
+        finding -> {
+          var message = PeerMessage.newBuilder().setFinding(finding.setId(inquiry.getId()));
+          host.peers().send(from, message.build());
+        });
+  }
+
+  public void onFinding(Member from, Finding finding) {
+    Map<Long, Consumer<Finding>> asked = awaited.get(from.getNode());
+    Consumer<Finding> done = asked == null ? null : asked.remove(finding.getId());
+    if (done != null) {
+      done.accept(finding);
+    }
+  }
+
+  public void onReset(int node) {
+    Map<Long, Consumer<Finding>> lost = awaited.remove(node);
+    if (lost != null) {
+      lost.values().forEach(done -> done.accept(NOTHING));
+    }
+  }
+
+  /** The nodes of both of a move's clusters, alive or not. */
+  public static List<Integer> nodesOf(Host host, Move move) {
+    return Stream.of(move.getFrom(), move.getTo())
+        .flatMap(cluster -> host.directory().nodesOf(cluster).stream())
+        .map(NodeInfo::getId)
+        .toList();
+  }
+
+  /** A node that is down, or whose link is reset meanwhile, finds nothing. */
+  void ask(int node, PartitionId partition, Inquiry.Builder inquiry, Consumer<Finding> done) {
+    if (node == host.node()) {
+      answer(partition, inquiry.build(), finding -> done.accept(finding.build()));
+    } else if (host.directory().isUp(node)) {
+      awaited.computeIfAbsent(node, _ -> new LinkedHashMap<>()).put(++lastId, done);
+      var message = PeerMessage.newBuilder().setPartition(partition.packed());
+      host.peers().send(node, message.setInquiry(inquiry.setId(lastId)).build());
+    } else {
+      done.accept(NOTHING);
+    }
+  }
+
+  private void answer(PartitionId partition, Inquiry inquiry, Consumer<Finding.Builder> done) {
+    switch (inquiry.getKindCase()) {
+      case COUNT -> done.accept(Finding.newBuilder().setCount(counter.count(inquiry.getCount())));
+      case EXAMINE -> examiner.examine(partition, inquiry.getExamine(), done);
+      case KIND_NOT_SET -> done.accept(Finding.newBuilder());
+    }
+  }
+
+  private final class Poll {
+    private final Map<Integer, NodeCount> counts = new TreeMap<>();
+    private final Consumer<Map<Integer, NodeCount>> done;
+    private final Scheduler.Timer timeout;
+    private int unanswered;
+
+    Poll(int nodes, long patienceMs, Consumer<Map<Integer, NodeCount>> done) {
+      this.done = done;
+      this.unanswered = nodes;
+      this.timeout = host.scheduler().after(patienceMs, this::end);
+    }
+
+    void add(int node, Finding finding) {
+      if (unanswered == 0) {
+        return;
+      }
+      if (finding.hasCount()) {
+        counts.put(node, finding.getCount());
+      }
+      if (--unanswered == 0) {
+        timeout.cancel();
+        end();
+      }
+    }
+
+    private void end() {
+      unanswered = 0;
+      done.accept(counts);
+    }
+  }
+}

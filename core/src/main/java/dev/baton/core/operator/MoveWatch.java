@@ -1,0 +1,176 @@
+package dev.baton.core.operator;
+
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.control.HealthGate;
+import dev.baton.core.control.MoveScope;
+import dev.baton.core.control.MoveScope.Phase;
+import dev.baton.core.control.Mover;
+import dev.baton.core.control.Survey;
+import dev.baton.core.inquiry.Inquiries;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Meter;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.Route;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/** Reports on the latest move, from this node's routes and the bytes that all nodes count. */
+final class MoveWatch {
+  /** However many ask for the status, the nodes are asked to count only this often. */
+  private static final long RECOUNT_MS = 1_000;
+
+  private static final long COUNT_PATIENCE_MS = 300;
+
+  /** A measured rate below this share of its limit is an echo of work that has stopped. */
+  private static final double IDLE_SHARE = 0.001;
+
+  private record Change(String cluster, long atMs) {}
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Inquiries inquiries;
+  private final Map<PartitionId, Change> changes = new HashMap<>();
+  private final Meter handoffs = new Meter();
+  private Collection<NodeCount> counts = List.of();
+  private long countedMoveId;
+  private long countedAtMs;
+
+  MoveWatch(Host host, CatalogCopy catalog, Inquiries inquiries) {
+    this.host = host;
+    this.catalog = catalog;
+    this.inquiries = inquiries;
+    host.routes().onChange(this::onRoute);
+  }
+
+  void status(Consumer<Optional<MoveStatus>> done) {
+    catalog.confirm(
+        reply -> {
+          Move move = catalog.content().move();
+          Runnable answer = () -> done.accept(Optional.of(status(Replies.isOk(reply))));
+          long nowMs = host.scheduler().nowMs();
+          if (move.getId() == 0) {
+            done.accept(Optional.empty());
+          } else if (countedMoveId == move.getId() && nowMs - countedAtMs < RECOUNT_MS) {
+            answer.run();
+          } else {
+            countedMoveId = move.getId();
+            countedAtMs = nowMs;
+            inquiries.count(
+                move,
+                false,
+                COUNT_PATIENCE_MS,
+                fresh -> {
+                  counts = fresh.values();
+                  answer.run();
+                });
+          }
+        });
+  }
+
+  private void onRoute(Route route) {
+    long nowMs = host.scheduler().nowMs();
+    String cluster = route.getLeg().getCluster();
+    Change last =
+        route.getDeleted()
+            ? changes.remove(Routes.partition(route))
+            : changes.put(Routes.partition(route), new Change(cluster.intern(), nowMs));
+    if (last != null && !last.cluster().equals(cluster)) {
+      handoffs.add(1, nowMs);
+    }
+  }
+
+  private MoveStatus status(boolean confirmed) {
+    Move move = catalog.content().move();
+    var scope = new MoveScope(move);
+    var obstacles = new Obstacles(host, scope);
+    List<Survey.Item> items = Survey.of(catalog.content(), host.routes());
+    int[] inPhase = new int[Phase.values().length];
+    int unsettled = 0;
+    for (Survey.Item item : items) {
+      if (scope.selects(item)) {
+        Phase phase = scope.phase(item.route());
+        inPhase[phase.ordinal()]++;
+        unsettled += scope.isSettled(item.route()) ? 0 : 1;
+        obstacles.examine(item, phase, stillMs(item.id(), move));
+      }
+    }
+    int planned = inPhase[Phase.PLANNED.ordinal()];
+    int shadowing = inPhase[Phase.SHADOWING.ordinal()];
+    int draining = inPhase[Phase.DRAINING.ordinal()];
+    boolean running = move.getState() == Move.State.RUNNING;
+    Optional<HealthGate.Closure> gate =
+        running && planned + shadowing > 0 ? HealthGate.check(host, move, items) : Optional.empty();
+    List<MoveStatus.Stuck> stuck = obstacles.found();
+    return new MoveStatus(
+        move.getFirstId(),
+        move.getFrom(),
+        move.getTo(),
+        move.getState().name().toLowerCase(Locale.ROOT),
+        confirmed,
+        move.getStartedMs(),
+        planned,
+        shadowing,
+        inPhase[Phase.SEALED.ordinal()],
+        draining,
+        inPhase[Phase.RELEASED.ordinal()],
+        Inquiries.nodesOf(host, move).stream().filter(this::isMissed).toList(),
+        unsettled,
+        gate.map(closure -> closure.cause() + "; " + closure.remedy()).orElse(""),
+        new MoveStatus.Terms(
+            move.getTopicsList(),
+            move.getPercent(),
+            move.getCopyFirst(),
+            move.getHandoffsPerSecond(),
+            MoveScope.copyBytesPerSecond(move)),
+        progress(move, planned + shadowing, draining, running && gate.isEmpty() && stuck.isEmpty()),
+        stuck);
+  }
+
+  private boolean isMissed(int node) {
+    var info = host.directory().info(node);
+    return info != null
+        && !catalog.content().isRetired(info.getCluster())
+        && !host.directory().isUp(node);
+  }
+
+  private long stillMs(PartitionId partition, Move move) {
+    Change last = changes.get(partition);
+    long sinceStartMs = host.scheduler().wallClockMs() - move.getStartedMs();
+    return last == null ? 0 : Math.min(host.scheduler().nowMs() - last.atMs(), sinceStartMs);
+  }
+
+  private MoveStatus.Progress progress(Move move, int unsealed, int draining, boolean advancing) {
+    double handoffRate = handoffs.perSecond(host.scheduler().nowMs());
+    long copyRate = sum(NodeCount::getCopyBytesPerSecond);
+    long bytesLeft =
+        unsealed + draining == 0
+            ? 0
+            : sum(NodeCount::getUnsentReplicaBytes) + sum(NodeCount::getMissingBytes);
+    double copyLimit =
+        (double) MoveScope.copyBytesPerSecond(move) * host.directory().nodesOf(move.getTo()).size();
+    double copySeconds = bytesLeft / (copyRate > copyLimit * IDLE_SHARE ? copyRate : copyLimit);
+    double handoffSeconds =
+        handoffRate >= 1 ? unsealed / handoffRate : Mover.secondsFor(unsealed, move);
+    return new MoveStatus.Progress(
+        Math.round(handoffRate),
+        copyRate,
+        sum(NodeCount::getCopiedBytes),
+        bytesLeft,
+        advancing ? (long) Math.ceil(Math.max(copySeconds, handoffSeconds)) : -1);
+  }
+
+  private long sum(ToLongFunction<NodeCount> figure) {
+    return counts.stream().mapToLong(figure).sum();
+  }
+}

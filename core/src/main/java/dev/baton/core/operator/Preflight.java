@@ -1,0 +1,227 @@
+package dev.baton.core.operator;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.baton.core.api.MovePlan;
+import dev.baton.core.api.MovePlan.Check;
+import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.api.Operator.Risk;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.control.HealthGate;
+import dev.baton.core.control.MoveScope;
+import dev.baton.core.control.Mover;
+import dev.baton.core.control.Placer;
+import dev.baton.core.control.Survey;
+import dev.baton.core.inquiry.Inquiries;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Sizes;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.NodeInfo;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** Checks a move that has not started, and estimates it, from what its nodes have counted. */
+final class Preflight {
+  private static final int ZONES_OF_A_LEG = 3;
+
+  /** A copy is followed by a flush and a check of its digests. */
+  private static final double COPY_OVERHEAD = 1.25;
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Move move;
+  private final List<Risk> accepted;
+  private final Map<Integer, NodeCount> counts;
+  private final List<Survey.Item> items;
+  private final List<Survey.Item> moving;
+  private final List<NodeInfo> targets;
+  private final Map<String, Long> zoneSizes;
+  private final long replicaBytes;
+
+  Preflight(
+      Host host,
+      CatalogCopy catalog,
+      Move move,
+      List<Risk> accepted,
+      Map<Integer, NodeCount> counts) {
+    this.host = host;
+    this.catalog = catalog;
+    this.move = move;
+    this.accepted = accepted;
+    this.counts = counts;
+    var scope = new MoveScope(move);
+    items = Survey.of(catalog.content(), host.routes());
+    moving = items.stream().filter(item -> scope.selects(item) && scope.isOnSource(item)).toList();
+    targets = host.directory().nodesOf(move.getTo());
+    zoneSizes = targets.stream().collect(groupingBy(NodeInfo::getZone, counting()));
+    replicaBytes = counts.values().stream().mapToLong(NodeCount::getUnsentReplicaBytes).sum();
+  }
+
+  /** {@code conflict} is the other work that keeps this move from starting, if any. */
+  MovePlan plan(Optional<String> conflict) {
+    long handoffSeconds = Mover.secondsFor(moving.size(), move);
+    long busiestBytes = targets.stream().mapToLong(this::shareOf).max().orElse(0);
+    long copySeconds =
+        (long) Math.ceil(COPY_OVERHEAD * busiestBytes / MoveScope.copyBytesPerSecond(move));
+    long seconds = Math.max(handoffSeconds, copySeconds);
+    List<MovePlan.Client> clients = ClientRisks.among(counts.values());
+    return new MovePlan(
+        move.getFrom(),
+        move.getTo(),
+        moving.size(),
+        counts.values().stream().mapToLong(NodeCount::getUnsentBytes).sum(),
+        replicaBytes,
+        move.getCopyFirst() ? seconds : handoffSeconds,
+        seconds,
+        List.of(
+            conflict
+                .map(work -> new Check("other work", Result.BLOCKED, work))
+                .orElse(new Check("other work", Result.OK, "none is in the way")),
+            reachability(),
+            health(),
+            replication(),
+            disk(),
+            clients(clients)),
+        clients);
+  }
+
+  private Check reachability() {
+    List<Integer> nodes = Inquiries.nodesOf(host, move);
+    List<Integer> silent = nodes.stream().filter(node -> !counts.containsKey(node)).toList();
+    if (!silent.isEmpty()) {
+      return new Check(
+          "reachability",
+          Result.WARNING,
+          "nodes " + silent + " do not answer, so the estimates may be too low");
+    }
+    return counts.entrySet().stream()
+        .filter(count -> count.getValue().getUnreachableCount() > 0)
+        .map(cut -> "node " + cut.getKey() + " cannot reach " + cut.getValue().getUnreachableList())
+        .map(cut -> new Check("reachability", Result.WARNING, cut))
+        .findFirst()
+        .orElse(
+            new Check(
+                "reachability", Result.OK, "all " + nodes.size() + " nodes reach each other"));
+  }
+
+  private Check health() {
+    RealmStatus status = new StatusReport(host, catalog).build();
+    Optional<HealthGate.Closure> gate = HealthGate.check(host, move, items);
+    if (gate.isPresent()) {
+      return new Check("health", Result.WARNING, "the move would wait: " + gate.get().cause());
+    }
+    return new Check(
+        "health",
+        status.unavailable() + status.degraded() == 0 ? Result.OK : Result.WARNING,
+        "%s partitions are unavailable and %s degraded"
+            .formatted(status.unavailable(), status.degraded()));
+  }
+
+  private Check replication() {
+    var placer = new Placer(move.getTo(), host.directory());
+    // The catalog takes five members where it can, and is as safe as the rest with three.
+    List<Survey.Item> lowered =
+        moving.stream()
+            .filter(item -> item.topic().getFirstLegsCount() > 0)
+            .filter(
+                item ->
+                    placer.replicas(item.id(), item.topic().getReplicas())
+                        < item.route().getLeg().getMembersCount())
+            .toList();
+    if (!lowered.isEmpty()) {
+      Survey.Item first = lowered.getFirst();
+      return risk(
+          Risk.REPLICATION,
+          "%s has %s nodes, so %s partitions would lose replicas, such as %s, which has %s"
+              .formatted(
+                  move.getTo(),
+                  targets.size(),
+                  lowered.size(),
+                  first.name(),
+                  first.route().getLeg().getMembersCount()));
+    }
+    long sourceZones =
+        host.directory().nodesOf(move.getFrom()).stream().map(NodeInfo::getZone).distinct().count();
+    return zoneSizes.size() < Math.min(sourceZones, ZONES_OF_A_LEG)
+        ? new Check(
+            "replication",
+            Result.WARNING,
+            "%s has %s zones where %s has %s, so the loss of one would stop partitions"
+                .formatted(move.getTo(), zoneSizes.size(), move.getFrom(), sourceZones))
+        : new Check("replication", Result.OK, "every partition keeps its number of replicas");
+  }
+
+  private Check disk() {
+    List<NodeInfo> measured = targets.stream().filter(node -> roomOn(node).isPresent()).toList();
+    if (measured.isEmpty()) {
+      return new Check("disk", Result.WARNING, "no node of " + move.getTo() + " gave its room");
+    }
+    NodeInfo tightest = measured.getFirst();
+    for (NodeInfo node : measured) {
+      long room = roomOn(node).orElseThrow();
+      if (shareOf(node) > room) {
+        return risk(Risk.DISK, need(node, shareOf(node), ""));
+      }
+      if (room - shareWithAZoneDown(node)
+          < roomOn(tightest).orElseThrow() - shareWithAZoneDown(tightest)) {
+        tightest = node;
+      }
+    }
+    long bytes = shareWithAZoneDown(tightest);
+    return new Check(
+        "disk",
+        bytes > roomOn(tightest).orElseThrow() ? Result.WARNING : Result.OK,
+        need(tightest, bytes, " with a zone down"));
+  }
+
+  private String need(NodeInfo node, long bytes, String when) {
+    return "node %s needs %s%s, and has room for %s"
+        .formatted(node.getId(), Sizes.text(bytes), when, Sizes.text(roomOn(node).orElseThrow()));
+  }
+
+  private Optional<Long> roomOn(NodeInfo node) {
+    return Optional.ofNullable(counts.get(node.getId()))
+        .filter(count -> count.getDiskBytes() > 0)
+        .map(
+            count ->
+                Math.max(
+                    0,
+                    count.getDiskFreeBytes()
+                        - HealthGate.reserveBytes(count.getDiskBytes())
+                        - count.getMissingBytes()));
+  }
+
+  /** With up to three zones each takes an equal part, however few its nodes. */
+  private long shareOf(NodeInfo node) {
+    long inZone = zoneSizes.getOrDefault(node.getZone(), 1L);
+    return replicaBytes
+        / (zoneSizes.size() <= ZONES_OF_A_LEG ? zoneSizes.size() * inZone : targets.size());
+  }
+
+  /** A zone that is down keeps its share, unless there are zones to spare. */
+  private long shareWithAZoneDown(NodeInfo node) {
+    return zoneSizes.size() <= ZONES_OF_A_LEG
+        ? shareOf(node)
+        : replicaBytes / (targets.size() - Collections.max(zoneSizes.values()));
+  }
+
+  private static Check clients(List<MovePlan.Client> atRisk) {
+    int connections = atRisk.stream().mapToInt(MovePlan.Client::connections).sum();
+    return connections == 0
+        ? new Check("clients", Result.OK, "none that is connected now is at risk")
+        : new Check("clients", Result.WARNING, connections + " connections are at risk");
+  }
+
+  private Check risk(Risk risk, String detail) {
+    String name = risk.name().toLowerCase(Locale.ROOT);
+    return accepted.contains(risk)
+        ? new Check(name, Result.WARNING, detail)
+        : new Check(name, Result.BLOCKED, detail + "; to move anyway, add --accept " + name);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.baton.core.state;
+
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Contents;
+import dev.baton.core.proto.Crossing;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Route;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A partition's account of its changes of cluster. The source deletes its copy at the release, so
+ * what it held is written down at the seal, and travels with the partition.
+ */
+public final class Crossings {
+  private static final int MAX_KEPT = 8;
+
+  private final List<Crossing> crossings;
+
+  Crossings(List<Crossing> crossings) {
+    this.crossings = new ArrayList<>(crossings);
+  }
+
+  public static Contents plus(Contents sum, Chunk chunk) {
+    return sum.toBuilder()
+        .setRecords(sum.getRecords() + chunk.getEndOffset() - chunk.getFirstOffset())
+        .setBytes(sum.getBytes() + chunk.getBytes())
+        .setDigest(sum.getDigest() + chunk.getDigest())
+        .build();
+  }
+
+  /** Oldest first. */
+  public List<Crossing> all() {
+    return List.copyOf(crossings);
+  }
+
+  void add(Route sealed, Leg next, DataContent data) {
+    Contents contents = Contents.getDefaultInstance();
+    for (Chunk chunk : data.records().chunks()) {
+      contents = plus(contents, chunk);
+    }
+    crossings.replaceAll(earlier -> earlier.toBuilder().clearGroupOffsets().build());
+    crossings.add(
+        Crossing.newBuilder()
+            .setMoveId(sealed.getMoveId())
+            .setLeg(sealed.getLeg().getNumber())
+            .setFrom(Routes.seats(sealed.getLeg()))
+            .setTo(Routes.seats(next))
+            .setSealOffset(data.endOffset())
+            .setSealed(contents)
+            .setScheduled(data.schedule().pending())
+            .putAllGroupOffsets(data.commits().offsets())
+            .build());
+    if (crossings.size() > MAX_KEPT) {
+      crossings.removeFirst();
+    }
+  }
+
+  /** Call this before the chunks are dropped. A seal closes its chunk, so none straddles one. */
+  void expire(History records, long beforeOffset) {
+    if (crossings.isEmpty() || records.retainedFrom() >= crossings.getLast().getSealOffset()) {
+      return;
+    }
+    Crossing latest = crossings.removeLast();
+    Contents expired = latest.getExpired();
+    for (Chunk chunk : records.chunks()) {
+      if (chunk.getEndOffset() <= Math.min(beforeOffset, latest.getSealOffset())) {
+        expired = plus(expired, chunk);
+      }
+    }
+    crossings.add(latest.toBuilder().setExpired(expired).build());
+  }
+}

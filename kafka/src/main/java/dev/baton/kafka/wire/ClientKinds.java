@@ -1,0 +1,41 @@
+package dev.baton.kafka.wire;
+
+import dev.baton.core.proto.ClientKind;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Sorts a node's connections by their library and by how they produce. */
+public final class ClientKinds {
+  private static final int MAX_KINDS = 200;
+
+  private ClientKinds() {}
+
+  /** Clients choose their own names, so beyond a limit they are counted as "other". */
+  public static List<ClientKind> of(Clients clients) {
+    var kinds = new LinkedHashMap<ClientKind, ClientKind.Builder>();
+    for (Client client : clients.all()) {
+      Usage usage = client.usage();
+      if (usage.pastHandshake) {
+        ClientKind kind =
+            ClientKind.newBuilder()
+                .setSoftware(usage.software)
+                .setVersion(usage.softwareVersion)
+                .setProducesWithoutIdempotence(usage.producedWithoutIdempotence)
+                .setProducesWithoutHints(usage.producedWithoutHints)
+                .build();
+        if (kinds.size() >= MAX_KINDS && !kinds.containsKey(kind)) {
+          kind = kind.toBuilder().setSoftware("other").clearVersion().build();
+        }
+        ClientKind.Builder counted =
+            kinds.computeIfAbsent(kind, it -> it.toBuilder().setExample(client.describe()));
+        counted.setConnections(counted.getConnections() + 1);
+      }
+    }
+    return kinds.values().stream().map(ClientKind.Builder::build).toList();
+  }
+
+  /** A client's text, made fit to keep and to print. */
+  public static String printable(String text) {
+    return "%.60s".formatted(text).replaceAll("[^ -~]", "?");
+  }
+}

@@ -1,0 +1,56 @@
+package dev.baton.server.admin;
+
+import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Operator.MoveLimits;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Operator.Risk;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** Reads the bodies of the requests about moves. */
+final class MoveRequests {
+  private static final String HANDOFFS = "handoffsPerSecond";
+  private static final String COPY_BYTES = "copyBytesPerSecond";
+
+  private MoveRequests() {}
+
+  static MoveRequest move(byte[] body) {
+    var fields =
+        new RequestFields(
+            body, "from", "to", "topics", "percent", HANDOFFS, COPY_BYTES, "copyFirst", "accept");
+    return new MoveRequest(
+        fields.name("from"),
+        fields.name("to"),
+        fields.names("topics"),
+        (int) fields.count(HANDOFFS, Integer.MAX_VALUE),
+        fields.count(COPY_BYTES, Long.MAX_VALUE),
+        (int) fields.count("percent", 100),
+        fields.flag("copyFirst"),
+        fields.names("accept").stream().map(name -> oneOf(Risk.values(), "accept", name)).toList());
+  }
+
+  static MoveLimits limits(byte[] body) {
+    var fields = new RequestFields(body, HANDOFFS, COPY_BYTES);
+    return new MoveLimits(
+        (int) fields.count(HANDOFFS, Integer.MAX_VALUE), fields.count(COPY_BYTES, Long.MAX_VALUE));
+  }
+
+  static Inspection.Request inspection(byte[] body) {
+    var fields = new RequestFields(body, "run", "after", "depth", "topics", "bytesPerSecond");
+    return new Inspection.Request(
+        fields.count("run", Long.MAX_VALUE),
+        fields.count("after", Long.MAX_VALUE),
+        oneOf(Inspection.Depth.values(), "depth", fields.name("depth")),
+        fields.names("topics"),
+        fields.count("bytesPerSecond", Long.MAX_VALUE));
+  }
+
+  private static <T extends Enum<T>> T oneOf(T[] choices, String field, String name) {
+    String rule = field + " takes only " + List.of(choices).toString().toLowerCase(Locale.ROOT);
+    return Arrays.stream(choices)
+        .filter(choice -> choice.name().equalsIgnoreCase(name))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException(rule));
+  }
+}
