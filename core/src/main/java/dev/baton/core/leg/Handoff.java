@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader seals its leg, and for whom: the planned nodes, or else the same nodes if
- * one has restarted and must be named anew.
+ * one has restarted and must be named anew. A leader that is being drained renews its leg with an
+ * heir in first place, and leaves any plan to that one.
  *
  * <p>The next members run laps. Each lap ends when all of them have stored what had committed at
  * its start. A short lap shows that little is left to travel with the seal.
@@ -27,20 +28,26 @@ final class Handoff {
   private long firstLapStartMs;
   private long lapStartMs;
   private long lapIndex;
+  private int heir;
 
   Handoff(Replica replica) {
     this.replica = replica;
     this.host = replica.host();
   }
 
+  void setHeir(int node) {
+    heir = node;
+  }
+
   /** To be called whenever the route or a link has changed. */
   void reconsider() {
     Route route = replica.route();
-    Leg wanted = route.hasPlanned() && !route.getCopyFirst() ? legOn(route.getPlanned()) : null;
+    Leg wanted = heir == 0 ? null : renewalLedBy(heir);
+    if (wanted == null && route.hasPlanned()) {
+      wanted = legOn(route.getPlanned());
+    }
     if (wanted == null && hasRestartedMember(route.getLeg())) {
-      var nodes = new LinkedHashSet<>(Routes.nodes(route.getLeg()));
-      nodes.addFirst(host.node());
-      wanted = legOn(Seats.newBuilder().setCluster(host.cluster()).addAllNodes(nodes).build());
+      wanted = renewalLedBy(host.node());
     }
     if (!Objects.equals(wanted, next)) {
       next = wanted;
@@ -80,6 +87,12 @@ final class Handoff {
       }
     }
     return true;
+  }
+
+  private @Nullable Leg renewalLedBy(int leader) {
+    var nodes = new LinkedHashSet<>(Routes.nodes(replica.route().getLeg()));
+    nodes.addFirst(leader);
+    return legOn(Seats.newBuilder().setCluster(host.cluster()).addAllNodes(nodes).build());
   }
 
   private boolean hasRestartedMember(Leg leg) {
