@@ -115,6 +115,14 @@ public final class Leadership {
     atEnd.add(action);
   }
 
+  /** Passes the lead to another member as soon as it is ready. Zero calls that off. */
+  public void handOverTo(int member) {
+    if (!ended) {
+      handoff.setHeir(member);
+      replica.retarget();
+    }
+  }
+
   long term() {
     return term;
   }
