@@ -180,6 +180,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public boolean isDraining() {
+    return false;
+  }
+
+  @Override
   public boolean isVacating() {
     return vacating;
   }

@@ -154,6 +154,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public boolean isDraining() {
+    return core.isDraining();
+  }
+
+  @Override
   public boolean isVacating() {
     return core.isVacating();
   }

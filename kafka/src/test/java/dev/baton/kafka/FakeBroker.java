@@ -96,6 +96,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public boolean isDraining() {
+    return false;
+  }
+
+  @Override
   public boolean isVacating() {
     return vacating;
   }

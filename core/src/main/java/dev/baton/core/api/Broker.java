@@ -58,7 +58,10 @@ public interface Broker {
   /** Changes users or ACLs. It is answered once this node's own catalog shows the change. */
   void changeAccess(AccessChange change, Consumer<Reply> done);
 
-  /** The nodes of all clusters that now serve clients, as far as this node can tell. */
+  /**
+   * The nodes of all clusters that now serve clients and are not drained, as far as this node can
+   * tell.
+   */
   List<NodeInfo> brokers();
 
   /** Any known node of a cluster that is not retired, alive or not. */
@@ -69,6 +72,18 @@ public interface Broker {
 
   /** Whether a move is taking everything away from this node's cluster, or has done so. */
   boolean isVacating();
+
+  /** Whether this node alone is to lose its clients, so that it can stop. */
+  boolean isDraining();
+
+  /** Whether this node's clients must leave it, and may stay with that one. */
+  default boolean isSuccessor(int id) {
+    if (!isVacating()) {
+      return isDraining() && id != self().getId();
+    }
+    NodeInfo other = node(id);
+    return other != null && !other.getCluster().equals(self().getCluster());
+  }
 
   /** Whether this node can reach too few of its cluster's nodes to know anything. */
   boolean isCutOff();

@@ -70,6 +70,11 @@ record NodeBroker(
   }
 
   @Override
+  public boolean isDraining() {
+    return host.directory().standing().getDrain() != Standing.Drain.UNDRAINED;
+  }
+
+  @Override
   public boolean isCutOff() {
     List<NodeInfo> cluster = host.directory().nodesOf(host.cluster());
     return cluster.size() > 1
@@ -135,6 +140,8 @@ record NodeBroker(
     Standing standing = host.directory().standing(node.getId());
     return standing != null
         && standing.getStage() == Standing.Stage.SERVING
+        && standing.getDrain() != Standing.Drain.SHEDDING
+        && standing.getDrain() != Standing.Drain.EMPTY
         && node(node.getId()) != null;
   }
 }
