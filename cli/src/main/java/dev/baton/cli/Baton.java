@@ -31,6 +31,7 @@ import picocli.CommandLine.TypeConversionException;
       MoveCommand.class,
       InspectionCommand.Verify.class,
       RetireCommand.class,
+      SignpostCommand.class,
       AuditCommand.class,
       OperatorCommand.class,
       LocalBenchCommand.class

@@ -162,7 +162,7 @@ final class RunningNode implements AutoCloseable {
             node.broker().self(),
             config.dataDir(),
             meters,
-            dev.baton.server.monitor.Unwired.lookout(node),
+            node.lookout(),
             () -> whyNotReady(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);
     var api = new AdminApi(loop, node.operator(), monitor, () -> whyNotReady(node));

@@ -162,6 +162,9 @@ public final class Calls {
 
   private void forward(Pending pending, Route route) {
     host.observer().on(Observer.Event.CALL_FORWARDED, pending.partition);
+    if (pending.request.getWrite().hasRecords()) {
+      host.observer().on(Observer.Event.WRITE_FORWARDED, pending.partition);
+    }
     forwarded
         .computeIfAbsent(route.getLeader(), _ -> new LinkedHashMap<>())
         .put(pending.id, pending);

@@ -9,7 +9,6 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
-import dev.baton.core.peer.HandoffTimes;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlChange;
@@ -57,8 +56,6 @@ public final class Lifecycle {
     this.catalog = catalog;
     this.onServing = onServing;
     this.news = new CatalogNews(host);
-    var times = new HandoffTimes(host.directory(), host.scheduler(), host.observer());
-    host.routes().onReplaced(times::onReplaced);
   }
 
   /** Returns false if the node must not run. */

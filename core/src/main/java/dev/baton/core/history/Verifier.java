@@ -68,7 +68,7 @@ final class Verifier {
           String outcome =
               found ? "so it is copied again" : "and no node within reach has a better copy";
           host.observer()
-              .log(
+              .warn(
                   key
                       + ": the chunk at offset "
                       + chunk.getFirstOffset()

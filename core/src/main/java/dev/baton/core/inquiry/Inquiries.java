@@ -11,6 +11,8 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.VitalsRequest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,14 +24,17 @@ import java.util.stream.Stream;
 /** Puts questions to any node, this one included, and answers those of others. */
 public final class Inquiries {
   private static final Finding NOTHING = Finding.getDefaultInstance();
+  private static final long VITALS_PATIENCE_MS = 1_000;
 
   private final Host host;
   private final NodeCounter counter;
   private final Examiner examiner;
+  private final VitalsTaker vitals;
   private final Map<Integer, Map<Long, Consumer<Finding>>> awaited = new HashMap<>();
   private long lastId;
 
-  public Inquiries(Host host, NodeCounter counter, Examiner examiner) {
+  public Inquiries(Host host, NodeCounter counter, Examiner examiner, VitalsTaker vitals) {
+    this.vitals = vitals;
     this.host = host;
     this.counter = counter;
     this.examiner = examiner;
@@ -39,15 +44,28 @@ public final class Inquiries {
   public void count(
       Move move, boolean withClients, long patienceMs, Consumer<Map<Integer, NodeCount>> done) {
     var count = Inquiry.Count.newBuilder().setMove(move).setWithClients(withClients);
-    List<Integer> nodes = nodesOf(host, move);
-    var poll = new Poll(nodes.size(), patienceMs, done);
-    for (int node : nodes) {
-      ask(
-          node,
-          PartitionId.CATALOG,
-          Inquiry.newBuilder().setCount(count),
-          finding -> poll.add(node, finding));
-    }
+    poll(
+        nodesOf(host, move),
+        Inquiry.newBuilder().setCount(count),
+        patienceMs,
+        findings -> {
+          var counts = new TreeMap<Integer, NodeCount>();
+          findings.forEach((node, finding) -> counts.put(node, finding.getCount()));
+          done.accept(counts);
+        });
+  }
+
+  /** Gives the vitals of those of the nodes that answer in time. */
+  public void vitals(List<NodeInfo> nodes, Consumer<List<Vitals>> done) {
+    poll(
+        nodes.stream().map(NodeInfo::getId).toList(),
+        Inquiry.newBuilder().setVitals(VitalsRequest.getDefaultInstance()),
+        VITALS_PATIENCE_MS,
+        findings -> done.accept(findings.values().stream().map(Finding::getVitals).toList()));
+  }
+
+  public void ownVitals(Consumer<Vitals> done) {
+    vitals.take(done);
   }
 
   public void onInquiry(Member from, PartitionId partition, Inquiry inquiry) {
@@ -96,21 +114,33 @@ public final class Inquiries {
     }
   }
 
+  private void poll(
+      List<Integer> nodes,
+      Inquiry.Builder inquiry,
+      long patienceMs,
+      Consumer<Map<Integer, Finding>> done) {
+    var poll = new Poll(nodes.size(), patienceMs, done);
+    for (int node : nodes) {
+      ask(node, PartitionId.CATALOG, inquiry, finding -> poll.add(node, finding));
+    }
+  }
+
   private void answer(PartitionId partition, Inquiry inquiry, Consumer<Finding.Builder> done) {
     switch (inquiry.getKindCase()) {
       case COUNT -> done.accept(Finding.newBuilder().setCount(counter.count(inquiry.getCount())));
       case EXAMINE -> examiner.examine(partition, inquiry.getExamine(), done);
+      case VITALS -> vitals.take(own -> done.accept(Finding.newBuilder().setVitals(own)));
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());
     }
   }
 
   private final class Poll {
-    private final Map<Integer, NodeCount> counts = new TreeMap<>();
-    private final Consumer<Map<Integer, NodeCount>> done;
+    private final Map<Integer, Finding> findings = new TreeMap<>();
+    private final Consumer<Map<Integer, Finding>> done;
     private final Scheduler.Timer timeout;
     private int unanswered;
 
-    Poll(int nodes, long patienceMs, Consumer<Map<Integer, NodeCount>> done) {
+    Poll(int nodes, long patienceMs, Consumer<Map<Integer, Finding>> done) {
       this.done = done;
       this.unanswered = nodes;
       this.timeout = host.scheduler().after(patienceMs, this::end);
@@ -120,8 +150,8 @@ public final class Inquiries {
       if (unanswered == 0) {
         return;
       }
-      if (finding.hasCount()) {
-        counts.put(node, finding.getCount());
+      if (finding.getKindCase() != Finding.KindCase.KIND_NOT_SET) {
+        findings.put(node, finding);
       }
       if (--unanswered == 0) {
         timeout.cancel();
@@ -131,7 +161,7 @@ public final class Inquiries {
 
     private void end() {
       unanswered = 0;
-      done.accept(counts);
+      done.accept(findings);
     }
   }
 }

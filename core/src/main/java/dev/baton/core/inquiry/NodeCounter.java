@@ -88,8 +88,7 @@ public final class NodeCounter {
       List<History> histories = replica.state().content().histories();
       if (host.cluster().equals(move.getTo())) {
         if (route.getUnreleased() || route.getCopyFirst()) {
-          count.setMissingBytes(
-              count.getMissingBytes() + histories.stream().mapToLong(this::missingBytes).sum());
+          count.setMissingBytes(count.getMissingBytes() + missingBytes(host, replica));
         }
       } else if (replica.leadership() != null
           && !route.getCopyFirst()
@@ -103,8 +102,14 @@ public final class NodeCounter {
     return count;
   }
 
+  static long missingBytes(Host host, Replica replica) {
+    return replica.state().content().histories().stream()
+        .mapToLong(history -> missingBytes(host, history))
+        .sum();
+  }
+
   /** A chunk is copied from its start, so what follows its first gap counts as missing. */
-  private long missingBytes(History history) {
+  private static long missingBytes(Host host, History history) {
     long missing = 0;
     for (Chunk chunk : history.chunks()) {
       long gap = host.store().firstMissing(history.key(), chunk.getFirstOffset());

@@ -5,6 +5,7 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.MoveScope;
 import dev.baton.core.control.Survey;
+import dev.baton.core.inquiry.Slices;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.operator.StatusReport;

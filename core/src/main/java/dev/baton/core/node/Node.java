@@ -2,6 +2,7 @@ package dev.baton.core.node;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.api.Lookout;
 import dev.baton.core.api.Operator;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
@@ -22,17 +23,20 @@ import dev.baton.core.history.Releases;
 import dev.baton.core.history.Scrubber;
 import dev.baton.core.inquiry.Inquiries;
 import dev.baton.core.inquiry.NodeCounter;
+import dev.baton.core.inquiry.VitalsTaker;
 import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.lookout.NodeLookout;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.operator.NodeOperator;
 import dev.baton.core.peer.Directory;
 import dev.baton.core.peer.DiskWatch;
+import dev.baton.core.peer.HandoffTimes;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Journal;
@@ -124,9 +128,15 @@ public final class Node {
     releases = new Releases(host, calls);
     keeper = new Keeper(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
     counter = new NodeCounter(host, replicas, catalog, keeper.copied());
-    inquiries = new Inquiries(host, counter, new Examiner(host, replicas, keeper));
+    inquiries =
+        new Inquiries(
+            host,
+            counter,
+            new Examiner(host, replicas, keeper),
+            new VitalsTaker(host, replicas, catalog, calls));
     watches = new Watches(scheduler);
     routes.onChange(route -> watches.onChanged(Routes.partition(route)));
+    routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
     firstLegs = new FirstLegs(host, replicas);
     controller = new Controller(host, replicas, catalog, calls);
     lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);
@@ -178,6 +188,10 @@ public final class Node {
   /** For use once {@link Observer#stageChanged} has said {@code SERVING}. */
   public Broker broker() {
     return broker;
+  }
+
+  public Lookout lookout() {
+    return new NodeLookout(host, catalog, inquiries);
   }
 
   public Operator operator() {

@@ -33,7 +33,7 @@ public final class NodeOperator implements Operator {
     this.moves = new Moves(host, catalog, inquiries);
     this.moveWatch = new MoveWatch(host, catalog, inquiries);
     this.inspections = new Inspections(host, catalog, inquiries);
-    this.retirement = new Retirement(host, catalog);
+    this.retirement = new Retirement(host, catalog, inquiries);
   }
 
   @Override

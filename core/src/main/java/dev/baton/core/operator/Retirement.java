@@ -3,14 +3,17 @@ package dev.baton.core.operator;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.MoveScope;
 import dev.baton.core.control.Survey;
+import dev.baton.core.inquiry.Inquiries;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -25,8 +28,10 @@ final class Retirement {
 
   private final Host host;
   private final CatalogCopy catalog;
+  private final Inquiries inquiries;
 
-  Retirement(Host host, CatalogCopy catalog) {
+  Retirement(Host host, CatalogCopy catalog, Inquiries inquiries) {
+    this.inquiries = inquiries;
     this.host = host;
     this.catalog = catalog;
   }
@@ -46,20 +51,22 @@ final class Retirement {
     }
     catalog.confirm(
         confirmed -> {
-          Reply verdict = Replies.isOk(confirmed) ? verdict(cluster) : confirmed;
+          Reply verdict = Replies.isOk(confirmed) ? checkData(cluster) : confirmed;
           if (Replies.isOk(verdict)) {
             var retire =
                 CatalogChange.Retire.newBuilder()
                     .setCluster(cluster)
                     .setCheckedVersion(catalog.version());
-            catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
+            Runnable record =
+                () -> catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
+            checkClients(cluster, record, done);
           } else {
             done.accept(verdict);
           }
         });
   }
 
-  private Reply verdict(String cluster) {
+  private Reply checkData(String cluster) {
     CatalogContent content = catalog.content();
     if (content.clusters().stream().noneMatch(known -> known.getName().equals(cluster))) {
       return Replies.refused("no cluster is named " + cluster);
@@ -80,11 +87,26 @@ final class Retirement {
           : Replies.of(
               Status.NOT_YET, partitions + " partitions are not yet released from " + cluster);
     }
-    int clients =
-        host.directory().standingsOf(cluster).mapToInt(Standing::getDependentClients).sum();
-    return clients == 0
-        ? Replies.OK
-        : Replies.of(Status.NOT_YET, clients + " client connections still depend on " + cluster);
+    return Replies.OK;
+  }
+
+  /** The nodes are asked now, since a quick move can end before their heartbeats count anyone. */
+  private void checkClients(String cluster, Runnable passed, Consumer<Reply> failed) {
+    List<NodeInfo> nodes = host.directory().nodesOf(cluster);
+    inquiries.vitals(
+        nodes,
+        answers -> {
+          List<Integer> up =
+              nodes.stream().map(NodeInfo::getId).filter(host.directory()::isUp).toList();
+          int lately =
+              host.directory().standingsOf(cluster).mapToInt(Standing::getDependentClients).sum();
+          Reply verdict = DependentClients.verdict(cluster, up, answers, lately);
+          if (Replies.isOk(verdict)) {
+            passed.run();
+          } else {
+            failed.accept(verdict);
+          }
+        });
   }
 
   /** Waits until the cluster's running nodes have their retirement on disk. */

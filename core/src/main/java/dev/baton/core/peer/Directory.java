@@ -183,7 +183,14 @@ public final class Directory {
     link.up = up;
     linksUp += up ? 1 : -1;
     link.changedAtMs = scheduler.nowMs();
-    observer.log("node " + link.info.getId() + " is " + (up ? "up" : "down"));
+    String node = "node " + link.info.getId() + " of " + link.info.getCluster();
+    if (up || isGoneForGood(link)) {
+      observer.log(node + (up ? " is up" : " has gone, as its cluster is retired"));
+    } else if (!link.isHeard()) {
+      observer.warn(node + " is down: its connection has closed, or it has fallen silent");
+    } else {
+      observer.warn(node + " is down: it is heard, but does not hear this node");
+    }
   }
 
   int linksUp() {
@@ -206,7 +213,7 @@ public final class Directory {
   private @Nullable Link ignore(Member stranger, String reason) {
     if (stranger.getIncarnation() != lastStranger) {
       lastStranger = stranger.getIncarnation();
-      observer.log("ignoring node " + stranger.getNode() + ": " + reason);
+      observer.warn("ignoring node " + stranger.getNode() + ": " + reason);
     }
     return null;
   }

@@ -58,7 +58,7 @@ public final class Meters {
   }
 
   void addTo(Vitals.Builder vitals) {
-    vitals.setCopiedBytes(copiedBytes()).setForwardedRequests(of(Event.CALL_FORWARDED));
+    vitals.setCopiedBytes(copiedBytes()).setForwardedRequests(of(Event.WRITE_FORWARDED));
     Arrays.stream(of(Timing.WRITE).counts()).forEach(vitals::addWriteWaits);
     Arrays.stream(of(Timing.SEAL_TO_OPEN).counts()).forEach(vitals::addSealToOpen);
   }

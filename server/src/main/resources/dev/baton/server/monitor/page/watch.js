@@ -84,7 +84,7 @@ function showTiles({vitals, bucketsMs}) {
   const left = details?.progress.bytesLeft ?? sum(vitals, node => node.missingBytes);
   const worst = vitals.map(node => node.worstLag).sort((a, b) => b.records - a.records)[0];
   showTile('Batches written', `${count(writes)}/s`, `${count(sum(vitals, node => node.connections))} connections`, writes);
-  showTile('Requests forwarded', `${count(forwarded)}/s`, `${count(held)} held now`, forwarded);
+  showTile('Batches forwarded', `${count(forwarded)}/s`, `${count(held)} requests held now`, forwarded);
   showTile('History copy', `${bytes(copied)}/s`, `${bytes(left)} left`, copied);
   showTile('Consumer lag, records', count(lag),
     worst?.records ? `${count(worst.records)}: ${worst.group} on ${worst.partition}` : 'no group is behind', lag);

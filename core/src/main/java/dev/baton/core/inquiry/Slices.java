@@ -1,16 +1,17 @@
-package dev.baton.core.lookout;
+package dev.baton.core.inquiry;
 
 import dev.baton.core.port.Scheduler;
 import java.util.Iterator;
 import java.util.function.Consumer;
 
 /** Works through many items, a few in each turn of the loop. */
-final class Slices {
+public final class Slices {
   private static final int ITEMS_PER_TURN = 250;
 
   private Slices() {}
 
-  static <T> void run(Scheduler scheduler, Iterator<T> items, Consumer<T> work, Runnable done) {
+  public static <T> void run(
+      Scheduler scheduler, Iterator<T> items, Consumer<T> work, Runnable done) {
     for (int i = 0; i < ITEMS_PER_TURN && items.hasNext(); i++) {
       work.accept(items.next());
     }

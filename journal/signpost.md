@@ -1,0 +1,28 @@
+# The signpost, and the clients that hold up retirement
+
+## The problem
+
+A client that knows only the old addresses never recovers once they are dead, and `retire` cannot see a client that is not connected.
+Something must outlive the old cluster, and it must work for clients that use TLS and SASL.
+
+| Option | Verdict |
+|---|---|
+| Speak Kafka: answer ApiVersions and Metadata with the new nodes | A client logs in before it asks for Metadata. SCRAM proves the server too, so the signpost would need every user's credentials, and a key for TLS. Metadata without the topics would be a lie that makes some clients rebalance, so it would need the catalog as well. That is a node |
+| Pass TCP through to a new node | Chosen. Every node answers for the whole realm, and already sends on a client that belongs elsewhere |
+
+The price: with TLS the new certificates must name the old hosts, and the nodes see the signpost's address on such connections.
+
+It uses the JDK's sockets on virtual threads and not Netty. It carries a few requests for each client, so size matters and speed does not.
+
+## A busy kafkajs producer
+
+It holds `retire` for up to 5 minutes. We read kafkajs 2.2.4's `producer/sendMessages.js` for a way to make it refresh sooner. None was built.
+
+| Idea | Why not |
+|---|---|
+| Refuse it once all partitions have moved, so that no new node has answered part of the send | A retry partitions all the send's messages again, and skips the brokers that have answered. What one old node has stored is then sent again to a new one, under a new sequence |
+| Refuse only sends that go to one node | A node cannot tell from a request what else the send holds |
+| Close just behind an answer | A producer in lockstep sends from that answer's callback, before it reads the close |
+| Retire despite it | Switching the node off cuts a send in the same way |
+
+Only a failed send, a new topic or its metadata's age makes it refresh. So `retire` waits, names the client, and says that a restart helps.
