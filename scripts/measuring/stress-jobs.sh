@@ -59,7 +59,7 @@ job_history() {
   local replicas=$((NEW_NODES < 3 ? NEW_NODES : 3))
   echo "The backlog alone, $BACKLOG_MB MB in $replicas copies at $COPY_MB_A_SECOND MB a second on each of" \
     "$NEW_NODES nodes, needs $((BACKLOG_MB * replicas / NEW_NODES / COPY_MB_A_SECOND)) s"
-  report backlog '"The slow group had \(.counts.backlogUnread * 16 / 1000 | round) MB unread after the source was off, and \(verdict)"'
+  report backlog '"The slow group had \(.counts.backlogUnread) messages unread after the source was off, and \(verdict)"'
   check_move move
 }
 
@@ -90,6 +90,7 @@ job_seal() {
     start_load load --light --topics 1 --partitions 1 --producers 10 --past-producers "$past" \
       --groups 1 --members 1 --lagging-groups 0 --static-percent 0 --assign-percent 0 --planned "$@"
     begin load
+    all_metrics >"$work/metrics"
     for ((trip = 0; trip < ROUND_TRIPS; trip++)); do
       start_move old new --topics 'bench-*' && await_move
       start_move new old --topics 'bench-*' && await_move
@@ -103,12 +104,16 @@ job_seal() {
   done
 }
 
-# Sums the nodes' histograms, whose buckets are cumulative.
-seal_to_open() {
+all_metrics() {
   local config
-  for config in "$work"/realm/*/*/node.properties; do admin /metrics "$config"; done | awk -F'[" ]' '
-    /^baton_seal_to_open_seconds_bucket/ { if (!($2 in within)) bounds[++buckets] = $2; within[$2] += $NF }
-    /^baton_seal_to_open_seconds_sum/ { sum += $NF }
+  for config in "$work"/realm/*/*/node.properties; do admin /metrics "$config"; done
+}
+
+# Sums the nodes' histograms, whose buckets are cumulative, less what they held before the moves.
+seal_to_open() {
+  all_metrics | awk -F'[" ]' '
+    /^baton_seal_to_open_seconds_bucket/ { if (!($2 in within)) bounds[++buckets] = $2; within[$2] += sign * $NF }
+    /^baton_seal_to_open_seconds_sum/ { sum += sign * $NF }
     END {
       count = within["+Inf"]
       printf "%d handoffs, seal to open %.1f ms on average;", count, 1000 * sum / count
@@ -116,5 +121,5 @@ seal_to_open() {
         more = within[bounds[n]] - within[bounds[n - 1]]
         if (more) printf " %d up to %g ms", more, 1000 * bounds[n]
       }
-    }'
+    }' sign=-1 "$work/metrics" sign=1 -
 }

@@ -245,7 +245,7 @@ public record Load(
    *
    * @param partitions the total over all topics
    */
-  public record Topics(int count, int partitions, int replicas) {
+  public record Topics(int count, int partitions, int replicas, Map<String, String> configs) {
     /** Leaves the replication factor to the brokers. */
     public static final int DEFAULT_REPLICAS = -1;
 
@@ -255,6 +255,12 @@ public record Load(
       if (replicas != DEFAULT_REPLICAS) {
         requireRange("replicas", replicas, 1, Short.MAX_VALUE);
       }
+      configs = Map.copyOf(configs);
+    }
+
+    /** With the brokers' default configs. */
+    public Topics(int count, int partitions, int replicas) {
+      this(count, partitions, replicas, Map.of());
     }
   }
 

@@ -50,6 +50,12 @@ final class LoadOptions {
   @Option(names = "--replicas", paramLabel = "N", description = "Default: the brokers' choice.")
   private @Nullable Integer replicas;
 
+  @Option(
+      names = "--topic-config",
+      paramLabel = "NAME=VALUE",
+      description = "A config for every topic, such as its retention.")
+  private Map<String, String> topicConfigs = new HashMap<>();
+
   @Option(names = "--keys", paramLabel = "N", description = "Distinct keys in each topic.")
   private @Nullable Integer keys;
 
@@ -147,7 +153,8 @@ final class LoadOptions {
         new Load.Topics(
             requireNonNullElse(topics, base.topics().count()),
             requireNonNullElse(partitions, base.topics().partitions()),
-            requireNonNullElse(replicas, base.topics().replicas())),
+            requireNonNullElse(replicas, base.topics().replicas()),
+            topicConfigs),
         new Load.Keys(
             requireNonNullElse(keys, base.keys().count()),
             requireNonNullElse(zipf, base.keys().zipfExponent()),

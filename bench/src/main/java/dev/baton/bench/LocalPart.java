@@ -193,6 +193,7 @@ final class LocalPart implements Part {
     List<List<NewTopic>> requests =
         recorder.topics.stream()
             .map(topic -> new NewTopic(topic.name(), topic.partitions().size(), replicas))
+            .map(topic -> topic.configs(plan.load().topics().configs()))
             .gather(Gatherers.windowFixed(TOPICS_A_REQUEST))
             .toList();
     try {

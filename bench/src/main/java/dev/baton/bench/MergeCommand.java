@@ -11,9 +11,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code baton bench merge}. */
+/** {@code baton bench merge}. A subclass may add to the report, in {@link #appendix}. */
 @Command(name = "merge", description = "Make one report from the --results files of all parts.")
-final class MergeCommand implements Callable<Integer> {
+public class MergeCommand implements Callable<Integer> {
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
   private CommandSpec spec;
@@ -23,15 +23,26 @@ final class MergeCommand implements Callable<Integer> {
 
   @Mixin private Verdict verdict = new Verdict();
 
+  /** Text to follow the report. */
+  protected String appendix(Report report) throws IOException {
+    return "";
+  }
+
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     Results whole = Results.merge(files.stream().map(MergeCommand::read).toList());
     try {
       whole.requireWhole();
     } catch (IllegalArgumentException e) {
       throw BenchException.of("cannot merge", e);
     }
-    return verdict.pronounce(whole.report(), spec.commandLine());
+    Report report = whole.report();
+    String appendix = appendix(report);
+    int exitCode = verdict.pronounce(report, spec.commandLine());
+    if (!appendix.isEmpty()) {
+      verdict.commentary(spec.commandLine()).println(appendix);
+    }
+    return exitCode;
   }
 
   private static Results read(Path file) {

@@ -74,7 +74,8 @@ public record Share(int index, int count) {
                     topicCount,
                     topicCount * (topics.partitions() / topics.count())
                         + any.applyAsInt(topics.partitions() % topics.count()),
-                    topics.replicas()))
+                    topics.replicas(),
+                    topics.configs()))
             .with(
                 new Load.Producers(
                     some.applyAsInt(producers.count()),

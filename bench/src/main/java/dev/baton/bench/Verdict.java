@@ -24,6 +24,11 @@ final class Verdict {
   @Option(names = "--json", description = "Print the report as JSON.")
   private boolean json;
 
+  /** Where other text goes: with JSON, to standard error, so that the output is one value. */
+  PrintWriter commentary(CommandLine command) {
+    return json ? command.getErr() : command.getOut();
+  }
+
   /** Prints the report, and returns the exit code. */
   int pronounce(Report report, CommandLine command) {
     Limits limits = new Limits(planned, maxWait);

@@ -1,5 +1,6 @@
 package dev.baton.bench.client;
 
+import dev.baton.bench.check.Event;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -27,20 +28,32 @@ public final class Rewinder {
 
   private static final Duration REST = Duration.ofSeconds(1);
 
+  /** An operator's access to a group's commits. */
+  interface Operator {
+    void reset(TopicPartition partition, long offset)
+        throws ExecutionException, InterruptedException;
+
+    long committed(TopicPartition partition) throws ExecutionException, InterruptedException;
+  }
+
   private final Group group;
   private final TopicPartition partition;
   private final Consumer<byte[], byte[]> consumer;
-  private final Admin admin;
+  private final Operator operator;
   private final Recorder recorder;
   private volatile boolean stopping;
   private boolean finishedARound;
 
   /** It uses the group's first partition. */
   public Rewinder(Group group, Consumer<byte[], byte[]> consumer, Admin admin, Recorder recorder) {
+    this(group, consumer, new AdminOperator(admin, group.name()), recorder);
+  }
+
+  Rewinder(Group group, Consumer<byte[], byte[]> consumer, Operator operator, Recorder recorder) {
     this.group = group;
     this.partition = group.partitions().getFirst().name();
     this.consumer = consumer;
-    this.admin = admin;
+    this.operator = operator;
     this.recorder = recorder;
   }
 
@@ -55,8 +68,7 @@ public final class Rewinder {
 
   private void run() {
     try {
-      while (!stopping || !finishedARound) {
-        tryRound();
+      for (tryRound(); !stopping || !finishedARound; tryRound()) {
         Thread.sleep(REST);
       }
     } catch (InterruptedException | InterruptException _) {
@@ -86,8 +98,8 @@ public final class Rewinder {
   }
 
   private void reset(long offset) throws ExecutionException, InterruptedException {
-    admin.alterConsumerGroupOffsets(group.name(), commitOf(offset)).all().get();
-    expect("after a reset, its commit is", committed(), offset);
+    operator.reset(partition, offset);
+    expect("after a reset, its commit is", operator.committed(partition), offset);
   }
 
   private void rewind(long from, long to) throws ExecutionException, InterruptedException {
@@ -96,11 +108,11 @@ public final class Rewinder {
       expect("after a reset, it resumed at", nextOffset(), from);
       consumer.seek(partition, to);
       expect("after a seek, it read", nextOffset(), to);
-      consumer.commitSync(commitOf(to));
+      consumer.commitSync(Map.of(partition, new OffsetAndMetadata(to)));
     } finally {
       consumer.unsubscribe();
     }
-    expect("after a seek, its commit is", committed(), to);
+    expect("after a seek, its commit is", operator.committed(partition), to);
   }
 
   private long nextOffset() {
@@ -112,20 +124,29 @@ public final class Rewinder {
     }
   }
 
-  private long committed() throws ExecutionException, InterruptedException {
-    var commits = admin.listConsumerGroupOffsets(group.name()).partitionsToOffsetAndMetadata();
-    OffsetAndMetadata commit = commits.get().get(partition);
-    return commit == null ? -1 : commit.offset();
-  }
-
-  private Map<TopicPartition, OffsetAndMetadata> commitOf(long offset) {
-    return Map.of(partition, new OffsetAndMetadata(offset));
-  }
-
   private void expect(String what, long found, long wanted) {
     if (found != wanted) {
       recorder.violations.add(
           CHECK, "%s on %s: %s %d, not %d".formatted(group.name(), partition, what, found, wanted));
+    }
+  }
+
+  private record AdminOperator(Admin admin, String group) implements Operator {
+    @Override
+    public void reset(TopicPartition partition, long offset)
+        throws ExecutionException, InterruptedException {
+      admin
+          .alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(offset)))
+          .all()
+          .get();
+    }
+
+    @Override
+    public long committed(TopicPartition partition)
+        throws ExecutionException, InterruptedException {
+      var commits = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
+      OffsetAndMetadata commit = commits.get(partition);
+      return commit == null ? Event.NO_COMMIT : commit.offset();
     }
   }
 

@@ -102,7 +102,7 @@ public record RealmFolder(Path path) {
     return channel;
   }
 
-  void createSecretIfMissing() throws IOException {
+  public void createSecretIfMissing() throws IOException {
     if (!Files.exists(secretFile())) {
       PrivateFiles.write(secretFile(), PrivateFiles.newSecret() + "\n");
     }

@@ -1,0 +1,67 @@
+package dev.baton.cli.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Small versions of the stress jobs of scripts/measure. They check every answer, and no speed. */
+class MeasureIT {
+  private static final Map<String, String> SMALL =
+      Map.of(
+          "BATON", Program.BATON.toString(),
+          "BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1",
+          "HEAP", "256m",
+          "OLD_NODES", "1",
+          "NEW_NODES", "1",
+          "SECONDS_TIMED", "1",
+          "BACKLOG_MB", "20",
+          "MAX_WAIT_MS", "60000");
+
+  private static final String TINY_LOAD =
+      " --topics 1 --partitions 2 --producers 1 --groups 1 --rate 100 --warm-up 0s --group-protocol classic --members 1";
+
+  @Test
+  void movesUnderEveryStressWhileNodesAreKilled() throws Exception {
+    String out =
+        measure(
+            Map.of("OLD_NODES", "3", "NEW_NODES", "3"),
+            "stress-kill --scale 0.002 --churning-groups 2 --rewinding-groups 2 --backlog-partitions 4"
+                + " --warm-up 0s --max-delay 2s");
+
+    assertThat(out)
+        .contains("Killed", "Retired", "passed", "rewinds", "scheduled", "stormBatchesRead");
+  }
+
+  @Test
+  void releasesTheSourceUnderASlowGroup() throws Exception {
+    assertThat(measure(Map.of(), "history" + TINY_LOAD))
+        .containsPattern("The slow group had [0-9]{4,} messages unread .* passed");
+  }
+
+  @Test
+  void timesHandoffsWithFewAndWithManyProducers() throws Exception {
+    assertThat(
+            measure(
+                Map.of("MANY_PRODUCERS", "200", "ROUND_TRIPS", "1"),
+                "seal --rate 100 --warm-up 0s"))
+        .containsPattern("With 10 producers: [1-9]")
+        .containsPattern("With 200 producers: [1-9]");
+  }
+
+  @Test
+  void keepsPendingMessagesThroughAMove() throws Exception {
+    assertThat(measure(Map.of("PENDING", "5000"), "pending" + TINY_LOAD + " --rate 5000"))
+        .contains("All still pending");
+  }
+
+  private static String measure(Map<String, String> settings, String arguments) throws Exception {
+    Map<String, String> environment = new HashMap<>(SMALL);
+    environment.putAll(settings);
+    Object[] command = ("../scripts/measure " + arguments).split(" ", -1);
+    try (Program program = new Program(environment, command)) {
+      return program.awaitSuccess();
+    }
+  }
+}
