@@ -25,6 +25,7 @@ import picocli.CommandLine.TypeConversionException;
     subcommands = {
       DemoCommand.class,
       LocalCommand.class,
+      FleetCommand.class,
       NodeCommand.class,
       InitCommand.class,
       StatusCommand.class,
