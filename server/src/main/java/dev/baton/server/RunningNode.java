@@ -166,7 +166,7 @@ final class RunningNode implements AutoCloseable {
             () -> whyNotReady(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);
     var api = new AdminApi(loop, node.operator(), monitor, () -> whyNotReady(node));
-    var gate = new Gate(security::holderOf, api, loop, new NoAudit());
+    var gate = new Gate(security::holderOf, api, loop, node.audit());
     var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate);
     awaitBound("admin.listen", config.admin().listen(), admin.bind(config.admin().listen()));
     LOG.info(

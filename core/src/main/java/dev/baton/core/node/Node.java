@@ -1,5 +1,6 @@
 package dev.baton.core.node;
 
+import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.Lookout;
@@ -33,6 +34,7 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.lookout.NodeLookout;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.operator.NodeAudit;
 import dev.baton.core.operator.NodeOperator;
 import dev.baton.core.peer.Directory;
 import dev.baton.core.peer.DiskWatch;
@@ -212,6 +214,10 @@ public final class Node {
     return host.directory().standing().getDiskLow()
         ? 0
         : MoveScope.copyBytesPerSecond(catalog.content().move());
+  }
+
+  public Audit audit() {
+    return new NodeAudit(host, catalog);
   }
 
   private void onServing() {

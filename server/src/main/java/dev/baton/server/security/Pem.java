@@ -11,6 +11,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -25,6 +26,8 @@ import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
 
 /** The certificates and keys in a PEM file. Errors name the file, and never quote from it. */
 public final class Pem {
+  private static final Pattern BOUNDARY = Pattern.compile("-(BEGIN|END) ");
+
   private final Path file;
   private final List<Object> blocks = new ArrayList<>();
 
@@ -39,7 +42,7 @@ public final class Pem {
       throw damaged();
     }
     // The parser passes over a block whose first line is damaged, as it does over comments.
-    if (text.lines().filter(line -> line.contains("-----")).count() != 2L * blocks.size()) {
+    if (BOUNDARY.matcher(text).results().count() != 2L * blocks.size()) {
       throw damaged();
     }
   }
