@@ -3,6 +3,7 @@ package dev.baton.core.peer;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
@@ -23,6 +24,7 @@ public final class Directory {
   private final Scheduler scheduler;
   private final Observer observer;
   private final long startedAtMs;
+  private final Duties duties;
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private final Set<String> retiredClusters = new HashSet<>();
   private Standing standing = Standing.getDefaultInstance();
@@ -36,6 +38,7 @@ public final class Directory {
     this.scheduler = scheduler;
     this.observer = observer;
     this.startedAtMs = scheduler.nowMs();
+    this.duties = new Duties(scheduler);
   }
 
   public Member self() {
@@ -59,11 +62,24 @@ public final class Directory {
     retiredClusters.add(cluster);
   }
 
-  /** All known nodes, alive or not, by rising id. */
+  public Duties duties() {
+    return duties;
+  }
+
+  /** Whether the node is to lead nothing: by its duty, or as it last said that it would stop. */
+  public boolean isDraining(int node) {
+    Link link = links.get(node);
+    Standing last = node == self.getNode() ? standing : link == null ? null : link.standing;
+    return duties.of(node) != Duty.IN_SERVICE
+        || (last != null && last.getDrain() != Standing.Drain.UNDRAINED);
+  }
+
+  /** All known nodes by rising id, alive or not. One that is removed counts only while it is up. */
   public List<NodeInfo> nodes() {
     if (sortedNodes == null) {
       sortedNodes =
           Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info))
+              .filter(node -> duties.of(node.getId()) != Duty.REMOVED || isUp(node.getId()))
               .sorted(Comparator.comparingInt(NodeInfo::getId))
               .toList();
     }
@@ -202,7 +218,8 @@ public final class Directory {
   }
 
   boolean isGoneForGood(Link link) {
-    return retiredClusters.contains(link.info.getCluster());
+    return retiredClusters.contains(link.info.getCluster())
+        || duties.of(link.info.getId()) == Duty.REMOVED;
   }
 
   boolean knowsAddress(String address) {
