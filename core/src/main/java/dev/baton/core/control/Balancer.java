@@ -5,9 +5,9 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Route;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Evens out a cluster's seats and leaders, a few handoffs at a time. So a node that was away gets
@@ -19,7 +19,15 @@ final class Balancer {
   /** A node that has just come up may be about to fail again. */
   private static final long SETTLED_AFTER_MS = 5_000;
 
-  private static final int MAX_COPIES = 16;
+  /**
+   * A node that has come back has yet to compile its code and fill its caches. It may lead this
+   * many partitions at first, and twice as many with each second.
+   */
+  private static final int FIRST_LEADS = 8;
+
+  private static final long WARM_AFTER_MS = 10_000;
+
+  static final int MAX_COPIES = 16;
   private static final int MAX_STEPS_PER_ROUND = 8;
 
   /** Gaps within this share of the larger load are left alone. */
@@ -35,6 +43,17 @@ final class Balancer {
 
   static boolean isSettled(Host host, int node) {
     return host.directory().upForMs(node) >= SETTLED_AFTER_MS;
+  }
+
+  /** Whether the balancer will treat the node differently as time passes. */
+  static boolean isWarmingUp(Host host, int node) {
+    return host.directory().isUp(node) && backForMs(host, node) < WARM_AFTER_MS;
+  }
+
+  private static long backForMs(Host host, int node) {
+    return Math.min(
+        host.directory().upForMs(node) - SETTLED_AFTER_MS,
+        host.directory().duties().backForMs(node));
   }
 
   /** The items are this cluster's partitions that may be steered now. */
@@ -76,7 +95,11 @@ final class Balancer {
             && placer.mayReplace(members, giver, taker)) {
           List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
           int leader = item.route().getLeader();
-          replan(item, nodes, leader == giver ? taker : leader, placer);
+          replan(
+              item,
+              nodes,
+              leader == giver ? lightestLeader(nodes, placer).orElse(taker) : leader,
+              placer);
           return true;
         }
       }
@@ -85,14 +108,24 @@ final class Balancer {
   }
 
   private boolean swapLeader(Survey.Item item, List<Integer> members, Placer placer) {
-    int lightest = Collections.min(members, Comparator.comparingInt(placer::leads));
-    boolean swap =
-        isGap(placer.leads(item.route().getLeader()), placer.leads(lightest), TOLERANCE_PERCENT)
-            && isFit(lightest);
+    int leader = item.route().getLeader();
+    int lightest = lightestLeader(members, placer).orElse(leader);
+    boolean swap = isGap(placer.leads(leader), placer.leads(lightest), TOLERANCE_PERCENT);
     if (swap) {
       replan(item, members, lightest, placer);
     }
     return swap;
+  }
+
+  private Optional<Integer> lightestLeader(List<Integer> members, Placer placer) {
+    return members.stream()
+        .filter(node -> isFit(node) && mayLeadMore(node, placer))
+        .min(Comparator.comparingInt(placer::leads));
+  }
+
+  private boolean mayLeadMore(int node, Placer placer) {
+    return !isWarmingUp(host, node)
+        || placer.leads(node) < FIRST_LEADS * StrictMath.pow(2, backForMs(host, node) / 1000.0);
   }
 
   private void replan(Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
@@ -109,10 +142,10 @@ final class Balancer {
   }
 
   private boolean isFit(int node) {
-    return isUp(node) && isSettled(host, node);
+    return isUp(node) && isSettled(host, node) && !host.directory().isDraining(node);
   }
 
-  private static boolean isCopying(Route route) {
+  static boolean isCopying(Route route) {
     return route.hasPlanned() || route.getFormerCount() > 0;
   }
 

@@ -48,7 +48,10 @@ public final class Placer {
   public Placer(String cluster, Directory directory) {
     this.cluster = cluster;
     this.directory = directory;
-    this.nodes = directory.nodesOf(cluster);
+    this.nodes =
+        directory.nodesOf(cluster).stream()
+            .filter(node -> !directory.duties().isLeaving(node.getId()))
+            .toList();
     var placeInZone = new HashMap<NodeInfo, Integer>();
     nodes.forEach(node -> placeInZone.put(node, zoneSizes.merge(node.getZone(), 1, Integer::sum)));
     Comparator<NodeInfo> aroundRing =
@@ -118,6 +121,7 @@ public final class Placer {
         Collections.min(
             chosen,
             Comparator.comparing((Integer node) -> !directory.isUp(node))
+                .thenComparing(directory::isDraining)
                 .thenComparingInt(this::leads)));
   }
 
@@ -193,6 +197,14 @@ public final class Placer {
             <= sharing(staying, leaving, NodeInfo::getZone)
         && sharing(staying, joining, NodeInfo::getHost)
             <= sharing(staying, leaving, NodeInfo::getHost);
+  }
+
+  /** Whether a zone has more of the members than it need have. */
+  boolean isCrowded(List<Integer> members) {
+    List<NodeInfo> known =
+        members.stream().flatMap(node -> Stream.ofNullable(directory.info(node))).toList();
+    int perZone = membersPerZone(members.size());
+    return known.stream().anyMatch(node -> sharing(known, node, NodeInfo::getZone) > perZone);
   }
 
   /** The evenest spread that the zones allow. It is kept even while a whole zone is down. */

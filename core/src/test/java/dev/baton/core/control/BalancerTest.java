@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class BalancerTest {
   private static final long SETTLED_MS = 6_000;
+  private static final long WARM_MS = 16_000;
 
   /** Nodes in three zones, and partitions that all start on the first three, led by node 1. */
   private static final class Bed {
@@ -39,7 +40,7 @@ class BalancerTest {
         var id = new PartitionId(PartitionId.FIRST_USER_TOPIC, index);
         routes.put(id, Routes.first(id, Samples.leg(1, Samples.CLUSTER, List.of(1, 2, 3))));
       }
-      realm.scheduler.runFor(SETTLED_MS);
+      realm.scheduler.runFor(WARM_MS);
     }
 
     void start(int node) {

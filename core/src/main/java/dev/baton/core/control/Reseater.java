@@ -1,0 +1,65 @@
+package dev.baton.core.control;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Route;
+import java.util.List;
+
+/**
+ * Moves seats that are in the wrong place, a few at a time: those of a node that is being
+ * decommissioned, and those that share a zone needlessly, as after a zone has been added.
+ */
+final class Reseater {
+  private final Host host;
+  private final Steering steering;
+
+  Reseater(Host host, Steering steering) {
+    this.host = host;
+    this.steering = steering;
+  }
+
+  /** The items are this cluster's partitions that may be steered now. */
+  void reseat(List<Survey.Item> items, Placer placer) {
+    long copies = items.stream().filter(item -> Balancer.isCopying(item.route())).count();
+    for (Survey.Item item : items) {
+      if (copies >= Balancer.MAX_COPIES) {
+        return;
+      }
+      if (!item.route().hasPlanned() && !steering.awaits(item) && reseat(item, placer)) {
+        copies++;
+      }
+    }
+  }
+
+  private boolean reseat(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    List<Integer> members = Routes.nodes(route.getLeg());
+    List<Integer> staying =
+        members.stream().filter(node -> !host.directory().duties().isLeaving(node)).toList();
+    boolean misplaced =
+        staying.size() < members.size() || (!route.getUnreleased() && placer.isCrowded(members));
+    if (!misplaced || !staying.stream().allMatch(node -> isUp(item, node))) {
+      return false;
+    }
+    // A cluster that shrinks below five nodes keeps control on three: four would outlast no zone.
+    int count = placer.replicas(item.id(), item.topic().getReplicas());
+    List<Integer> chosen =
+        placer.choose(
+            count,
+            List.of(),
+            staying,
+            node -> staying.contains(node) || (isUp(item, node) && Balancer.isSettled(host, node)));
+    if (chosen.size() < count || chosen.isEmpty()) {
+      return false;
+    }
+    host.observer().on(Observer.Event.RESEATED, item.id());
+    int leader = chosen.contains(route.getLeader()) ? route.getLeader() : chosen.getFirst();
+    steering.plan(item, route.getMoveId(), placer.reseat(route, chosen, leader));
+    return true;
+  }
+
+  private boolean isUp(Survey.Item item, int node) {
+    return host.directory().participant(node, item.id()) != null;
+  }
+}
