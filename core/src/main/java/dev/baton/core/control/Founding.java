@@ -14,6 +14,7 @@ import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlState;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.MaintenanceState;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Seats;
@@ -105,12 +106,20 @@ public final class Founding {
                       .setNextTopic(PartitionId.FIRST_USER_TOPIC)
                       .addTopics(groups)
                       .addClusters(cluster())
+                      .setMaintenance(MaintenanceState.newBuilder().setFeatureLevel(commonLevel()))
                       .setHome(host.cluster()))
               .build());
     }
     var catalog =
         (CatalogContent) requireNonNull(replicas.get(PartitionId.CATALOG)).state().content();
     host.journal().whenDurable(() -> foundControl(catalog.realmId(), 0, done));
+  }
+
+  private int commonLevel() {
+    return host.directory().nodesOf(host.cluster()).stream()
+        .mapToInt(NodeInfo::getMaxFeatureLevel)
+        .min()
+        .orElseThrow();
   }
 
   private void joinRealm(Consumer<Reply> done) {

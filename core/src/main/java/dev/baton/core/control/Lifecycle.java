@@ -12,6 +12,7 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlChange;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
@@ -19,6 +20,8 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.ControlContent;
+import dev.baton.core.state.MaintenanceTable;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -28,7 +31,7 @@ import java.util.function.Consumer;
  * <pre>
  * STARTING  --registered, and its copy of control has the floors-->  ADMITTED
  * ADMITTED  --its copy of the catalog is current-->                  SERVING
- * any       --the catalog on its disk retires its cluster-->         RETIRED
+ * any       --its catalog retires its cluster, or removes it-->      RETIRED
  * </pre>
  */
 public final class Lifecycle {
@@ -65,7 +68,7 @@ public final class Lifecycle {
           .refused("cluster " + host.cluster() + " is retired, so this disk will not serve again");
       return false;
     }
-    return true;
+    return !refuseIfUnfit();
   }
 
   public OptionalLong nextProducerId() {
@@ -87,6 +90,11 @@ public final class Lifecycle {
   }
 
   public void onCatalogChanged() {
+    MaintenanceTable maintenance = catalog.content().maintenance();
+    host.directory().duties().set(maintenance.duties());
+    host.directory()
+        .setStanding(
+            host.directory().standing().toBuilder().setFeatureLevel(maintenance.featureLevel()));
     news.onChanged(catalog.content());
     for (Cluster cluster : catalog.content().clusters()) {
       if (cluster.getRetired()) {
@@ -96,9 +104,18 @@ public final class Lifecycle {
     catalog.content().nodes().stream()
         .filter(node -> !catalog.content().isRetired(node.getCluster()))
         .forEach(host.peers()::introduce);
-    if (catalog.content().isRetired(host.cluster())) {
+    boolean removed = maintenance.duty(host.node()) == Duty.REMOVED;
+    if (catalog.content().isRetired(host.cluster())
+        || (removed && stage() == Standing.Stage.SERVING)) {
       host.journal().whenDurable(() -> enter(Standing.Stage.RETIRED));
     }
+  }
+
+  private boolean refuseIfUnfit() {
+    Optional<String> objection =
+        catalog.content().maintenance().objectionTo(host.directory().selfInfo());
+    objection.ifPresent(host.observer()::refused);
+    return objection.isPresent();
   }
 
   private void register() {
@@ -130,7 +147,9 @@ public final class Lifecycle {
     NodeInfo self = host.directory().selfInfo();
     Consumer<Reply> checked =
         reply -> {
-          if (stage() != Standing.Stage.ADMITTED || catalog.content().isRetired(host.cluster())) {
+          if (stage() != Standing.Stage.ADMITTED
+              || catalog.content().isRetired(host.cluster())
+              || refuseIfUnfit()) {
             return;
           }
           if (reply.getStatus() == Status.REFUSED) {

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -26,6 +27,7 @@ public final class CatalogContent implements Content {
 
   private final long realmId;
   private final TopicTable topics;
+  private final MaintenanceTable maintenance;
   private final AuditTrail audit;
   private final AccessTable access;
   private final Map<String, Cluster> clusters = new LinkedHashMap<>();
@@ -37,6 +39,7 @@ public final class CatalogContent implements Content {
   CatalogContent(CatalogState state) {
     realmId = state.getRealmId();
     topics = new TopicTable(state);
+    maintenance = new MaintenanceTable(this, state.getMaintenance());
     audit = new AuditTrail(state.getActionsList());
     access = new AccessTable(state.getAccess());
     state.getClustersList().forEach(cluster -> clusters.put(cluster.getName(), cluster));
@@ -69,6 +72,10 @@ public final class CatalogContent implements Content {
 
   public AuditTrail audit() {
     return audit;
+  }
+
+  public MaintenanceTable maintenance() {
+    return maintenance;
   }
 
   public Collection<Cluster> clusters() {
@@ -118,6 +125,7 @@ public final class CatalogContent implements Content {
       case RETIRE -> retire(change.getRetire());
       case ACCESS -> access.apply(change.getAccess());
       case ACTION -> audit.add(change.getAction());
+      case MAINTENANCE -> maintenance.apply(change.getMaintenance());
       case CHANGE_NOT_SET -> throw new IllegalStateException("a catalog change of an unknown kind");
     };
   }
@@ -133,6 +141,7 @@ public final class CatalogContent implements Content {
             .setAccess(access.toState())
             .addAllActions(audit.actions())
             .setHome(home)
+            .setMaintenance(maintenance.state())
             .setMove(move);
     topics.writeTo(state);
     snapshot.setCatalog(state);
@@ -169,6 +178,10 @@ public final class CatalogContent implements Content {
     if (!owner.equals(node.getCluster())) {
       return Replies.refused("node id " + node.getId() + " belongs to cluster " + owner);
     }
+    Optional<String> objection = maintenance.objectionTo(node);
+    if (objection.isPresent()) {
+      return Replies.refused(objection.get());
+    }
     nodes.put(node.getId(), node);
     return Replies.OK;
   }
@@ -189,6 +202,11 @@ public final class CatalogContent implements Content {
       if (isRetired(name)) {
         return Replies.refused("cluster " + name + " is retired");
       }
+    }
+    if (maintenance.isUpgrading()
+        && next.getState() == Move.State.RUNNING
+        && next.getId() != move.getId()) {
+      return maintenance.busyUpgrading();
     }
     move = next;
     if (move.getTopicsCount() == 0) {
