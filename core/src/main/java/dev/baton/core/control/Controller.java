@@ -41,6 +41,7 @@ public final class Controller {
   private final Mover mover;
   private final Repairer repairer;
   private final Balancer balancer;
+  private final Reseater reseater;
   private final Set<Integer> purging = new HashSet<>();
   private boolean due;
   private Scheduler.@Nullable Timer nodeCheck;
@@ -53,6 +54,7 @@ public final class Controller {
     this.mover = new Mover(host, steering);
     this.repairer = new Repairer(host, steering);
     this.balancer = new Balancer(host, steering);
+    this.reseater = new Reseater(host, steering);
     host.routes().onChange(_ -> wake());
   }
 
@@ -88,9 +90,11 @@ public final class Controller {
     List<Survey.Item> ours = items.stream().filter(this::isOursToSteer).toList();
     ours.stream().takeWhile(_ -> !steering.isFull()).forEach(item -> tend(item, scope, placer));
     purgeDeletedTopics();
+    reseater.reseat(ours, placer);
     if (mover.advance(scope, items, placer, intervalMs()) || steering.isFull()) {
       wake();
-    } else if (!MoveScope.takesEverythingFrom(scope.move(), host.cluster())) {
+    } else if (!MoveScope.takesEverythingFrom(scope.move(), host.cluster())
+        || scope.move().getState() == Move.State.PAUSED) {
       balancer.balance(ours, placer);
     }
     watchUnsettledNodes();
@@ -151,7 +155,11 @@ public final class Controller {
     boolean unsettled =
         host.directory().nodes().stream()
             .map(NodeInfo::getId)
-            .anyMatch(node -> !Repairer.isDead(host, node) && !Balancer.isSettled(host, node));
+            .anyMatch(
+                node ->
+                    host.directory().isUp(node)
+                        ? Balancer.isWarmingUp(host, node)
+                        : !Repairer.isGivenUp(host, node));
     nodeCheck = unsettled ? host.scheduler().after(NODE_CHECK_INTERVAL_MS, this::wake) : null;
   }
 }

@@ -15,6 +15,9 @@ final class Repairer {
   /** Long enough for most restarts, which need only a renewal. */
   private static final long DEAD_AFTER_MS = 3_000;
 
+  /** A node that was drained first is expected back, so its partitions are not copied so soon. */
+  private static final long DRAINED_GRACE_MS = 300_000;
+
   private final Host host;
   private final Steering steering;
 
@@ -27,6 +30,13 @@ final class Repairer {
     return host.directory().downForMs(node) >= DEAD_AFTER_MS;
   }
 
+  /** Whether the node's seats should go to others. */
+  static boolean isGivenUp(Host host, int node) {
+    boolean expected =
+        host.directory().isDraining(node) && !host.directory().duties().isLeaving(node);
+    return host.directory().downForMs(node) >= (expected ? DRAINED_GRACE_MS : DEAD_AFTER_MS);
+  }
+
   void repair(Survey.Item item, Placer placer) {
     Route route = item.route();
     if (route.hasPlanned() && isViable(route)) {
@@ -34,7 +44,7 @@ final class Repairer {
     }
     List<Integer> members = Routes.nodes(route.getLeg());
     int count = Math.max(placer.replicas(item.id(), item.topic().getReplicas()), members.size());
-    List<Integer> kept = members.stream().filter(node -> !isDead(host, node)).toList();
+    List<Integer> kept = members.stream().filter(node -> !isGivenUp(host, node)).toList();
     if (kept.size() == count && !route.hasPlanned()) {
       return;
     }
