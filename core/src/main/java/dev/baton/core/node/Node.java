@@ -4,12 +4,15 @@ import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.Lookout;
+import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Operator;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.call.SharedState;
 import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.control.Controller;
+import dev.baton.core.control.Drainer;
+import dev.baton.core.control.FeatureGate;
 import dev.baton.core.control.FirstLegs;
 import dev.baton.core.control.Founding;
 import dev.baton.core.control.Lifecycle;
@@ -32,6 +35,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.lookout.NodeLookout;
+import dev.baton.core.maintenance.NodeMaintenance;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.operator.NodeAudit;
@@ -102,6 +106,9 @@ public final class Node {
   private final Services services;
   private final Broker broker;
   private final Operator operator;
+  private final FeatureGate gate;
+  private final Drainer drainer;
+  private final Maintenance maintenance;
   private long catalogVersion = -1;
   private boolean running;
 
@@ -155,17 +162,22 @@ public final class Node {
             watches,
             lifecycle);
     services = new Services(host, replicas, reader, calls, catalog, broker, ports.coordinators());
+    gate = new FeatureGate(host);
+    drainer = new Drainer(host, replicas);
+    maintenance = new NodeMaintenance(host, catalog, drainer);
     var founding = new Founding(host, replicas, calls, config.seeds(), !config.link().isEmpty());
     operator = new NodeOperator(host, catalog, founding, inquiries);
   }
 
   /** Takes the journal's next record. All come before {@link #start}. */
   public void recover(JournalRecord record) {
-    replicas.replay(record);
+    if (gate.admits(record)) {
+      replicas.replay(record);
+    }
   }
 
   public void start() {
-    running = lifecycle.mayStart();
+    running = gate.isOpen() && lifecycle.mayStart();
     if (running) {
       replicas.start();
       replicas.all().forEach(this::onAdvanced);
@@ -177,7 +189,7 @@ public final class Node {
   }
 
   public void receive(Envelope envelope) {
-    if (running) {
+    if (running && gate.admits(envelope)) {
       host.peers().receive(envelope);
     }
   }
@@ -220,6 +232,10 @@ public final class Node {
     return new NodeAudit(host, catalog);
   }
 
+  public Maintenance maintenance() {
+    return maintenance;
+  }
+
   private void onServing() {
     services.onCatalogCurrent();
   }
@@ -236,6 +252,7 @@ public final class Node {
         firstLegs.onCatalogChanged(catalog.content());
         services.onCatalogChanged();
         lifecycle.onCatalogChanged();
+        drainer.reconsider();
         counter.onCatalogChanged();
         controller.wake();
       }
@@ -259,6 +276,7 @@ public final class Node {
       releases.onLeading(replica, leadership);
       earlyCopies.onLeading(replica, leadership);
       services.onLeading(replica, leadership);
+      drainer.onLeading(replica, leadership);
     }
 
     @Override

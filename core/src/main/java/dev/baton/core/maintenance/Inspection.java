@@ -1,0 +1,167 @@
+package dev.baton.core.maintenance;
+
+import dev.baton.core.control.Survey;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.RouteTable;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.state.CatalogContent;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** One look at the realm's routes and links, for what stands in the way of stopping nodes. */
+final class Inspection {
+  private final Directory directory;
+  private final List<Survey.Item> items;
+
+  Inspection(Directory directory, RouteTable routes, CatalogContent catalog) {
+    this.directory = directory;
+    Stream<Survey.Item> controls =
+        catalog.maintenance().activeNodes().stream()
+            .map(NodeInfo::getCluster)
+            .distinct()
+            .flatMap(cluster -> Survey.control(cluster, routes).stream());
+    items =
+        Stream.concat(Survey.of(catalog, routes).stream(), controls)
+            .filter(item -> !item.route().getDeleted())
+            .toList();
+  }
+
+  /** None, if the nodes may be stopped together and no client would notice. */
+  List<String> reasonsNotToStop(List<Integer> nodes) {
+    var reasons = new ArrayList<String>();
+    quorumAtRisk(nodes).ifPresent(reasons::add);
+    some(route -> holdAllHistory(nodes, route), "still copy their history from nodes " + nodes)
+        .ifPresent(reasons::add);
+    nodes.forEach(node -> workOf(node).ifPresent(reasons::add));
+    return reasons;
+  }
+
+  /**
+   * Other drained nodes count as stopped, since their operator may have been told that they are
+   * safe to stop.
+   */
+  Optional<String> quorumAtRisk(List<Integer> nodes) {
+    Predicate<Route> atRisk =
+        route ->
+            !Collections.disjoint(nodes, Routes.nodes(route.getLeg()))
+                && !Quorum.isReached(
+                    route.getLeg(),
+                    node ->
+                        nodes.contains(node) || directory.isDraining(node)
+                            ? null
+                            : directory.participant(node, Routes.partition(route)));
+    List<String> causes =
+        routes()
+            .filter(atRisk)
+            .flatMap(route -> route.getLeg().getMembersList().stream())
+            .filter(member -> !nodes.contains(member.getNode()))
+            .flatMap(member -> weakness(member).stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return some(
+        atRisk,
+        "would have no quorum without nodes "
+            + nodes
+            + (causes.isEmpty() ? "" : ", as " + String.join(" and ", causes)));
+  }
+
+  /** What keeps a running node from stopping unnoticed. */
+  Optional<String> workOf(int node) {
+    Standing standing = directory.standing(node);
+    if (standing == null || standing.getStage() == Standing.Stage.RETIRED) {
+      return Optional.empty();
+    }
+    if (!directory.isDraining(node)) {
+      return Optional.of("node " + node + " is not drained: run 'baton drain " + node + "'");
+    }
+    return some(route -> route.getLeader() == node, "are still led by node " + node)
+        .or(
+            () ->
+                standing.getDrain() == Standing.Drain.EMPTY
+                    ? Optional.empty()
+                    : Optional.of(
+                        "node %d is shedding its clients, with %d connections to go"
+                            .formatted(node, standing.getDependentClients())));
+  }
+
+  /** The partitions that need one of the nodes as a member, for a plan or for its history. */
+  Optional<String> seatsOf(List<Integer> nodes) {
+    return some(
+        route -> nodes.stream().anyMatch(node -> Routes.names(route, node)),
+        "are still on nodes " + nodes);
+  }
+
+  /** A partition with no leader may have a newer route than any that has been announced. */
+  Optional<String> leaderless() {
+    return some(route -> !route.getOpen() || !directory.isUp(route.getLeader()), "have no leader");
+  }
+
+  /** Nothing, once each of the cluster's partitions has a leader and all its members in full. */
+  Optional<String> belowStrength(String cluster) {
+    Predicate<Route> ours = route -> route.getLeg().getCluster().equals(cluster);
+    return some(
+            ours.and(
+                route ->
+                    !route.getLeg().getMembersList().stream()
+                        .allMatch(named -> named.equals(directory.incarnation(named.getNode())))),
+            "have a member that is down or not yet renewed")
+        .or(() -> some(ours.and(Route::getUnreleased), "are copying or checking their history"));
+  }
+
+  /** What the node leads, as a share of what it would if all members led equally often. */
+  double shareOfLeads(int node) {
+    double due = 0;
+    double led = 0;
+    for (Route route : routes().toList()) {
+      if (Routes.member(route.getLeg(), node) != null) {
+        due += 1.0 / route.getLeg().getMembersCount();
+        led += route.getLeader() == node ? 1 : 0;
+      }
+    }
+    // The balancer leaves a gap of one alone.
+    return due == 0 ? 1 : (led + 1) / due;
+  }
+
+  private Optional<String> weakness(Member named) {
+    int node = named.getNode();
+    Member present = directory.incarnation(node);
+    if (present == null) {
+      return Optional.of("node " + node + " is down");
+    }
+    if (directory.isDraining(node)) {
+      return Optional.of("node " + node + " is drained too");
+    }
+    return present.equals(named)
+        ? Optional.empty()
+        : Optional.of("node " + node + " is not yet renewed");
+  }
+
+  /** After a move, none of the present members need have the history yet. */
+  private boolean holdAllHistory(List<Integer> nodes, Route route) {
+    List<Integer> former = Routes.formerNodes(route);
+    return former.size() > route.getLeg().getMembersCount() / 2
+        && !Collections.disjoint(nodes, former)
+        && former.stream().allMatch(node -> nodes.contains(node) || !directory.isUp(node));
+  }
+
+  private Stream<Route> routes() {
+    return items.stream().map(Survey.Item::route);
+  }
+
+  private Optional<String> some(Predicate<Route> test, String predicate) {
+    List<Survey.Item> found = items.stream().filter(item -> test.test(item.route())).toList();
+    return found.stream()
+        .findFirst()
+        .map(one -> "%d partitions, such as %s, %s".formatted(found.size(), one.name(), predicate));
+  }
+}
