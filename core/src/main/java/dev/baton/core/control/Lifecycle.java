@@ -91,7 +91,7 @@ public final class Lifecycle {
 
   public void onCatalogChanged() {
     MaintenanceTable maintenance = catalog.content().maintenance();
-    host.directory().duties().set(maintenance.duties());
+    host.directory().setDuties(maintenance.duties());
     host.directory()
         .setStanding(
             host.directory().standing().toBuilder().setFeatureLevel(maintenance.featureLevel()));

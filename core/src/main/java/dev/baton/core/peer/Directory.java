@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -60,6 +61,12 @@ public final class Directory {
 
   public void markRetired(String cluster) {
     retiredClusters.add(cluster);
+  }
+
+  /** Takes the duties of all nodes that are not in service. */
+  public void setDuties(Map<Integer, Duty> latest) {
+    duties.set(latest);
+    sortedNodes = null;
   }
 
   public Duties duties() {
@@ -197,6 +204,9 @@ public final class Directory {
 
   void setUp(Link link, boolean up) {
     link.up = up;
+    if (duties.of(link.info.getId()) == Duty.REMOVED) {
+      sortedNodes = null;
+    }
     linksUp += up ? 1 : -1;
     link.changedAtMs = scheduler.nowMs();
     String node = "node " + link.info.getId() + " of " + link.info.getCluster();

@@ -15,8 +15,7 @@ public final class Duties {
     this.scheduler = scheduler;
   }
 
-  /** Takes the duties of all nodes that are not in service. */
-  public void set(Map<Integer, Duty> latest) {
+  void set(Map<Integer, Duty> latest) {
     offDuty.keySet().stream()
         .filter(node -> !latest.containsKey(node))
         .forEach(node -> returnedAtMs.put(node, scheduler.nowMs()));
