@@ -85,6 +85,9 @@ final class GroupAdmin {
   void describe(Exchange exchange, ConsumerGroupDescribeRequestData request) {
     var described =
         kafka.read(groups -> groups.consumerGroupDescribe(request.groupIds(), KafkaShard.LATEST));
+    described.stream()
+        .filter(group -> group.groupId().isEmpty())
+        .forEach(group -> group.setErrorCode(Errors.INVALID_GROUP_ID.code()).setErrorMessage(null));
     log.answerProven(exchange, new ConsumerGroupDescribeResponseData().setGroups(described));
   }
 

@@ -10,11 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.errors.UnsupportedAssignorException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -49,10 +52,11 @@ final class Membership {
   }
 
   void join(Exchange exchange, JoinGroupRequestData request) {
-    requireGroup(request.groupId());
-    if (request.sessionTimeoutMs() < Settings.KAFKA.classicGroupMinSessionTimeoutMs()
-        || request.sessionTimeoutMs() > Settings.KAFKA.classicGroupMaxSessionTimeoutMs()) {
-      throw Errors.INVALID_SESSION_TIMEOUT.exception();
+    Errors fault = faultOf(request);
+    if (fault != Errors.NONE) {
+      var refusal = (JoinGroupResponseData) exchange.failure(fault.exception());
+      exchange.answer(refusal.setMemberId(request.memberId()));
+      return;
     }
     if (request.memberId().isEmpty()) {
       log.requireRoom();
@@ -98,7 +102,15 @@ final class Membership {
 
   void leave(Exchange exchange, LeaveGroupRequest request) {
     requireGroup(request.data().groupId());
-    var response = kafka.leave(exchange.context(), request.normalizedData());
+    LeaveGroupRequestData data = request.normalizedData();
+    LeaveGroupResponseData response;
+    try {
+      response = kafka.leave(exchange.context(), data);
+    } catch (UnknownMemberIdException noSuchGroup) {
+      response =
+          new LeaveGroupResponseData()
+              .setMembers(data.members().stream().map(Membership::unknown).toList());
+    }
     log.answerProven(exchange, new LeaveGroupResponse(response, exchange.version()).data());
   }
 
@@ -147,6 +159,24 @@ final class Membership {
                     log.answerProven(exchange, data);
                   }
                 }));
+  }
+
+  private static Errors faultOf(JoinGroupRequestData request) {
+    if (request.groupId().isEmpty()) {
+      return Errors.INVALID_GROUP_ID;
+    }
+    boolean allowed =
+        request.sessionTimeoutMs() >= Settings.KAFKA.classicGroupMinSessionTimeoutMs()
+            && request.sessionTimeoutMs() <= Settings.KAFKA.classicGroupMaxSessionTimeoutMs();
+    return allowed ? Errors.NONE : Errors.INVALID_SESSION_TIMEOUT;
+  }
+
+  private static LeaveGroupResponseData.MemberResponse unknown(
+      LeaveGroupRequestData.MemberIdentity member) {
+    return new LeaveGroupResponseData.MemberResponse()
+        .setMemberId(member.memberId())
+        .setGroupInstanceId(member.groupInstanceId())
+        .setErrorCode(Errors.UNKNOWN_MEMBER_ID.code());
   }
 
   private static void requireGroup(String group) {

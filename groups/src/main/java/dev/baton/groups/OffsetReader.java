@@ -9,7 +9,10 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.LedgerEntry;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ApiException;
@@ -100,6 +103,8 @@ final class OffsetReader {
     private final LedgerEntry entry;
     private final OffsetFetchResponseGroup response;
     private final List<Slot> slots = new ArrayList<>();
+    private final Set<OffsetFetchResponsePartitions> found =
+        Collections.newSetFromMap(new IdentityHashMap<>());
     private Errors error = Errors.NONE;
     private boolean fenced;
 
@@ -167,6 +172,7 @@ final class OffsetReader {
         fenced |= reply.getStatus() == Status.FENCED;
         error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
       } else if (commit.hasOffset() && commit.getGroupCreation() == entry.getCreation()) {
+        found.add(slot.result());
         slot.result()
             .setCommittedOffset(commit.getOffset())
             .setCommittedLeaderEpoch(commit.getLeaderEpoch())
@@ -180,9 +186,7 @@ final class OffsetReader {
       }
       if (asked.topics() == null) {
         for (var topic : response.topics()) {
-          topic
-              .partitions()
-              .removeIf(result -> result.committedOffset() == OffsetFetchResponse.INVALID_OFFSET);
+          topic.partitions().removeIf(result -> !found.contains(result));
         }
         response.topics().removeIf(topic -> topic.partitions().isEmpty());
       }

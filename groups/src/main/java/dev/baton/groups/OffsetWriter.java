@@ -10,12 +10,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetCommit and OffsetDelete. Kafka's classes validate them, and data partitions store them. */
@@ -62,16 +65,29 @@ final class OffsetWriter {
 
   private void commitKnown(Exchange exchange, OffsetCommitRequestData request) {
     var found = new ArrayList<@Nullable Topic>();
+    boolean anyExists = false;
     for (var asked : request.topics()) {
       Topic topic = find(exchange, asked);
       found.add(topic);
       if (topic != null) {
         asked.setName(topic.getName()).setTopicId(TopicIds.of(broker.catalog(), topic));
+        anyExists |=
+            asked.partitions().stream().anyMatch(p -> TopicIds.has(topic, p.partitionIndex()));
       }
     }
     // The response has the request's shape, so the two are walked side by side.
-    var response =
-        kafka.read(groups -> groups.commitOffset(exchange.context(), request)).response();
+    OffsetCommitResponseData response;
+    boolean refused = false;
+    try {
+      // Validation creates a group that is missing, which a commit to no partition must not do.
+      response =
+          anyExists
+              ? kafka.read(groups -> groups.commitOffset(exchange.context(), request)).response()
+              : OffsetCommitRequest.getErrorResponse(request, Errors.NONE);
+    } catch (ApiException refusal) {
+      response = OffsetCommitRequest.getErrorResponse(request, Errors.forException(refusal));
+      refused = true;
+    }
     var batch = new Batch(exchange, request.groupId());
     var sender = ReplayGuard.Sender.of(request, exchange.origin());
     for (int t = 0; t < found.size(); t++) {
@@ -89,7 +105,11 @@ final class OffsetWriter {
         }
       }
     }
-    batch.send(response);
+    if (refused) {
+      log.answerProven(exchange, response);
+    } else {
+      batch.send(response);
+    }
   }
 
   void delete(Exchange exchange, OffsetDeleteRequestData request) {

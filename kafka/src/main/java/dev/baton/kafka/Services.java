@@ -22,6 +22,7 @@ import dev.baton.kafka.wire.Clients;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -98,7 +99,7 @@ final class Services implements AutoCloseable {
     apis.put(ApiKeys.PRODUCE, Api.prepared(3, 13, ProduceRequestData.class, produce::prepare));
     apis.put(ApiKeys.INIT_PRODUCER_ID, Api.of(0, 5, InitProducerIdRequestData.class, ids::serve));
     apis.put(ApiKeys.FETCH, Api.of(4, 18, FetchRequestData.class, fetch::serve));
-    apis.put(ApiKeys.LIST_OFFSETS, Api.of(1, 10, ListOffsetsRequestData.class, offsets::serve));
+    apis.put(ApiKeys.LIST_OFFSETS, Api.of(1, 11, ListOffsetsRequestData.class, offsets::serve));
   }
 
   private void addAdminApis() {
@@ -116,6 +117,7 @@ final class Services implements AutoCloseable {
     apis.put(
         ApiKeys.INCREMENTAL_ALTER_CONFIGS,
         Api.of(0, 1, IncrementalAlterConfigsRequestData.class, configs::alter));
+    apis.put(ApiKeys.ALTER_CONFIGS, Api.of(0, 2, AlterConfigsRequestData.class, configs::replace));
   }
 
   private void addGroupApis() {

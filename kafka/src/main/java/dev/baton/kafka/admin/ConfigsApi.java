@@ -12,25 +12,37 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsSynonym;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterConfigsResource;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
+import org.jspecify.annotations.Nullable;
 
-/** DescribeConfigs and IncrementalAlterConfigs. Only topics have configs. */
+/** DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Only topics have configs. */
 public final class ConfigsApi {
+  /** Tools ask for these in passing, and cope better with no configs than with an error. */
+  private static final Set<ConfigResource.Type> WITHOUT_CONFIGS =
+      Set.of(ConfigResource.Type.BROKER, ConfigResource.Type.GROUP);
+
+  private record Change(String name, OpType operation, @Nullable String value) {}
+
   private final Broker broker;
   private final Directory directory;
 
@@ -54,11 +66,9 @@ public final class ConfigsApi {
       outcomes.attempt(
           asked,
           done -> {
-            // Tools ask brokers for their configs in passing, and cope better with none than an
-            // error.
-            if (asked.resourceType() != ConfigResource.Type.BROKER.id()) {
+            if (!WITHOUT_CONFIGS.contains(ConfigResource.Type.forId(asked.resourceType()))) {
               Topic topic = topic(outcomes, asked.resourceType(), asked.resourceName());
-              result.setConfigs(describe(topic, asked));
+              result.setConfigs(describe(topic, asked, request.includeSynonyms()));
             }
             done.accept(Replies.OK);
           },
@@ -83,17 +93,50 @@ public final class ConfigsApi {
       outcomes.attempt(
           asked.resourceName(),
           done -> {
-            Topic topic = topic(outcomes, asked.resourceType(), asked.resourceName());
-            alter(topic, asked, request.validateOnly(), done);
+            Topic topic = topicToAlter(outcomes, asked.resourceType(), asked.resourceName());
+            var changes = asked.configs().stream().map(ConfigsApi::change).toList();
+            alter(topic, changes, request.validateOnly(), done);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
     outcomes.answerWhenDone();
   }
 
-  private List<DescribeConfigsResourceResult> describe(Topic topic, DescribeConfigsResource asked) {
+  /** The older request, which kafkajs and kafka-python use. What it leaves out is reset. */
+  public void replace(Exchange exchange, AlterConfigsRequestData request) {
+    if (exchange.awaitCatalog()) {
+      return;
+    }
+    var response = new AlterConfigsResponseData();
+    var names = request.resources().stream().map(asked -> asked.resourceName()).toList();
+    var outcomes = new Outcomes(exchange, directory, response, names);
+    for (var asked : request.resources()) {
+      var result =
+          new AlterConfigsResponseData.AlterConfigsResourceResponse()
+              .setResourceType(asked.resourceType())
+              .setResourceName(asked.resourceName());
+      response.responses().add(result);
+      outcomes.attempt(
+          asked.resourceName(),
+          done -> {
+            Topic topic = topicToAlter(outcomes, asked.resourceType(), asked.resourceName());
+            var changes = new ArrayList<Change>();
+            asked.configs().forEach(c -> changes.add(new Change(c.name(), OpType.SET, c.value())));
+            configsOf(topic).names().stream()
+                .filter(name -> asked.configs().find(name) == null)
+                .forEach(name -> changes.add(new Change(name, OpType.DELETE, null)));
+            alter(topic, changes, request.validateOnly(), done);
+          },
+          error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+    }
+    outcomes.answerWhenDone();
+  }
+
+  private List<DescribeConfigsResourceResult> describe(
+      Topic topic, DescribeConfigsResource asked, boolean withSynonyms) {
     List<String> keys = asked.configurationKeys();
-    return configsOf(topic).describe(topic.getConfigsMap()).stream()
+    TopicConfigs configs = configsOf(topic);
+    return configs.describe(topic.getConfigsMap()).stream()
         .filter(config -> keys == null || keys.isEmpty() || keys.contains(config.name()))
         .map(
             config ->
@@ -101,24 +144,55 @@ public final class ConfigsApi {
                     .setName(config.name())
                     .setValue(config.value())
                     .setConfigSource(config.source().id())
-                    .setConfigType(config.type().id()))
+                    .setConfigType(config.type().id())
+                    .setDocumentation(null)
+                    .setSynonyms(
+                        withSynonyms ? synonyms(config, configs.known(config.name())) : List.of()))
         .toList();
   }
 
-  private void alter(Topic topic, AlterConfigsResource asked, boolean dry, Consumer<Reply> done) {
+  /** The value in force, and then the one that it overrides. */
+  private static List<DescribeConfigsSynonym> synonyms(
+      TopicConfigs.Config inForce, TopicConfigs.Config byDefault) {
+    return Stream.of(inForce, byDefault)
+        .distinct()
+        .map(
+            config ->
+                new DescribeConfigsSynonym()
+                    .setName(config.name())
+                    .setValue(config.value())
+                    .setSource(config.source().id()))
+        .toList();
+  }
+
+  private static Change change(IncrementalAlterConfigsRequestData.AlterableConfig asked) {
+    OpType operation = OpType.forId(asked.configOperation());
+    if (operation == null) {
+      throw new InvalidRequestException("Unknown operation " + asked.configOperation());
+    }
+    return new Change(asked.name(), operation, asked.value());
+  }
+
+  private void alter(Topic topic, List<Change> changes, boolean dry, Consumer<Reply> done) {
     TopicConfigs configs = configsOf(topic);
     Map<String, String> set = new HashMap<>();
     List<String> unset = new ArrayList<>();
-    for (var change : asked.configs()) {
+    if (changes.stream().map(Change::name).distinct().count() < changes.size()) {
+      throw new InvalidRequestException("The request changes a config more than once");
+    }
+    List<String> names = configs.names();
+    for (Change change : changes) {
       String name = change.name();
-      boolean isList = configs.known(name).type() == ConfigType.LIST;
-      if (set.containsKey(name) || unset.contains(name)) {
-        throw new InvalidRequestException("The request changes " + name + " more than once");
-      }
-      OpType operation = OpType.forId(change.configOperation());
+      OpType operation = change.operation();
       if (operation == OpType.DELETE) {
-        unset.add(name);
-      } else if (operation == OpType.SET || (operation == OpType.APPEND && isList)) {
+        // As in Kafka, resetting a config that does not exist does nothing.
+        if (names.contains(name)) {
+          unset.add(name);
+        }
+      } else if (change.value() == null) {
+        throw new InvalidRequestException(name + " needs a value");
+      } else if (operation == OpType.SET
+          || (operation == OpType.APPEND && configs.known(name).type() == ConfigType.LIST)) {
         // The only list has only one allowed element, so appending is the same as setting.
         set.put(name, configs.check(name, change.value()));
       } else {
@@ -138,10 +212,19 @@ public final class ConfigsApi {
         (route == null ? topic.getFirstLegs(0) : route.getLeg()).getMembersCount());
   }
 
+  private static Topic topicToAlter(Outcomes outcomes, byte resourceType, String name) {
+    if (name.isEmpty()) {
+      throw new InvalidRequestException("In Baton default configs cannot be changed");
+    }
+    return topic(outcomes, resourceType, name);
+  }
+
   private static Topic topic(Outcomes outcomes, byte resourceType, String name) {
     if (resourceType != ConfigResource.Type.TOPIC.id()) {
       throw new InvalidRequestException("In Baton only topics have configs");
     }
+
+    org.apache.kafka.common.internals.Topic.validate(name);
     return outcomes.existing(name, Uuid.ZERO_UUID);
   }
 }

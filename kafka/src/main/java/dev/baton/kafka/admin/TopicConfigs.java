@@ -3,8 +3,8 @@ package dev.baton.kafka.admin;
 import dev.baton.core.model.TopicSetting;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
@@ -58,11 +58,17 @@ final class TopicConfigs {
     if (name.equals(MIN_INSYNC_REPLICAS)) {
       return number(name, value, 1, quorum);
     }
-    if (!config.value.equalsIgnoreCase(value.strip())) {
+    String given = value.strip();
+    if (!config.value.equals(
+        config.type == ConfigType.BOOLEAN ? given.toLowerCase(Locale.ROOT) : given)) {
       throw new InvalidConfigurationException(
           "Baton supports only " + name + "=" + config.value + ", not " + value);
     }
     return config.value;
+  }
+
+  List<String> names() {
+    return defaults().map(Config::name).toList();
   }
 
   Config known(String name) {
@@ -75,7 +81,7 @@ final class TopicConfigs {
                     "Baton does not support the topic config "
                         + name
                         + ". It supports "
-                        + defaults().map(Config::name).collect(Collectors.joining(", "))));
+                        + String.join(", ", names())));
   }
 
   private Stream<Config> defaults() {

@@ -6,14 +6,18 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -28,13 +32,16 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
-import org.jspecify.annotations.Nullable;
 
 /** CreateTopics, CreatePartitions and DeleteTopics. Each first brings the catalog up to date. */
 public final class TopicsApi {
   private static final int UNSPECIFIED = -1;
   private static final int DEFAULT_PARTITIONS = 1;
   private static final int MAX_PARTITIONS = 10_000;
+
+  /** Placing is done on the protocol loop, before the catalog can refuse anything. */
+  private static final int MAX_REQUEST_PARTITIONS = 100_000;
+
   private static final int USUAL_REPLICAS = 3;
 
   private final Broker broker;
@@ -52,12 +59,16 @@ public final class TopicsApi {
     var response = new CreateTopicsResponseData();
     var names = request.topics().stream().map(CreatableTopic::name).toList();
     var outcomes = new Outcomes(exchange, directory, response, names);
+    long total = total(request.topics().stream().mapToInt(CreatableTopic::numPartitions));
     for (CreatableTopic asked : request.topics()) {
       var result = new CreatableTopicResult().setName(asked.name());
       response.topics().add(result);
       outcomes.attempt(
           asked.name(),
-          done -> create(asked, request.validateOnly(), result, done),
+          done -> {
+            checkTotal(total);
+            create(asked, request.validateOnly(), result, done);
+          },
           error -> {
             result.setErrorCode(error.error().code()).setErrorMessage(error.message());
             Topic topic = directory.topic(asked.name());
@@ -77,6 +88,7 @@ public final class TopicsApi {
     var response = new CreatePartitionsResponseData();
     var names = request.topics().stream().map(CreatePartitionsTopic::name).toList();
     var outcomes = new Outcomes(exchange, directory, response, names);
+    long total = total(request.topics().stream().mapToInt(CreatePartitionsTopic::count));
     for (CreatePartitionsTopic asked : request.topics()) {
       var result = new CreatePartitionsTopicResult().setName(asked.name());
       response.results().add(result);
@@ -84,7 +96,9 @@ public final class TopicsApi {
           asked.name(),
           done -> {
             Topic topic = outcomes.existing(asked.name(), Uuid.ZERO_UUID);
-            checkPartitions(asked.count(), topic.getFirstLegsCount() + 1, asked.assignments());
+            checkTotal(total);
+            checkPartitions(
+                asked.count(), topic.getFirstLegsCount() + 1, asked.assignments() != null);
             if (request.validateOnly()) {
               done.accept(Replies.OK);
             } else {
@@ -105,16 +119,30 @@ public final class TopicsApi {
         request.topics().isEmpty()
             ? request.topicNames().stream().map(n -> new DeleteTopicState().setName(n)).toList()
             : request.topics();
-    var outcomes = new Outcomes(exchange, directory, response, topics);
+    var outcomes =
+        new Outcomes(exchange, directory, response, topics.stream().map(this::subject).toList());
     for (DeleteTopicState asked : topics) {
       var result = new DeletableTopicResult().setName(asked.name()).setTopicId(asked.topicId());
       response.responses().add(result);
       outcomes.attempt(
-          asked,
-          done -> broker.topics().delete(outcomes.existing(asked.name(), asked.topicId()), done),
+          subject(asked),
+          done -> {
+            if ((asked.name() == null) == asked.topicId().equals(Uuid.ZERO_UUID)) {
+              throw new InvalidRequestException("Give either the topic's name or its id");
+            }
+            Topic topic = outcomes.existing(asked.name(), asked.topicId());
+            result.setName(topic.getName()).setTopicId(directory.idOf(topic));
+            broker.topics().delete(topic, done);
+          },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
     outcomes.answerWhenDone();
+  }
+
+  /** The same for a topic's name and its id. */
+  private Object subject(DeleteTopicState asked) {
+    Topic topic = directory.topic(asked.name(), asked.topicId());
+    return topic == null ? Arrays.asList(asked.name(), asked.topicId()) : topic.getNumber();
   }
 
   private void create(
@@ -125,7 +153,7 @@ public final class TopicsApi {
     }
     int partitions =
         asked.numPartitions() == UNSPECIFIED ? DEFAULT_PARTITIONS : asked.numPartitions();
-    checkPartitions(partitions, 1, asked.assignments());
+    checkPartitions(partitions, 1, !asked.assignments().isEmpty());
     int replicas = expectedReplicas(asked.replicationFactor());
     var configs = new TopicConfigs(replicas);
     Map<String, String> own = new HashMap<>();
@@ -159,14 +187,26 @@ public final class TopicsApi {
     return Math.min(Math.max(asked, USUAL_REPLICAS), brokers);
   }
 
-  private static void checkPartitions(int partitions, int min, @Nullable Iterable<?> assignments) {
-    if (assignments != null && assignments.iterator().hasNext()) {
-      throw new InvalidReplicaAssignmentException("Baton places replicas itself");
+  private static long total(IntStream partitions) {
+    return partitions.mapToLong(count -> Math.clamp(count, 1, MAX_PARTITIONS)).sum();
+  }
+
+  private static void checkTotal(long partitions) {
+    if (partitions > MAX_REQUEST_PARTITIONS) {
+      throw new PolicyViolationException(
+          "One request may ask for %d partitions, not %d"
+              .formatted(MAX_REQUEST_PARTITIONS, partitions));
     }
+  }
+
+  private static void checkPartitions(int partitions, int min, boolean assigned) {
     if (partitions < min || partitions > MAX_PARTITIONS) {
       throw new InvalidPartitionsException(
           "The number of partitions must be from %d to %d, not %d"
               .formatted(min, MAX_PARTITIONS, partitions));
+    }
+    if (assigned) {
+      throw new InvalidReplicaAssignmentException("Baton places replicas itself");
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIERED_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -21,7 +22,11 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Gather;
 import dev.baton.kafka.wire.OutgoingRecords;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -33,6 +38,16 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 /** ListOffsets. Every answer follows a read barrier, so an end offset never goes backwards. */
 public final class ListOffsetsApi {
   private record Found(long offset, long timestamp) {}
+
+  /** The negative timestamps that mean something, and the first version in which each does. */
+  private static final Map<Long, Integer> SPECIAL_TIMESTAMPS =
+      Map.of(
+          LATEST_TIMESTAMP, 1,
+          EARLIEST_TIMESTAMP, 1,
+          MAX_TIMESTAMP, 7,
+          EARLIEST_LOCAL_TIMESTAMP, 8,
+          LATEST_TIERED_TIMESTAMP, 9,
+          EARLIEST_PENDING_UPLOAD_TIMESTAMP, 11);
 
   private final Broker broker;
   private final Directory directory;
@@ -50,6 +65,7 @@ public final class ListOffsetsApi {
     }
     var response = new ListOffsetsResponseData();
     var gather = new Gather(() -> exchange.answer(response));
+    Set<TopicPartition> repeated = repeated(request);
     for (var askedTopic : request.topics()) {
       Topic topic = directory.topic(askedTopic.name());
       var topicAnswer = new ListOffsetsTopicResponse().setName(askedTopic.name());
@@ -58,7 +74,11 @@ public final class ListOffsetsApi {
         var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
         topicAnswer.partitions().add(answer);
         PartitionId partition = Directory.partition(topic, asked.partitionIndex());
-        if (partition == null) {
+        if (repeated.contains(new TopicPartition(askedTopic.name(), asked.partitionIndex()))) {
+          answer.setErrorCode(Errors.INVALID_REQUEST.code());
+        } else if (!isMeaningful(asked.timestamp(), exchange.version())) {
+          answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+        } else if (partition == null) {
           Errors error = Directory.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
           answer.setErrorCode(error.code());
         } else if (shed(partition, exchange.client())) {
@@ -71,6 +91,25 @@ public final class ListOffsetsApi {
       }
     }
     gather.allStarted();
+  }
+
+  private static Set<TopicPartition> repeated(ListOffsetsRequestData request) {
+    var seen = new HashSet<TopicPartition>();
+    var repeated = new HashSet<TopicPartition>();
+    for (var topic : request.topics()) {
+      for (var asked : topic.partitions()) {
+        var partition = new TopicPartition(topic.name(), asked.partitionIndex());
+        if (!seen.add(partition)) {
+          repeated.add(partition);
+        }
+      }
+    }
+    return repeated;
+  }
+
+  private static boolean isMeaningful(long timestamp, short version) {
+    return timestamp >= 0
+        || version >= SPECIAL_TIMESTAMPS.getOrDefault(timestamp, Integer.MAX_VALUE);
   }
 
   /** Any node could answer, but Java's admin client keeps to a leader until that one refuses. */
@@ -123,10 +162,9 @@ public final class ListOffsetsApi {
         succeed(reply.getOffset());
       } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
         succeed(reply.getStartOffset());
-      } else if (timestamp == LATEST_TIERED_TIMESTAMP) {
+      } else if (timestamp == LATEST_TIERED_TIMESTAMP
+          || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
         succeed(-1);
-      } else if (timestamp < 0 && timestamp != MAX_TIMESTAMP) {
-        fail(Errors.UNSUPPORTED_VERSION);
       } else if (broker.endOffset(partition) < reply.getOffset()) {
         // Only a replica that has everything can say that nothing matches.
         fail(Errors.NOT_LEADER_OR_FOLLOWER);

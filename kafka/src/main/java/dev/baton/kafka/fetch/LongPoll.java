@@ -144,11 +144,8 @@ final class LongPoll {
       holdOrRefuse(cursor, partition);
     } else if (offset < 0) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
-    } else if (offset != endOffset) {
+    } else if (offset != endOffset || cursor.endOffset != endOffset) {
       read(answer.include(cursor), partition, endOffset);
-    } else if (cursor.endOffset != endOffset) {
-      cursor.endOffset = endOffset;
-      answer.include(cursor);
     }
   }
 
@@ -204,6 +201,7 @@ final class LongPoll {
     Share share = answer.include(cursor);
     if (share.batches.isEmpty()) {
       share.error = error;
+      cursor.endOffset = -1;
       share.redirect = redirect;
       if (redirect != null) {
         redirects.sent(exchange.client(), redirect);
@@ -239,7 +237,8 @@ final class LongPoll {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
       return;
     }
-    if (reading.status() != Status.OK || reading.batches().isEmpty()) {
+    boolean atEnd = share.nextOffset == reading.endOffset();
+    if (reading.status() != Status.OK || (reading.batches().isEmpty() && !atEnd)) {
       session.revisit(cursor, RETRY_MS);
       return;
     }
@@ -259,6 +258,13 @@ final class LongPoll {
     }
   }
 
+  /** A partition for which there was no room still tells its consumer how far behind it is. */
+  private void noteEnd(Cursor cursor) {
+    if (routeOf(cursor) != null && cursor.partition != null) {
+      cursor.endOffset = broker.endOffset(cursor.partition);
+    }
+  }
+
   private int roomLeft() {
     return maxBytes - answer.bytes();
   }
@@ -272,6 +278,12 @@ final class LongPoll {
     // A consumer that asks for the same offset again does not say so, and must get the same answer.
     // Those that were crowded out go first, since only a first batch may be oversized.
     for (Share share : answer.shares()) {
+      if (share.cursor.queued
+          && share.cursor.endOffset < 0
+          && share.error == Errors.NONE
+          && !share.cursor.removed) {
+        noteEnd(share.cursor);
+      }
       if (share.complete && share.batches.isEmpty()) {
         session.queue(share.cursor);
       }

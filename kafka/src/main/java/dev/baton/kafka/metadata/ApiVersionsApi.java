@@ -10,6 +10,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** ApiVersions. */
 public final class ApiVersionsApi {
@@ -25,6 +26,10 @@ public final class ApiVersionsApi {
 
   public void serve(Exchange exchange, ApiVersionsRequestData request) {
     var response = new ApiVersionsResponseData();
+    if (!new ApiVersionsRequest(request, exchange.version()).isValid()) {
+      exchange.answer(response.setErrorCode(Errors.INVALID_REQUEST.code()));
+      return;
+    }
     if (meantAnotherBroker(request)) {
       exchange.answer(response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
       return;
@@ -38,7 +43,6 @@ public final class ApiVersionsApi {
   /** From v5, a client says whom it expects, in case the address has since been given away. */
   private boolean meantAnotherBroker(ApiVersionsRequestData request) {
     return request.clusterId() != null
-        && request.nodeId() != -1
         && (!request.clusterId().equals(directory.clusterId())
             || request.nodeId() != broker.self().getId());
   }

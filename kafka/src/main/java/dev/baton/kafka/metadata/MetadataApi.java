@@ -8,6 +8,7 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -18,12 +19,13 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Metadata and DescribeCluster. Every node answers for the whole realm. */
 public final class MetadataApi {
-  private static final byte BROKER_ENDPOINTS = 1;
-  private static final short FIRST_VERSION_WITH_NAMELESS_TOPICS = 12;
+
+  private static final short FIRST_VERSION_WITH_TOPIC_IDS = 12;
 
   private final Broker broker;
   private final Directory directory;
@@ -40,6 +42,12 @@ public final class MetadataApi {
         request.topics() == null || (exchange.version() == 0 && request.topics().isEmpty());
     List<MetadataRequestTopic> named =
         wantsAll ? List.of() : request.topics().stream().distinct().toList();
+    if (exchange.version() < FIRST_VERSION_WITH_TOPIC_IDS
+        && named.stream().anyMatch(MetadataApi::isById)) {
+      var refused = new MetadataRequest(request, exchange.version());
+      exchange.answer(refused.getErrorResponse(Errors.INVALID_REQUEST.exception()).data());
+      return;
+    }
     if (named.stream().anyMatch(asked -> find(asked) == null) && exchange.awaitCatalog()) {
       return;
     }
@@ -65,13 +73,18 @@ public final class MetadataApi {
   }
 
   public void describeCluster(Exchange exchange, DescribeClusterRequestData request) {
-    var response = new DescribeClusterResponseData().setClusterId(directory.clusterId());
-    if (request.endpointType() != BROKER_ENDPOINTS) {
+    var response = new DescribeClusterResponseData();
+    EndpointType type = EndpointType.fromId(request.endpointType());
+    if (type != EndpointType.BROKER) {
+      Errors error =
+          type == EndpointType.CONTROLLER
+              ? Errors.MISMATCHED_ENDPOINT_TYPE
+              : Errors.UNSUPPORTED_ENDPOINT_TYPE;
       response
-          .setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+          .setErrorCode(error.code())
           .setErrorMessage("Baton has no controller endpoints: use bootstrap.servers");
     } else {
-      response.setControllerId(directory.controllerId());
+      response.setClusterId(directory.clusterId()).setControllerId(directory.controllerId());
       for (Endpoint node : directory.serving().values()) {
         response
             .brokers()
@@ -119,8 +132,12 @@ public final class MetadataApi {
                 .setRack(node.rack()));
   }
 
+  private static boolean isById(MetadataRequestTopic asked) {
+    return asked.name() == null || !asked.topicId().equals(Uuid.ZERO_UUID);
+  }
+
   private static MetadataResponseTopic missing(Exchange exchange, MetadataRequestTopic asked) {
-    boolean byId = asked.name() == null || !asked.topicId().equals(Uuid.ZERO_UUID);
+    boolean byId = isById(asked);
     Errors error;
     if (!byId && !org.apache.kafka.common.internals.Topic.isValid(asked.name())) {
       error = Errors.INVALID_TOPIC_EXCEPTION;
@@ -129,9 +146,9 @@ public final class MetadataApi {
     } else {
       error = Errors.LEADER_NOT_AVAILABLE;
     }
-    String noName = exchange.version() >= FIRST_VERSION_WITH_NAMELESS_TOPICS ? null : "";
+
     return new MetadataResponseTopic()
-        .setName(byId ? noName : asked.name())
+        .setName(byId ? null : asked.name())
         .setTopicId(asked.topicId())
         .setErrorCode(error.code());
   }

@@ -12,6 +12,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -99,8 +100,11 @@ final class BatchChecker {
   /** Gives the number of records. */
   private static int checkHeader(RecordBatch batch) {
     Integer count = batch.countOrNull();
-    if (batch.isTransactional() || batch.isControlBatch()) {
-      throw new InvalidRecordException("Baton does not support transactional or control batches");
+    if (batch.isTransactional()) {
+      throw new TransactionalIdAuthorizationException("Baton does not support transactions");
+    }
+    if (batch.isControlBatch()) {
+      throw new InvalidRecordException("A producer may not send a control batch");
     }
     if (batch.baseOffset() != 0) {
       throw new InvalidRecordException("The base offset must be 0, not " + batch.baseOffset());

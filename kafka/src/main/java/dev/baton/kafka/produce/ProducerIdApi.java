@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** InitProducerId. As in Kafka, a producer without a transactional id always gets a new id. */
 public final class ProducerIdApi {
@@ -16,6 +17,12 @@ public final class ProducerIdApi {
   }
 
   public void serve(Exchange exchange, InitProducerIdRequestData request) {
+    boolean hasId = request.producerId() != RecordBatch.NO_PRODUCER_ID;
+    boolean hasEpoch = request.producerEpoch() != RecordBatch.NO_PRODUCER_EPOCH;
+    if (hasId != hasEpoch || "".equals(request.transactionalId())) {
+      exchange.answer(refusal(Errors.INVALID_REQUEST));
+      return;
+    }
     if (request.transactionalId() != null) {
       exchange.answer(refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
       return;
