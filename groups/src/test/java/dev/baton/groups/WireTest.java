@@ -58,7 +58,7 @@ final class WireTest extends RealmFixture {
     var find =
         new FindCoordinatorRequestData().setKeyType((byte) 1).setCoordinatorKeys(List.of("t"));
     var found = client.ask(find, FindCoordinatorResponseData.class).coordinators().get(0);
-    assertThat(found.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(found.errorCode()).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
     assertThat(found.errorMessage()).contains("transactions");
   }
 

@@ -89,7 +89,10 @@ class ProduceTest extends OnFakeRealm {
             "a base offset",
             MemoryRecords.withRecords(5L, Compression.NONE, record),
             Errors.INVALID_RECORD),
-        Arguments.of("transactional", edited(b -> b.put(22, (byte) 0x10)), Errors.INVALID_RECORD),
+        Arguments.of(
+            "transactional",
+            edited(b -> b.put(22, (byte) 0x10)),
+            Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED),
         Arguments.of("control", edited(b -> b.put(22, (byte) 0x20)), Errors.INVALID_RECORD),
         Arguments.of("append time", edited(b -> b.put(22, (byte) 0x08)), Errors.INVALID_TIMESTAMP),
         Arguments.of("false gzip", edited(b -> b.put(22, (byte) 1)), Errors.CORRUPT_MESSAGE),

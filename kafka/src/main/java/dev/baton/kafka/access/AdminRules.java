@@ -12,6 +12,8 @@ import static dev.baton.core.proto.Acl.Resource.TOPIC;
 import dev.baton.core.proto.Acl;
 import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
@@ -164,6 +166,22 @@ final class AdminRules {
                 .responses()
                 .add(
                     new AlterConfigsResourceResponse()
+                        .setResourceType(asked.resourceType())
+                        .setResourceName(asked.resourceName())
+                        .setErrorCode(code)
+                        .setErrorMessage(messageOf(code))));
+  }
+
+  static void replaceConfigs(Screening s, AlterConfigsRequestData request) {
+    s.strip(
+        request.resources(),
+        asked -> onConfigs(s, ALTER_CONFIGS, asked.resourceType(), asked.resourceName()),
+        AlterConfigsResponseData.class,
+        (response, asked, code) ->
+            response
+                .responses()
+                .add(
+                    new AlterConfigsResponseData.AlterConfigsResourceResponse()
                         .setResourceType(asked.resourceType())
                         .setResourceName(asked.resourceName())
                         .setErrorCode(code)

@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -67,6 +68,7 @@ public final class Rules {
     add(new DeleteRecordsRequestData(), AdminRules::deleteRecords);
     add(new DescribeConfigsRequestData(), AdminRules::describeConfigs);
     add(new IncrementalAlterConfigsRequestData(), AdminRules::alterConfigs);
+    add(new AlterConfigsRequestData(), AdminRules::replaceConfigs);
     add(new DescribeUserScramCredentialsRequestData(), AdminRules::describeUsers);
     onCluster(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, ALTER);
     onCluster(ApiKeys.DESCRIBE_ACLS, DESCRIBE);
