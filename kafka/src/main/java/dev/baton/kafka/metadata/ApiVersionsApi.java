@@ -3,6 +3,7 @@ package dev.baton.kafka.metadata;
 import dev.baton.core.api.Broker;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.ClientKinds;
 import dev.baton.kafka.wire.Exchange;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -35,6 +36,9 @@ public final class ApiVersionsApi {
       return;
     }
     exchange.client().usage().namedItsSoftware = !request.clientSoftwareName().isEmpty();
+    exchange.client().usage().software = ClientKinds.printable(request.clientSoftwareName());
+    exchange.client().usage().softwareVersion =
+        ClientKinds.printable(request.clientSoftwareVersion());
     exchange.client().usage().isJava = request.clientSoftwareName().equals("apache-kafka-java");
     apis.forEach((key, api) -> response.apiKeys().add(advertise(key, api)));
     exchange.answer(response);
