@@ -21,10 +21,15 @@ final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, AdminException {
     Audit.Trail trail = target.connect().client().audit();
-    var table = new Table("TIME", "OPERATOR", "FROM", "OUTCOME", "REQUEST");
+    var table = new Table("TIME", "OPERATOR", "FROM", "NODE", "OUTCOME", "REQUEST");
     for (Audit.Action action : trail.actions()) {
       table.add(
-          time(action.timeMs()), action.operator(), action.host(), action.outcome(), what(action));
+          time(action.timeMs()),
+          action.operator(),
+          action.host(),
+          action.node(),
+          action.outcome(),
+          what(action));
     }
     String caveat = trail.confirmed() ? "" : "\nThe catalog is out of reach, so there may be more.";
     output.print(trail, table + caveat);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.OperatorAction.Outcome;
@@ -12,7 +13,9 @@ import dev.baton.server.admin.HttpCall;
 import dev.baton.server.admin.Route;
 import dev.baton.server.net.Address;
 import java.io.IOException;
+import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -25,7 +28,9 @@ class GateTest {
   @AutoClose private final FakeAdminNode node = new FakeAdminNode();
 
   static Stream<Route> changes() {
-    return Arrays.stream(Route.values()).filter(route -> route.method.equals("POST"));
+    Set<Route> questionsWithABody = Set.of(Route.PLAN_MOVE, Route.INSPECT);
+    return Arrays.stream(Route.values())
+        .filter(route -> route.method.equals("POST") && !questionsWithABody.contains(route));
   }
 
   @ParameterizedTest
@@ -70,6 +75,16 @@ class GateTest {
     send(Route.RETIRE, Loopback.SECRET, body);
 
     assertThat(node.audit.saved).hasSize(2).asString().doesNotContain("hunter2");
+  }
+
+  @Test
+  void allOfAMoveIsRecorded() throws IOException {
+    for (RecordComponent field : MoveRequest.class.getRecordComponents()) {
+      String body = "{\"" + field.getName() + "\":7}";
+      send(Route.START_MOVE, Loopback.SECRET, body);
+
+      assertThat(node.audit.saved.getLast().getBody()).isEqualTo(body);
+    }
   }
 
   @Test

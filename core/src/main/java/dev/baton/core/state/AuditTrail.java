@@ -75,8 +75,10 @@ public final class AuditTrail {
   }
 
   private static boolean isRepeatedBy(OperatorAction earlier, OperatorAction latest) {
-    return (earlier.getOutcome() == Outcome.POSTPONED
-            || earlier.getOutcome() == latest.getOutcome())
+    // Some requests, such as init, are about the node that takes them.
+    boolean sameResult =
+        earlier.getOutcome() == latest.getOutcome() && earlier.getNode() == latest.getNode();
+    return (sameResult || earlier.getOutcome() == Outcome.POSTPONED)
         && earlier.getOperator().equals(latest.getOperator())
         && earlier.getHost().equals(latest.getHost())
         && earlier.getRequest().equals(latest.getRequest())

@@ -3,6 +3,7 @@ package dev.baton.server.admin;
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -14,22 +15,29 @@ final class Recordable {
   /** Any other field may be a password, if only a misspelt one, so its value is left out. */
   private static final Set<String> PUBLIC_FIELDS =
       Set.of(
+          "accept",
           "build",
           "byZone",
           "cluster",
           "copyBytesPerSecond",
+          "copyFirst",
           "driver",
           "from",
           "handoffsPerSecond",
           "level",
           "name",
           "nodes",
+          "percent",
           "reason",
           "restarting",
+          "run",
           "stepTimeoutMs",
           "superUser",
           "to",
           "topics");
+
+  /** Commands send every field, and these values mean that none was given. */
+  private static final Set<Object> UNSET = Set.of(0, false, "", List.of());
 
   private Recordable() {}
 
@@ -42,6 +50,7 @@ final class Recordable {
         return MALFORMED;
       }
       Map<Object, Object> fields = new LinkedHashMap<>(given);
+      fields.values().removeIf(value -> value == null || UNSET.contains(value));
       fields.replaceAll((name, value) -> PUBLIC_FIELDS.contains(name) ? value : "(hidden)");
       return line(JSON.std.asString(fields));
     } catch (IOException _) {
