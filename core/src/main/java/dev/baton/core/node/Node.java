@@ -229,7 +229,7 @@ public final class Node {
   }
 
   public Audit audit() {
-    return new NodeAudit(host, catalog);
+    return new NodeAudit(host, calls, catalog);
   }
 
   public Maintenance maintenance() {
