@@ -155,15 +155,11 @@ class FetchTest extends OnFakeRealm {
   @Test
   void dropsItsWatchesWithItsConnection() throws Exception {
     ask(fetch(0).setMaxWaitMs(0));
-    realm.await(() -> realm.log(TOPIC, 0).watchers.size() == 2);
     client.send(next(0, 0, 0), BY_NAME);
-    realm.await(() -> realm.log(TOPIC, 0).watchers.size() == 3);
+    realm.await(() -> realm.log(TOPIC, 0).watchers.size() == 1);
 
     client.close();
 
-    realm.await(() -> realm.log(TOPIC, 0).watchers.size() < 3);
-    assertThat(realm.get(() -> realm.log(TOPIC, 0).watchers.size()))
-        .as("one for each node")
-        .isEqualTo(2);
+    realm.await(() -> realm.log(TOPIC, 0).watchers.isEmpty());
   }
 }
