@@ -43,7 +43,7 @@ final class Handoff {
   void reconsider() {
     Route route = replica.route();
     Leg wanted = heir == 0 ? null : renewalLedBy(heir);
-    if (wanted == null && route.hasPlanned()) {
+    if (wanted == null && route.hasPlanned() && !route.getCopyFirst()) {
       wanted = legOn(route.getPlanned());
     }
     if (wanted == null && hasRestartedMember(route.getLeg())) {
