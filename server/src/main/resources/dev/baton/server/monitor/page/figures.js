@@ -59,6 +59,10 @@ export class Rates {
     this.#recent = [...this.#recent.slice(1 - WINDOW), fresh];
   }
 
+  get areKnown() {
+    return this.#steps.size > 0;
+  }
+
   of(node) {
     return this.#steps.get(node);
   }

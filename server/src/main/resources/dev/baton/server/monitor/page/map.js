@@ -27,12 +27,12 @@ function decode(base64) {
 const phaseOf = cell => PHASES[(cell >> 13) - 1] ?? 'outside';
 const healthOf = cell => cell >> 11 & 3;
 const leaderOf = cell => cell & 0x7ff;
+const hasMemberDown = cell => HEALTHS[healthOf(cell)] === 'a member is down';
 
-/** Trouble shows over the phase. A sealed partition has no leader by design. */
+/** A sealed partition has no leader by design. */
 function shadeOf(cell) {
   const phase = phaseOf(cell);
-  if (healthOf(cell) === 3 && phase !== 'sealed') return 'unavailable';
-  return healthOf(cell) === 2 ? 'member-down' : phase;
+  return HEALTHS[healthOf(cell)] === 'unavailable' && phase !== 'sealed' ? 'unavailable' : phase;
 }
 
 /** Fills bands from left to right. A topic that is wider than a band continues in the next. */
@@ -93,7 +93,7 @@ export class PartitionMap {
       .sort((a, b) => a.internal - b.internal || NAME_ORDER.compare(a.name, b.name));
     this.#nodes = status.clusters.flatMap(cluster => cluster.nodes.map(node => `${node.id} of ${cluster.name}`));
     this.#draw();
-    const shades = {};
+    const shades = {'member-down': this.#cells.filter(hasMemberDown).length};
     this.#cells.forEach(cell => shades[shadeOf(cell)] = (shades[shadeOf(cell)] ?? 0) + 1);
     return shades;
   }
@@ -111,16 +111,25 @@ export class PartitionMap {
     }
     const {blocks, size, rows, labelled, height} = this.#layout;
     const context = prepare(this.#canvas, height);
-    const colours = {};
+    const side = size - 1, stripe = Math.ceil(side / 3), colours = {};
+    let inUse;
+    const use = shade => {
+      if (shade !== inUse) context.fillStyle = colours[shade] ??= colour(shade);
+      inUse = shade;
+    };
     context.font = '11px system-ui, sans-serif';
     for (const {topic, index, cells, x, y, span} of blocks) {
-      let inUse = 'quiet';
-      context.fillStyle = colours.quiet ??= colour('quiet');
+      use('quiet');
       if (labelled) context.fillText(shortened(context, topic.name, span), x, y - 4);
       for (let i = 0; i < cells; i++) {
-        const shade = shadeOf(this.#cells[topic.first + index + i]);
-        if (shade !== inUse) context.fillStyle = colours[inUse = shade] ??= colour(shade);
-        context.fillRect(x + Math.floor(i / rows) * size, y + i % rows * size, size - 1, size - 1);
+        const cell = this.#cells[topic.first + index + i];
+        const left = x + Math.floor(i / rows) * size, top = y + i % rows * size;
+        use(shadeOf(cell));
+        context.fillRect(left, top, side, side);
+        if (hasMemberDown(cell)) {
+          use('member-down');
+          context.fillRect(left, top + side - stripe, side, stripe);
+        }
       }
     }
     this.#point(this.#pointer);

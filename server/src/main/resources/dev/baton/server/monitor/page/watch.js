@@ -42,7 +42,7 @@ function showHeader({status, move, phases}) {
   const complete = move?.state === 'running' && phases.released === total;
   const state = complete ? 'complete' : move?.state === 'running' && details?.gate ? 'held' : move?.state;
   const secondsLeft = details?.progress.secondsLeft ?? -1;
-  moving = move !== null && !complete;
+  moving = Boolean(move) && !complete;
   $('#headline').textContent = move ? `${move.from} → ${move.to}` : 'no move';
   Object.assign($('#state'), {hidden: !move, textContent: state, className: `pill ${state}`});
   $('#timing').textContent = !move ? '' : [
@@ -63,7 +63,7 @@ function showTile(title, value, note, point) {
   const {parts: [, strong, p, canvas], trend} = tiles.get(title);
   strong.textContent = value;
   p.textContent = p.title = note;
-  if (trend.push(Math.min(point ?? 0, Number.MAX_SAFE_INTEGER)) > TREND_POINTS) trend.shift();
+  if (rates.areKnown && trend.push(point ?? 0) > TREND_POINTS) trend.shift();
   const context = prepare(canvas, 28);
   const step = canvas.clientWidth / Math.max(trend.length - 1, 30), top = Math.max(...trend, 1);
   trend.forEach((each, i) => context.lineTo(i * step, 27 - each / top * 25));
@@ -77,7 +77,7 @@ function showTiles({vitals, bucketsMs}) {
     const recent = rates.histogram(name), longest = percentile(recent, bucketsMs, 1);
     showTile(title, bound(percentile(recent, bucketsMs, 0.99)),
       longest === null ? 'none in the last 10 s' : `longest in 10 s ${bound(longest)}`,
-      percentile(rates.histogram(name, 1), bucketsMs, 0.99));
+      Math.min(percentile(rates.histogram(name, 1), bucketsMs, 0.99), bucketsMs.at(-1)));
   }
   const writes = rates.total('writes'), copied = rates.total('copied'), forwarded = rates.total('forwarded');
   const held = sum(vitals, node => node.heldRequests), lag = sum(vitals, node => node.consumerLag);
@@ -114,7 +114,7 @@ function showMap(overview) {
 function* blockers({status, move, vitals}) {
   for (const cluster of status.clusters) {
     const down = cluster.nodes.filter(node => node.stage === 'down').map(node => node.id);
-    if (down.length > 0) yield [`Down in ${cluster.name}`, down.join(', '), ''];
+    if (down.length > 0) yield [`Nodes of ${cluster.name} that are down:`, down.join(', '), ''];
   }
   if (details?.gate) yield ['The move is held', details.gate, ''];
   if (moving && move.state === 'paused') yield ['The move is paused', '', 'baton move resume'];
@@ -135,7 +135,7 @@ function showBlockers(overview) {
   const found = [...blockers(overview)];
   $('#blockers').hidden = found.length === 0;
   fill($('#blockers ul'), found.map(([what, why, remedy]) =>
-    element('li', '', element('b', '', what), element('span', '', why), element('span', 'quiet', remedy))));
+    element('li', '', element('b', '', what), element('span', '', why), element('span', 'quiet', remedy && `→ ${remedy}`))));
 }
 
 function nodeRow(node, vitals, bucketsMs) {
