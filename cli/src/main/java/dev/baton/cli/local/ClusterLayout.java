@@ -96,6 +96,10 @@ final class ClusterLayout {
     config.put("admin.listen", node.admin());
     config.put("secret.file", node.folder().relativize(realm.secretFile()));
     config.put("seeds", seeds);
+    if (Runtime.getRuntime().availableProcessors() < 2 * spec.nodes()) {
+      // With no core to spare, further loops would only cost wake-ups.
+      config.put("client.threads", 0);
+    }
     if (!link.isEmpty()) {
       config.put("link", link);
     }
