@@ -34,6 +34,7 @@ import picocli.CommandLine.TypeConversionException;
       RetireCommand.class,
       SignpostCommand.class,
       AuditCommand.class,
+      UserCommand.class,
       OperatorCommand.class,
       LocalBenchCommand.class
     })

@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Vitals;
+import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.ClientKinds;
 import io.netty.bootstrap.ServerBootstrap;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -44,6 +46,7 @@ public final class KafkaListener implements AutoCloseable {
    * Binds the port. Call it off the protocol loop, once the node may serve.
    *
    * @param encrypt puts TLS on an accepted socket, if the port has it
+   * @param sasl how clients log in, if they must
    * @throws UncheckedIOException if the address cannot be bound
    */
   public static KafkaListener start(
@@ -52,11 +55,12 @@ public final class KafkaListener implements AutoCloseable {
       EventLoopGroup clientLoops,
       Class<? extends ServerChannel> channelType,
       InetSocketAddress bind,
-      Consumer<Channel> encrypt) {
+      Consumer<Channel> encrypt,
+      Optional<SaslSettings> sasl) {
     Invariants.check(!protocolLoop.inEventLoop(), "the listener starts off the protocol loop");
     Services services =
         protocolLoop
-            .submit(() -> new Services(new GuardedBroker(broker)))
+            .submit(() -> new Services(new GuardedBroker(broker), sasl, protocolLoop))
             .syncUninterruptibly()
             .resultNow();
     var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
@@ -78,16 +82,6 @@ public final class KafkaListener implements AutoCloseable {
           new IOException(bound.cause()));
     }
     return new KafkaListener(protocolLoop, services, bound.channel(), sockets);
-  }
-
-  /** A port without TLS. */
-  public static KafkaListener start(
-      Broker broker,
-      EventLoop protocolLoop,
-      EventLoopGroup clientLoops,
-      Class<? extends ServerChannel> channelType,
-      InetSocketAddress bind) {
-    return start(broker, protocolLoop, clientLoops, channelType, bind, _ -> {});
   }
 
   public InetSocketAddress address() {

@@ -8,6 +8,7 @@ import dev.baton.kafka.admin.DeleteRecordsApi;
 import dev.baton.kafka.admin.TopicsApi;
 import dev.baton.kafka.fetch.FetchApi;
 import dev.baton.kafka.fetch.ListOffsetsApi;
+import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.metadata.ApiVersionsApi;
 import dev.baton.kafka.metadata.MetadataApi;
 import dev.baton.kafka.produce.ProduceApi;
@@ -19,9 +20,12 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Shedder;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.Phase;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -47,10 +51,11 @@ final class Services implements AutoCloseable {
   private final Directory directory;
   private final Leaders leaders;
   private final Shedder shedder;
+  private final AccessServices access;
 
-  Services(Broker broker) {
+  Services(Broker broker, Optional<SaslSettings> sasl, Executor protocolLoop) {
     this.broker = broker;
-    this.clients = new Clients(broker);
+    this.clients = new Clients(broker, sasl.isPresent() ? Phase.LOGGING_IN : Phase.OPEN);
     this.directory = new Directory(broker);
     this.leaders = new Leaders(broker);
     this.shedder = new Shedder(broker, clients, leaders);
@@ -58,6 +63,8 @@ final class Services implements AutoCloseable {
     addDataApis();
     addAdminApis();
     addGroupApis();
+    // This comes last, because it guards the APIs that the table has by now.
+    this.access = new AccessServices(broker, apis, clients, directory, sasl, protocolLoop);
     shedder.start();
   }
 
@@ -76,6 +83,7 @@ final class Services implements AutoCloseable {
 
   @Override
   public void close() {
+    access.close();
     shedder.close();
     leaders.close();
   }

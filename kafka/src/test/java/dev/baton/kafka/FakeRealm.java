@@ -17,7 +17,9 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Vitals;
 import dev.baton.core.state.AccessTable;
+import dev.baton.kafka.login.SaslSettings;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -35,9 +37,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -72,17 +76,27 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   private final List<KafkaListener> listeners = new ArrayList<>();
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final long originNanos = System.nanoTime();
+  private final AtomicLong skippedMs = new AtomicLong();
 
   FakeRealm() {
     this(false);
   }
 
+  FakeRealm(SaslSettings sasl) {
+    this(false, Optional.of(sasl));
+  }
+
   FakeRealm(boolean protocolLoopServesClients) {
+    this(protocolLoopServesClients, Optional.empty());
+  }
+
+  private FakeRealm(boolean protocolLoopServesClients, Optional<SaslSettings> sasl) {
     loop = protocolLoopServesClients ? clientLoops.next() : new HaltingLoop();
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     for (FakeBroker broker : List.of(old, fresh)) {
       var listener =
-          KafkaListener.start(broker, loop, clientLoops, NioServerSocketChannel.class, anyPort);
+          KafkaListener.start(
+              broker, loop, clientLoops, NioServerSocketChannel.class, anyPort, _ -> {}, sasl);
       listeners.add(listener);
       run(() -> broker.listenOn(listener.address()));
     }
@@ -105,6 +119,17 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       }
       Thread.sleep(5);
     }
+  }
+
+  /** Moves the clock on, as a pause of the process would. Timers keep their pace. */
+  void skipMs(long ms) {
+    skippedMs.addAndGet(ms);
+  }
+
+  int connections(FakeBroker broker) {
+    var vitals = Vitals.newBuilder();
+    listeners.get(broker == old ? 0 : 1).addVitals(vitals);
+    return vitals.getConnections();
   }
 
   void checkLoop() {
@@ -237,7 +262,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
 
   @Override
   public long nowMs() {
-    return (System.nanoTime() - originNanos) / 1_000_000;
+    return (System.nanoTime() - originNanos) / 1_000_000 + skippedMs.get();
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.baton.server.admin.HttpCall;
 import dev.baton.server.admin.HttpCall.Response;
 import dev.baton.server.admin.NodeSearch;
 import dev.baton.server.admin.Route;
+import dev.baton.server.admin.Users;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.time.Duration;
@@ -118,6 +119,19 @@ public final class AdminClient {
     return answer.code() == HTTP_NO_CONTENT
         ? Optional.empty()
         : Optional.of(read(answer, MoveStatus.class));
+  }
+
+  public Users.All users() throws AdminException {
+    return read(call(Route.USERS, NO_BODY), Users.All.class);
+  }
+
+  /** Creates a Kafka user, or replaces its password and standing. */
+  public void setUser(String name, String password, boolean superUser) throws AdminException {
+    call(Route.SET_USER, Bodies.write(new Users.Setting(name, password, superUser)));
+  }
+
+  public void removeUser(String name) throws AdminException {
+    call(Route.REMOVE_USER, Bodies.write(new Users.Removal(name)));
   }
 
   public void retire(String cluster) throws AdminException {

@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.KafkaListener;
+import dev.baton.kafka.login.SaslSettings;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Sockets;
@@ -11,6 +12,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,7 @@ final class KafkaPort {
 
   private final InetSocketAddress address;
   private final Encryption encryption;
+  private final Optional<SaslSettings> sasl;
   private final ProtocolLoop protocolLoop;
   private final EventLoopGroup clientLoops;
   private volatile @Nullable KafkaListener listener;
@@ -31,10 +34,12 @@ final class KafkaPort {
   KafkaPort(
       InetSocketAddress address,
       Encryption encryption,
+      Optional<SaslSettings> sasl,
       ProtocolLoop protocolLoop,
       EventLoopGroup clientLoops) {
     this.address = address;
     this.encryption = encryption;
+    this.sasl = sasl;
     this.protocolLoop = protocolLoop;
     this.clientLoops = clientLoops;
   }
@@ -55,7 +60,8 @@ final class KafkaPort {
               clientLoops,
               Sockets.serverChannelType(),
               address,
-              encryption::accepted);
+              encryption::accepted,
+              sasl);
     } catch (UncheckedIOException e) {
       throw new StartupException(String.valueOf(e.getMessage()));
     }

@@ -53,6 +53,8 @@ public record NodeConfig(
           "store",
           "kafka.listen",
           "kafka.advertise",
+          "kafka.sasl",
+          "kafka.sasl.lease.ms",
           "kafka.allow.unauthenticated",
           "peer.listen",
           "peer.advertise",
@@ -117,10 +119,12 @@ public record NodeConfig(
         settings
             .optional("kafka.allow.unauthenticated", either("true", "false", Boolean::valueOf))
             .orElse(false);
-    if (!kafka.listen().getAddress().isLoopbackAddress() && !allowUnauthenticated) {
+    if (!kafka.listen().getAddress().isLoopbackAddress()
+        && security.sasl().isEmpty()
+        && !allowUnauthenticated) {
       throw settings.error(
           "kafka.listen is beyond loopback, and clients are not authenticated;"
-              + " to accept that, set kafka.allow.unauthenticated=true");
+              + " set kafka.sasl, or to accept that, set kafka.allow.unauthenticated=true");
     }
     security.checkExposure(Port.KAFKA, kafka.listen(), settings);
     security.checkExposure(Port.PEER, peer.listen(), settings);

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Standing.Stage;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminListener;
 import dev.baton.server.admin.Gate;
+import dev.baton.server.admin.Users;
 import dev.baton.server.monitor.Meters;
 import dev.baton.server.monitor.Monitor;
 import dev.baton.server.monitor.NodeLog;
@@ -71,7 +72,13 @@ final class RunningNode implements AutoCloseable {
     loop = new ProtocolLoop(fatal);
     clientLoops =
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
-    kafka = new KafkaPort(config.kafka().listen(), security.on(Port.KAFKA), loop, clientLoops);
+    kafka =
+        new KafkaPort(
+            config.kafka().listen(),
+            security.on(Port.KAFKA),
+            config.security().sasl(),
+            loop,
+            clientLoops);
   }
 
   /** Returns once the journal is replayed, and the peer and admin ports are open. */
@@ -165,7 +172,8 @@ final class RunningNode implements AutoCloseable {
             node.lookout(),
             () -> whyNotReady(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);
-    var api = new AdminApi(loop, node.operator(), monitor, () -> whyNotReady(node));
+    var users = new Users(node.broker(), config.security().sasl().isPresent());
+    var api = new AdminApi(loop, node.operator(), monitor, users, () -> whyNotReady(node));
     var gate = new Gate(security::holderOf, api, loop, node.audit());
     var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate);
     awaitBound("admin.listen", config.admin().listen(), admin.bind(config.admin().listen()));

@@ -2,22 +2,28 @@ package dev.baton.server;
 
 import static dev.baton.server.Settings.either;
 
+import dev.baton.kafka.login.SaslSettings;
 import dev.baton.server.security.TlsFiles;
 import dev.baton.server.security.TlsFiles.Port;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
-/** The settings for TLS and operators. */
+/** The settings for TLS, Kafka's logins and operators. */
 public record SecurityConfig(
-    Optional<TlsFiles> tls, Optional<Path> operatorsFile, boolean allowUnencrypted) {
+    Optional<TlsFiles> tls,
+    Optional<SaslSettings> sasl,
+    Optional<Path> operatorsFile,
+    boolean allowUnencrypted) {
 
   static SecurityConfig from(Settings settings) throws StartupException {
     return new SecurityConfig(
         tls(settings),
+        sasl(settings),
         settings.optional("operators.file", settings::path),
         settings
             .optional("allow.unencrypted", either("true", "false", Boolean::valueOf))
@@ -28,6 +34,12 @@ public record SecurityConfig(
   void checkExposure(Port port, InetSocketAddress listen, Settings settings)
       throws StartupException {
     boolean encrypted = tls.isPresent() && tls.get().ports().contains(port);
+    boolean carriesPasswords =
+        port == Port.KAFKA && sasl.filter(SaslSettings::offersPlain).isPresent();
+    if (!encrypted && carriesPasswords && !listen.getAddress().isLoopbackAddress()) {
+      throw settings.error(
+          "kafka.sasl has PLAIN, which beyond loopback needs TLS on the Kafka port");
+    }
     if (!encrypted && !allowUnencrypted && !listen.getAddress().isLoopbackAddress()) {
       throw settings.error(
           port.name().toLowerCase(Locale.ROOT)
@@ -50,6 +62,23 @@ public record SecurityConfig(
             settings
                 .optional("tls.ports", SecurityConfig::ports)
                 .orElse(EnumSet.allOf(Port.class))));
+  }
+
+  /** As with TLS, a lease without mechanisms is a mistake, and never means an open port. */
+  private static Optional<SaslSettings> sasl(Settings settings) throws StartupException {
+    if (!settings.anySetUnder("kafka.sasl")) {
+      return Optional.empty();
+    }
+    long leaseMs =
+        settings
+            .optional("kafka.sasl.lease.ms", Settings.number(3_000, 7 * 86_400_000L))
+            .orElse(SaslSettings.DEFAULT_LEASE_MS);
+    return Optional.of(
+        settings.required(
+            "kafka.sasl",
+            value ->
+                new SaslSettings(
+                    List.of(value.toUpperCase(Locale.ROOT).split("\\s*,\\s*")), leaseMs)));
   }
 
   private static Set<Port> ports(String value) {

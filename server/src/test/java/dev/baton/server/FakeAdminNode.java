@@ -14,6 +14,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminListener;
 import dev.baton.server.admin.Gate;
+import dev.baton.server.admin.Users;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.Sockets;
 import dev.baton.server.security.Caller;
@@ -44,7 +45,9 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   private final EventLoopGroup loop = Sockets.newLoops("fake-node", 1);
 
   FakeAdminNode() {
-    var api = new AdminApi(loop, this, new FakeLookout().monitor(loop), () -> whyNotReady);
+    var api =
+        new AdminApi(
+            loop, this, new FakeLookout().monitor(loop), new Users(null, false), () -> whyNotReady);
     var gate = new Gate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
     var listener = new AdminListener(loop.next(), Encryption.NONE, gate);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT));

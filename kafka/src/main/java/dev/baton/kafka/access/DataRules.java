@@ -8,6 +8,7 @@ import static dev.baton.core.proto.Acl.Resource.TOPIC;
 import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
 import dev.baton.kafka.wire.Api;
+import java.util.ArrayList;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -57,20 +58,23 @@ final class DataRules {
     int epoch = request.sessionEpoch();
     boolean incremental =
         epoch != FetchMetadata.INITIAL_EPOCH && epoch != FetchMetadata.FINAL_EPOCH;
+    var refusals = new ArrayList<FetchableTopicResponse>(0);
     int refused =
         s.strip(
             request.topics(),
             topic -> s.topic(READ, topic.topic(), topic.topicId(), Errors.NOT_LEADER_OR_FOLLOWER),
             FetchResponseData.class,
-            (response, topic, code) -> {
-              if (response.errorCode() == Errors.NONE.code()) {
-                response.responses().add(refusal(topic, code));
-              }
-            });
+            (_, topic, code) -> refusals.add(refusal(topic, code)));
     if (refused > 0 && incremental) {
       s.answer(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
     } else if (refused > 0) {
       s.cut(() -> request.setSessionEpoch(FetchMetadata.FINAL_EPOCH));
+      s.amend(
+          FetchResponseData.class,
+          response -> {
+            refusals.addAll(response.responses());
+            response.setResponses(refusals);
+          });
     }
   }
 

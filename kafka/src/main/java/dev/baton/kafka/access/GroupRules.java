@@ -9,6 +9,7 @@ import static dev.baton.core.proto.Acl.Resource.GROUP;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
 import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
+import java.util.ArrayList;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
@@ -36,6 +37,9 @@ final class GroupRules {
       s.require(mayFind(s, request.keyType(), request.key()));
       return;
     }
+    s.amend(
+        FindCoordinatorResponseData.class,
+        response -> response.setCoordinators(new ArrayList<>(response.coordinators())));
     s.strip(
         request.coordinatorKeys(),
         key -> mayFind(s, request.keyType(), key),

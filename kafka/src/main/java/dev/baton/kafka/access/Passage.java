@@ -3,9 +3,13 @@ package dev.baton.kafka.access;
 import dev.baton.kafka.wire.Exchange;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One request's way through the {@link Gate}: in to its handler, and out with its answer. */
 final class Passage implements Runnable, Exchange.Censor {
+  private static final Logger LOG = LoggerFactory.getLogger(Passage.class);
+
   private final Gate gate;
   private final Rules.Rule rule;
   private final Exchange exchange;
@@ -58,7 +62,14 @@ final class Passage implements Runnable, Exchange.Censor {
     if (screening == null || gate.check(exchange.client()) == null) {
       return false;
     }
-    screening.amend(response);
-    return true;
+    try {
+      screening.amend(response);
+      return true;
+    } catch (RuntimeException e) {
+      // The core may be the caller, and would halt the node over what concerns one client.
+      LOG.error("Closing {}: its answer could not be screened", exchange.client().describe(), e);
+      exchange.client().bar();
+      return false;
+    }
   }
 }

@@ -25,6 +25,10 @@ public final class Credentials {
     return Arrays.stream(ScramMechanism.values()).filter(each -> each.type() == number).findAny();
   }
 
+  public static String mechanismName(Credential credential) {
+    return mechanism(credential.getMechanism()).orElseThrow().mechanismName();
+  }
+
   /** Throws {@link IllegalArgumentException} for a name that could not log in or be logged. */
   public static void checkUserName(String name) {
     if (!name.matches("[ -~]{1,255}") || name.equals("*")) {

@@ -45,6 +45,10 @@ final class BatchChecker {
     this.version = version;
   }
 
+  long decompressedBytes() {
+    return decompressedBytes;
+  }
+
   /** What taking scheduled records out of their batches has added to the request. */
   int splitBytes() {
     return splitter.madeBytes();
@@ -143,6 +147,10 @@ final class BatchChecker {
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
         hasScheduled |= ScheduleSplitter.isScheduled(record);
       }
+    } catch (RuntimeException e) {
+      // The record that failed may have been expanded in full, and so may one in each other batch.
+      decompressedBytes += batch.isCompressed() ? RECORD_BYTES : 0;
+      throw e;
     }
     return new Contents(maxTimestamp, hasScheduled);
   }

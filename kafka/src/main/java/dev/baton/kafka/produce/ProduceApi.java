@@ -15,6 +15,7 @@ import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Gather;
 import dev.baton.kafka.wire.Usage;
@@ -67,6 +68,7 @@ public final class ProduceApi {
       }
     }
     exchange.addBytes(checker.splitBytes());
+    exchange.setExpandedBytes(checker.decompressedBytes());
     return production;
   }
 
@@ -99,7 +101,7 @@ public final class ProduceApi {
   }
 
   /** One request, from its checked batches to its response. */
-  private final class Production implements Runnable {
+  private final class Production implements Api.TopicStep {
     final Exchange exchange;
     final boolean wantsAnswer;
     final ProduceResponseData response = new ProduceResponseData();
@@ -123,6 +125,17 @@ public final class ProduceApi {
       exchange.client().usage().servedAtMs = broker.scheduler().nowMs();
       writes.forEach(this::start);
       gather.allStarted();
+    }
+
+    @Override
+    public void refuseTopics(Api.TopicCheck check) {
+      for (TopicProduceResponse topic : response.responses()) {
+        Errors error = check.of(topic.name(), topic.topicId());
+        if (error != Errors.NONE) {
+          topic.partitionResponses().forEach(answer -> fail(answer, error, null));
+        }
+      }
+      writes.removeIf(write -> write.answer.errorCode() != Errors.NONE.code());
     }
 
     private @Nullable Topic topicOf(Write write) {

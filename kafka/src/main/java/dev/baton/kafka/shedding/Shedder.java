@@ -99,6 +99,7 @@ public final class Shedder implements AutoCloseable {
     leaders.followCatalog();
     boolean cutOff = broker.isCutOff();
     for (Client client : clients.all()) {
+      clients.barIfUnprotected(client);
       if (cutOff || client.quietMs() >= Limits.IDLE_MS) {
         client.closeNow();
       } else if (client.usage().misdirectedAtMs != Usage.NEVER) {

@@ -17,10 +17,6 @@ public final class Clients {
   private final Phase firstPhase;
   private final RefusalLog log = new RefusalLog(Clients.class);
 
-  public Clients(Broker broker) {
-    this(broker, Phase.OPEN);
-  }
-
   public Clients(Broker broker, Phase firstPhase) {
     this.firstPhase = firstPhase;
     this.broker = broker;

@@ -22,13 +22,14 @@ import java.util.function.Supplier;
 /** Puts each request to the core, on the protocol loop. */
 public final class AdminApi {
   /** Asks the core one thing. */
-  private interface Action {
+  interface Action {
     void run(Consumer<Answer> done);
   }
 
   private final Executor protocolLoop;
   private final Operator operator;
   private final Monitor monitor;
+  private final Users users;
   private final Supplier<Optional<String>> whyNotReady;
 
   /** {@code whyNotReady} gives nothing while the node serves clients. It runs on the loop too. */
@@ -36,8 +37,10 @@ public final class AdminApi {
       Executor protocolLoop,
       Operator operator,
       Monitor monitor,
+      Users users,
       Supplier<Optional<String>> whyNotReady) {
     this.monitor = monitor;
+    this.users = users;
     this.protocolLoop = protocolLoop;
     this.operator = operator;
     this.whyNotReady = whyNotReady;
@@ -101,6 +104,9 @@ public final class AdminApi {
       case RESUME_MOVE -> change(operator::resumeMove);
       case CANCEL_MOVE -> change(operator::cancelMove);
       case MOVE_BACK -> change(operator::moveBack);
+      case USERS -> users::list;
+      case SET_USER -> users.set(body);
+      case REMOVE_USER -> users.remove(body);
       case RETIRE -> {
         String cluster = new RequestFields(body, "cluster").name("cluster");
         yield change(done -> operator.retire(cluster, done));

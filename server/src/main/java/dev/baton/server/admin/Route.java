@@ -27,6 +27,9 @@ public enum Route {
   RESUME_MOVE("POST", "/v1/move/resume"),
   CANCEL_MOVE("POST", "/v1/move/cancel"),
   MOVE_BACK("POST", "/v1/move/back"),
+  USERS("GET", "/v1/users"),
+  SET_USER("POST", "/v1/users/set"),
+  REMOVE_USER("POST", "/v1/users/remove"),
   RETIRE("POST", "/v1/retire");
 
   public final String method;

@@ -1,0 +1,87 @@
+package dev.baton.kafka;
+
+import dev.baton.core.api.Broker;
+import dev.baton.kafka.access.Gate;
+import dev.baton.kafka.admin.AclsApi;
+import dev.baton.kafka.admin.UsersApi;
+import dev.baton.kafka.login.SaslApi;
+import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.Clients;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** Completes the table of APIs with those for logins, users and ACLs, and guards all of it. */
+final class AccessServices {
+  private final Broker broker;
+  private final Map<ApiKeys, Api> apis;
+  private Runnable stop = () -> {};
+
+  /** Without SASL no API is wrapped, so requests pay nothing. */
+  AccessServices(
+      Broker broker,
+      Map<ApiKeys, Api> apis,
+      Clients clients,
+      Directory directory,
+      Optional<SaslSettings> sasl,
+      Executor protocolLoop) {
+    this.broker = broker;
+    this.apis = apis;
+    addAdminApis(sasl.isPresent());
+    if (sasl.isPresent()) {
+      protect(new Gate(broker, clients, directory, sasl.get().leaseMs()), sasl.get(), protocolLoop);
+    } else {
+      apis.put(ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, ApiMessage.class, SaslApi::refuse));
+      apis.put(ApiKeys.SASL_AUTHENTICATE, Api.of(0, 2, ApiMessage.class, SaslApi::refuse));
+    }
+  }
+
+  void close() {
+    stop.run();
+  }
+
+  private void protect(Gate gate, SaslSettings settings, Executor protocolLoop) {
+    var logins = new SaslApi(broker, settings, gate, protocolLoop);
+    apis.put(
+        ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, SaslHandshakeRequestData.class, logins::handshake));
+    apis.put(
+        ApiKeys.SASL_AUTHENTICATE,
+        Api.of(0, 2, SaslAuthenticateRequestData.class, logins::authenticate));
+    apis.replaceAll(gate::guard);
+    gate.start();
+    stop =
+        () -> {
+          gate.close();
+          logins.close();
+        };
+  }
+
+  private void addAdminApis(boolean enforced) {
+    var acls = new AclsApi(broker, enforced);
+    var users = new UsersApi(broker, enforced);
+    apis.put(ApiKeys.DESCRIBE_ACLS, Api.of(1, 3, DescribeAclsRequestData.class, acls::describe));
+    apis.put(ApiKeys.CREATE_ACLS, Api.of(1, 3, CreateAclsRequestData.class, acls::create));
+    apis.put(ApiKeys.DELETE_ACLS, Api.of(1, 3, DeleteAclsRequestData.class, acls::delete));
+    apis.put(
+        ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
+        Api.of(0, 0, DescribeUserScramCredentialsRequestData.class, users::describe));
+    apis.put(
+        ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
+        Api.of(0, 0, AlterUserScramCredentialsRequestData.class, users::alter));
+    apis.put(
+        ApiKeys.DESCRIBE_CLIENT_QUOTAS,
+        Api.of(0, 1, DescribeClientQuotasRequestData.class, UsersApi::describeQuotas));
+  }
+}

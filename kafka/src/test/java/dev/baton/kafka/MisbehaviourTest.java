@@ -1,0 +1,109 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.produce;
+import static dev.baton.kafka.Samples.records;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.kafka.wire.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** In each test some clients behave badly, and {@code client} must be served all the same. */
+class MisbehaviourTest extends OnFakeRealm {
+  private final List<RawClient> offenders = new ArrayList<>();
+
+  @AfterEach
+  void disconnect() throws IOException {
+    for (RawClient offender : offenders) {
+      offender.close();
+    }
+  }
+
+  @Test
+  void requestsThatStopHalfWayLoseTheirRoomWhenOthersNeedIt() throws Exception {
+    for (int i = 0; i < Limits.NODE_BYTES_IN_FLIGHT / Limits.REQUEST_BYTES; i++) {
+      offender().sendBytes(ByteBuffer.allocate(6).putInt(Limits.REQUEST_BYTES).array());
+    }
+    Thread.sleep(200);
+
+    // The client gives up sooner than a request's time to arrive would end.
+    assertThat(write(client, 0, batch(1)).baseOffset()).isZero();
+    assertThat(write(client, 0, batch(2 * Limits.SMALL_REQUEST_BYTES)).baseOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void aSlowRequestIsLeftAloneWhileThereIsRoom() throws Exception {
+    var slow = offender();
+    slow.sendBytes(ByteBuffer.allocate(8).putInt(1 << 20).putShort((short) 18).array());
+    Thread.sleep(1_200);
+
+    slow.sendBytes(new byte[(1 << 20) - 4]);
+
+    assertThat(slow.receiveFrame().remaining()).isPositive();
+  }
+
+  @Test
+  void clientsThatDoNotReadAreClosedOnceTheirAnswersFillTheNode() throws Exception {
+    realm.run(() -> realm.create(Samples.TOPIC, 1, Map.of("max.message.bytes", "16777216")));
+    write(client, 0, batch(15 << 20));
+    for (int i = 0; i < 2 * Limits.NODE_UNSENT_BYTES / (15 << 20); i++) {
+      offender().send(fetch(0), BY_NAME);
+      Thread.sleep(10);
+    }
+
+    assertThat(records(client.call(fetch(0), BY_NAME, FetchResponseData.class))).hasSize(1);
+    realm.await(() -> realm.connections(realm.old) <= offenders.size());
+  }
+
+  @Test
+  void aRequestOfTooManyFieldsIsNotParsed() throws IOException {
+    String[] names = new String[Limits.REQUEST_FIELDS];
+    Arrays.fill(names, "");
+    RawClient offender = offender();
+
+    offender.send(metadata(names), 1);
+
+    assertThat(offender.isClosedByBroker()).isTrue();
+    assertThat(write(client, 0, batch(1)).baseOffset()).isZero();
+  }
+
+  @Test
+  void aConnectionRestsAfterRecordsThatExpandHugely() throws Exception {
+    var zeros = new SimpleRecord[Limits.DECOMPRESSED_BYTES / (1 << 20) + 2];
+    Arrays.fill(zeros, new SimpleRecord(new byte[1 << 20]));
+    RawClient offender = offender();
+    offender.send(
+        produce(0, MemoryRecords.withRecords(Compression.zstd().build(), zeros)), BY_NAME);
+    long sentAtMs = realm.nowMs();
+    offender.send(produce(0, batch(1)), BY_NAME);
+
+    assertThat(only(offender.receive(ProduceResponseData.class)).errorCode())
+        .isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+    assertThat(only(offender.receive(ProduceResponseData.class)).errorCode()).isZero();
+    assertThat(realm.nowMs() - sentAtMs)
+        .isGreaterThan(Limits.DECOMPRESSED_BYTES / Limits.EXPANDED_BYTES_PER_REST_MS * 9 / 10);
+  }
+
+  private RawClient offender() throws IOException {
+    offenders.add(new RawClient(realm.old));
+    return offenders.getLast();
+  }
+}

@@ -1,0 +1,138 @@
+package dev.baton.kafka;
+
+import static dev.baton.core.proto.Acl.Operation.READ;
+import static dev.baton.core.proto.Acl.Operation.WRITE;
+import static dev.baton.core.proto.Acl.Resource.TOPIC;
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.partitions;
+import static dev.baton.kafka.Samples.produce;
+import static dev.baton.kafka.Samples.records;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.Status;
+import dev.baton.kafka.login.Credentials;
+import dev.baton.kafka.login.SaslSettings;
+import java.io.IOException;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RevocationTest extends OnSecuredRealm {
+  private static final String ORDERS = Samples.TOPIC;
+
+  @AutoClose RawClient root;
+  @AutoClose RawClient ann;
+
+  @BeforeEach
+  void connect() throws IOException {
+    allow(READ, TOPIC, ORDERS);
+    allow(WRITE, TOPIC, ORDERS);
+    root = logIn("root");
+    ann = logIn("ann");
+  }
+
+  @Test
+  void aWaitingPollGetsNothingThatIsWrittenAfterTheRevocation() throws Exception {
+    ann.send(fetch(0), BY_NAME);
+    realm.await(() -> realm.old.endOffsetLookups > 0);
+
+    revoke(READ, TOPIC, ORDERS);
+    write(root, 0, batch(1));
+
+    assertThat(ann.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void aFetchSessionEndsWithTheRightThatItWasOpenedWith() throws IOException {
+    var opening = fetch(0).setSessionEpoch(0).setMaxWaitMs(0);
+    int session = ann.call(opening, BY_NAME, FetchResponseData.class).sessionId();
+    assertThat(session).isNotZero();
+    write(root, 0, batch(1));
+
+    revoke(READ, TOPIC, ORDERS);
+    ann.send(new FetchRequestData().setSessionId(session).setSessionEpoch(1), BY_NAME);
+
+    assertThat(ann.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void aConnectionOutlivesTheLossOfARightThatItNeverUsed() throws IOException {
+    assertThat(write(ann, 0, batch(1)).errorCode()).isZero();
+
+    revoke(READ, TOPIC, ORDERS);
+
+    assertThat(write(ann, 0, batch(1)).errorCode()).isZero();
+    assertThat(partitions(ann.call(fetch(0), BY_NAME, FetchResponseData.class)))
+        .extracting(FetchResponseData.PartitionData::errorCode)
+        .containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+  }
+
+  @Test
+  void aRemovedUserWritesNothingMore() throws IOException {
+    write(ann, 0, batch(1));
+
+    change(Credentials.removing("ann"));
+    ann.send(produce(0, batch(1)), BY_NAME);
+
+    assertThat(ann.isClosedByBroker()).isTrue();
+    assertThat(records(root.call(fetch(0), BY_NAME, FetchResponseData.class))).hasSize(1);
+  }
+
+  @Test
+  void aNewPasswordOrADemotionClosesConnections() throws IOException {
+    write(root, 0, batch(1));
+    var demotion = AccessChange.newBuilder();
+    demotion.addUsersBuilder().setName("root").setSuperUser(false);
+
+    change(Credentials.setting("ann", "another", false));
+    change(demotion.build());
+
+    assertThat(List.of(ann.isClosedByBroker(), root.isClosedByBroker())).containsOnly(true);
+  }
+
+  @Test
+  void aNodeThatCannotReachTheCatalogServesUntilItsLeaseEnds() throws IOException {
+    realm.run(() -> realm.old.confirmation = done -> done.accept(Replies.of(Status.NO_LEADER)));
+    try (var late = logIn("ann")) {
+      assertThat(write(late, 0, batch(1)).errorCode()).isZero();
+    }
+
+    realm.skipMs(SaslSettings.DEFAULT_LEASE_MS);
+    ann.send(produce(0, batch(1)), BY_NAME);
+
+    assertThat(ann.isClosedByBroker()).isTrue();
+    assertThat(realm.get(() -> realm.old.calls)).isEqualTo(1);
+    try (var tooLate = new RawClient(realm.old)) {
+      tooLate.send(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
+      assertThat(tooLate.isClosedByBroker()).isTrue();
+    }
+    realm.run(() -> realm.old.confirmation = done -> done.accept(Replies.OK));
+    logIn("ann").close();
+  }
+
+  @Test
+  void aConfirmationThatTakesAWholeLeaseRenewsNothing() throws IOException {
+    realm.run(
+        () ->
+            realm.old.confirmation =
+                done -> {
+                  realm.skipMs(SaslSettings.DEFAULT_LEASE_MS);
+                  done.accept(Replies.OK);
+                });
+
+    try (var client = new RawClient(realm.old)) {
+      client.send(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
+      assertThat(client.isClosedByBroker()).isTrue();
+    }
+  }
+}
