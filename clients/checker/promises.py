@@ -1,5 +1,6 @@
 """The seven promises of docs/guarantees.md, each as checks on one client's record."""
 
+import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -32,13 +33,8 @@ def something_happened(record: Record) -> Iterator[str]:
 def acknowledged_is_stored(record: Record) -> Iterator[str]:
     stored = _copies(record)
     for message in record.messages.values():
-        if message.acked and not stored[message.value] and not dropped_by_library(record, message):
+        if message.acked and not stored[message.value] and not _dropped_by_library(record, message):
             yield f"{message.value} was acknowledged, and is not in partition {message.partition}"
-
-
-def dropped_by_library(record: Record, message: Message) -> bool:
-    """After a fault, kafkajs can report success for a message that no broker has answered."""
-    return message.unanswered and not record.is_calm(message.settled)
 
 
 def stored_was_sent(record: Record) -> Iterator[str]:
@@ -91,14 +87,14 @@ def stored_in_sending_order(record: Record) -> Iterator[str]:
                 continue
             if latest is None or rank[value] > rank[latest]:
                 latest = value
-            elif message.acked and _is_owed_exactness(record, message):
+            elif message.acked and _is_owed_order(record, message):
                 yield f"{value} was sent before {latest}, and stored after it"
 
 
 def stored_once(record: Record) -> Iterator[str]:
     for value, copies in _copies(record).items():
         message = record.messages.get(value)
-        if copies > 1 and message and _is_owed_exactness(record, message):
+        if message and copies > _most_copies(record, message):
             yield f"{value} is stored {copies} times"
 
 
@@ -142,7 +138,7 @@ def one_writer(record: Record) -> Iterator[str]:
 
 def every_send_ends(record: Record) -> Iterator[str]:
     for message in record.messages.values():
-        if message.settled == float("inf"):
+        if message.settled == math.inf:
             yield f"{message.value} was neither acknowledged nor refused"
 
 
@@ -204,9 +200,21 @@ def violations(record: Record, *, judge_waits: bool) -> list[Violation]:
     ]
 
 
-def _is_owed_exactness(record: Record, message: Message) -> bool:
-    """Without idempotence, a retry after a fault may repeat a message or fall behind later ones."""
+def _is_owed_order(record: Record, message: Message) -> bool:
+    """Without idempotence, a retry after a fault may fall behind later ones."""
     return record.idempotent or record.is_calm(message.settled)
+
+
+def _dropped_by_library(record: Record, message: Message) -> bool:
+    """After a fault, kafkajs can report success for a message that no broker has answered."""
+    return message.answers == 0 and not record.is_calm(message.settled)
+
+
+def _most_copies(record: Record, message: Message) -> float:
+    """After a fault, kafkajs can also send anew what was answered, under a new sequence number."""
+    if record.is_calm(message.settled):
+        return 1
+    return max(1, message.answers) if record.idempotent else math.inf
 
 
 def _copies(record: Record) -> Counter[str]:

@@ -5,7 +5,7 @@ Each line is an object with an `event` and its time `at`, in epoch milliseconds 
 
     From the driver
     sent       value, partition, intended, due   Values are unique. `due` is 0 if not scheduled
-    acked      value, offset[, unanswered]       `unanswered`: the library made the success up
+    acked      value, offset[, answers]          How many brokers answered it with success, if not 1
     failed     value, text
     assigned   member, partitions                A rebalance has ended
     delivered  member, partition, offset, value
@@ -43,7 +43,7 @@ class Message:
     settled: float = math.inf
     acked: bool = False
     offset: int = -1
-    unanswered: bool = False
+    answers: int = 1
 
 
 @dataclass(frozen=True)
@@ -135,7 +135,7 @@ class Record:
             case "acked":
                 message = self.messages[event["value"]]
                 message.settled, message.acked, message.offset = event["at"], True, event["offset"]
-                message.unanswered = event.get("unanswered", False)
+                message.answers = event.get("answers", 1)
             case "failed":
                 self.messages[event["value"]].settled = event["at"]
                 self.errors.append(Complaint(event["at"], f"send: {event['text']}"))

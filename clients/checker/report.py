@@ -65,8 +65,8 @@ def _verdict(record: Record, found: list[Violation]) -> str:
     edges = []
     if any(record.planned_step(error.at) for error in record.errors):
         edges.append("asynchronous commits")
-    if any(message.unanswered for message in record.messages.values()):
-        edges.append("sends dropped by the library")
+    if any(message.answers != 1 for message in record.messages.values()):
+        edges.append("the library's retries")
     return f"kept, but for {' and '.join(edges)}" if edges else "kept"
 
 

@@ -18,17 +18,18 @@ function emit(event, fields) {
 }
 
 /**
- * The call succeeds or fails as a whole. A partition that its result leaves out has been
- * acknowledged by the library alone.
+ * The call succeeds or fails as a whole. Its result has an entry for each answer that a broker gave
+ * for a partition, which shows when a retry has skipped the partition or sent it anew.
  * @type {(producer: import("kafkajs").Producer, orders: Order[]) => Promise<void>}
  */
 async function send(producer, orders) {
   try {
-    const answers = await producer.send({ topic: name, messages: orders });
-    const next = new Map(answers.map((each) => [each.partition, Number(each.baseOffset)]));
+    const result = await producer.send({ topic: name, messages: orders });
+    const next = new Map(result.map((each) => [each.partition, Number(each.baseOffset)]));
     for (const { partition, value } of orders) {
       const offset = next.get(partition);
-      emit("acked", { value, offset: offset ?? -1, unanswered: offset === undefined });
+      const answers = result.filter((each) => each.partition === partition).length;
+      emit("acked", { value, offset: offset ?? -1, answers });
       if (offset !== undefined && offset >= 0) next.set(partition, offset + 1);
     }
   } catch (error) {

@@ -91,7 +91,7 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("something_happened", [add(event("step", 12_000, name="kill", began=10_000))]),
     ("acknowledged_is_stored", LOSE_C),
     ("acknowledged_is_stored", [*LOSE_C, FAULT]),
-    ("acknowledged_is_stored", [*LOSE_C, change("acked", "c", unanswered=True)]),
+    ("acknowledged_is_stored", [*LOSE_C, change("acked", "c", answers=0)]),
     ("acknowledged_is_stored", [drop("stored", "later"), drop("delivered", "later")]),
     ("stored_was_sent", [add(*journey("stranger", 0, 3, at=450)[2:])]),
     ("stored_was_sent", [change("sent", "c", partition=1)]),
@@ -106,6 +106,7 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
         [swap_the_sending_of_b_and_c, FAULT, change("client", idempotent=True)],
     ),
     ("stored_once", [STORE_C_TWICE]),
+    ("stored_once", [STORE_C_TWICE, change("acked", "c", answers=2)]),
     ("stored_once", [STORE_C_TWICE, FAULT, change("client", idempotent=True)]),
     ("stored_once", [add(*journey("later", 1, 1, at=950)[2:])]),
     ("commits_are_kept", [change("looked", offset=1), FAULT]),
@@ -130,7 +131,13 @@ ALLOWED: dict[str, list[Spoil]] = {
     "a clean record": [],
     "a retry without idempotence after a fault": [STORE_C_TWICE, FAULT],
     "disorder without idempotence after a fault": [swap_the_sending_of_b_and_c, FAULT],
-    "a success made up after a fault": [*LOSE_C, change("acked", "c", unanswered=True), FAULT],
+    "a success made up after a fault": [*LOSE_C, change("acked", "c", answers=0), FAULT],
+    "a message sent anew after a fault": [
+        STORE_C_TWICE,
+        FAULT,
+        change("client", idempotent=True),
+        change("acked", "c", answers=2),
+    ],
     "a look that began before the commit": [change("looked", began=590, offset=-1)],
     "reading again from the commit": [
         REJOIN_AFTERWARDS,
@@ -175,7 +182,7 @@ def test_the_table_shows_what_a_library_dropped() -> None:
     record = record_of("test", spoiled(*ALLOWED["a success made up after a fault"]))
     row = outcomes_table([(record, [])]).splitlines()[-1]
     assert row.startswith("| test | 4 | 0 / 1 |")
-    assert "dropped by the library" in row
+    assert "the library's retries" in row
 
 
 def test_a_half_written_line_is_left_out(tmp_path: Path) -> None:
