@@ -95,6 +95,12 @@ final class OffsetStore {
     shard.broker().call(partition, Request.newBuilder().setReadCommit(read).build(), done);
   }
 
+  /** Frees a deleted group's room. Its commit is void already, so a failure costs only that. */
+  void drop(PartitionId partition, String group, long creation) {
+    var drop = Commit.newBuilder().setGroup(group).setGroupCreation(creation).setDrop(true);
+    shard.broker().call(partition, Requests.write(Entry.newBuilder().setCommit(drop)), _ -> {});
+  }
+
   private void landed(String group, InFlight own, long landed) {
     own.counters().remove(landed);
     if (own.counters().isEmpty()) {

@@ -37,7 +37,12 @@ final class FakePartition {
   private Status store(Commit commit) {
     Token token = commit.getToken();
     Commit stored = commits.getOrDefault(commit.getGroup(), Commit.getDefaultInstance());
-    if (ORDER.compare(token, stored.getToken()) < 0) {
+    if (commit.getDrop()) {
+      if (commit.getGroupCreation() == stored.getGroupCreation()) {
+        commits.remove(commit.getGroup());
+      }
+      return Status.OK;
+    } else if (ORDER.compare(token, stored.getToken()) < 0) {
       return Status.SUPERSEDED;
     } else if (token.getShardEpoch() < fences.getOrDefault(token.getShard(), 0)) {
       return Status.FENCED;

@@ -56,6 +56,9 @@ public final class CommitTable {
   }
 
   Reply commit(Commit commit) {
+    if (commit.getDrop()) {
+      return drop(commit.getGroup(), commit.getGroupCreation());
+    }
     Token token = commit.getToken();
     Commit stored = byGroup.get(commit.getGroup());
     int order = stored == null ? 1 : TOKEN_ORDER.compare(token, stored.getToken());
@@ -75,6 +78,16 @@ public final class CommitTable {
     }
     fenceByShard.put(token.getShard(), token.getShardEpoch());
     put(commit);
+    return Replies.OK;
+  }
+
+  /** Needs no token: the creation id is void, so a late commit under it could only waste room. */
+  private Reply drop(String group, long creation) {
+    Commit stored = byGroup.get(group);
+    if (stored != null && stored.getGroupCreation() == creation) {
+      byGroup.remove(group);
+      bytes -= stored.getSerializedSize();
+    }
     return Replies.OK;
   }
 

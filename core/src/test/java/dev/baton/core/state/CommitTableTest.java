@@ -81,6 +81,17 @@ class CommitTableTest {
     assertThat(requireNonNull(table.of("group")).hasOffset()).isFalse();
   }
 
+  @Test
+  void dropsTheCommitOfADeletedGroupButNotThatOfItsSuccessor() {
+    send(commit(1, 1, 10).setGroupCreation(2));
+    Commit.Builder drop = Commit.newBuilder().setGroup("group").setDrop(true);
+
+    send(drop.setGroupCreation(1));
+    assertThat(table.all()).hasSize(1);
+    send(drop.setGroupCreation(2));
+    assertThat(table.all()).isEmpty();
+  }
+
   private Status send(Commit.Builder commit) {
     return table.commit(commit.build()).getStatus();
   }

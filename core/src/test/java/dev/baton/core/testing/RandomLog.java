@@ -115,6 +115,7 @@ public final class RandomLog {
     return Commit.newBuilder()
         .setGroup("group" + random.nextInt(3))
         .setOffset(random.nextInt(100))
+        .setDrop(random.nextInt(8) == 0)
         .setToken(
             Token.newBuilder().setShardEpoch(random.nextInt(4)).setCounter(random.nextInt(9)));
   }

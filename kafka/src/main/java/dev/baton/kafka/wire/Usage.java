@@ -21,6 +21,10 @@ public final class Usage {
   public boolean producedWithoutHints;
 
   public boolean isJava;
+
+  /** Its Fetch version allows for reading from a replica that does not lead. */
+  public boolean readsFromFollowers = true;
+
   public boolean runsGroups;
   public boolean isClassicMember;
   public final CommitRhythm commits = new CommitRhythm();
