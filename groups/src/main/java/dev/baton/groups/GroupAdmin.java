@@ -5,7 +5,10 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.proto.LedgerEntry;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -102,11 +105,8 @@ final class GroupAdmin {
           var gather = new Gather();
           var outcomes = new HashSet<Status>();
           for (String group : request.groupsNames()) {
-            for (Topic topic : ledger.liveTopics(ledger.of(group))) {
-              for (int index = 0; index < topic.getFirstLegsCount(); index++) {
-                var partition = new PartitionId(topic.getNumber(), index);
-                store.read(partition, group, gather.part(reply -> outcomes.add(reply.getStatus())));
-              }
+            for (PartitionId partition : partitionsOf(ledger.of(group))) {
+              store.read(partition, group, gather.part(reply -> outcomes.add(reply.getStatus())));
             }
           }
           gather.then(() -> log.step(exchange, () -> deleteFenced(exchange, request, outcomes)));
@@ -119,15 +119,41 @@ final class GroupAdmin {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
     }
     var response = new DeleteGroupsResponseData();
+    var deleted = new LinkedHashMap<String, LedgerEntry>();
     for (String group : request.groupsNames()) {
-      response.results().add(deleteIfEmpty(exchange.context(), group));
+      LedgerEntry entry = ledger.of(group);
+      var result = deleteIfEmpty(exchange.context(), group);
+      response.results().add(result);
+      if (result.errorCode() == Errors.NONE.code()) {
+        deleted.put(group, entry);
+      }
+    }
+    if (deleted.isEmpty()) {
+      log.answerProven(exchange, response);
+      return;
     }
     // A committed write is proof enough. Handed back, the deletion would end in "not found".
-    if (response.results().stream().anyMatch(result -> result.errorCode() == Errors.NONE.code())) {
-      log.afterWrites(exchange, () -> exchange.answer(response));
-    } else {
-      log.answerProven(exchange, response);
+    log.afterWrites(
+        exchange,
+        () -> {
+          deleted.forEach(this::dropCommits);
+          exchange.answer(response);
+        });
+  }
+
+  /** Only once the deletion has committed, since until then the group may live on. */
+  private void dropCommits(String group, LedgerEntry entry) {
+    partitionsOf(entry).forEach(partition -> store.drop(partition, group, entry.getCreation()));
+  }
+
+  private List<PartitionId> partitionsOf(LedgerEntry entry) {
+    var partitions = new ArrayList<PartitionId>();
+    for (Topic topic : ledger.liveTopics(entry)) {
+      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+        partitions.add(new PartitionId(topic.getNumber(), index));
+      }
     }
+    return partitions;
   }
 
   private DeleteGroupsResponseData.DeletableGroupResult deleteIfEmpty(

@@ -2,8 +2,14 @@ package dev.baton.groups;
 
 import static dev.baton.groups.Connection.GROUP;
 import static dev.baton.groups.Connection.TOPIC;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Fence;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
 import dev.baton.groups.Connection.Member;
 import java.util.List;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -55,6 +61,27 @@ final class GroupAdminTest extends RealmFixture {
     client.await(client.sendCommit(Connection.commitRequest(Member.NONE, 1, 3)));
     assertThat(client.committed(0)).isEqualTo(-1);
     assertThat(client.committed(1)).isEqualTo(3);
+  }
+
+  @Test
+  void aDeletedGroupLeavesNothingInItsPartitions() {
+    client.commit(Member.NONE, 7);
+    assertThat(isCommitStored()).isTrue();
+
+    assertThat(client.deleteGroup()).isEqualTo(Errors.NONE);
+    realm.clock.advance(1_000);
+
+    assertThat(isCommitStored()).isFalse();
+  }
+
+  private boolean isCommitStored() {
+    var partition =
+        new PartitionId(requireNonNull(realm.one.catalog().topic(TOPIC)).getNumber(), 0);
+    var fence = Fence.newBuilder().setShard(PartitionId.GROUP_SHARDS); // It fences nobody.
+    var read = Request.ReadCommit.newBuilder().setGroup(GROUP).setFence(fence);
+    Reply reply = realm.apply(partition, Request.newBuilder().setReadCommit(read).build());
+    assertThat(reply.getStatus()).isEqualTo(Status.OK);
+    return reply.hasCommit();
   }
 
   @Test
