@@ -19,6 +19,7 @@ public final class Checks {
   public final ProducerIdsNeverRepeat producerIds = new ProducerIdsNeverRepeat();
   public final AnsweredOnce answers = new AnsweredOnce();
   public final AcknowledgedAppears schedule = new AcknowledgedAppears();
+  public final AuditIsKept audit = new AuditIsKept();
   public final RevocationsHold revocations = new RevocationsHold();
   public final RetentionIsKept retention;
 

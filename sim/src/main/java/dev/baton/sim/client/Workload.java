@@ -59,6 +59,12 @@ public final class Workload {
           (via, next) -> topics.changeSomething(via, ok(next)));
     }
     if (dice.chance(0.3)) {
+      var auditor = new Auditor(clients);
+      int auditMs = dice.spread(200, 2_000);
+      loop(auditMs, () -> running && auditor.hasRoom(), (via, next) -> auditor.save(via, ok(next)));
+      loop(auditMs, () -> running, (via, next) -> auditor.list(via, ok(next)));
+    }
+    if (dice.chance(0.3)) {
       var access = new AccessAdmin(clients);
       loop(dice.spread(200, 2_000), () -> running, (via, next) -> access.revoke(via, ok(next)));
       loop(paceMs, () -> running, (via, next) -> access.renewLease(via, ok(next)));

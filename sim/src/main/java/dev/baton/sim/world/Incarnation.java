@@ -1,5 +1,6 @@
 package dev.baton.sim.world;
 
+import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Operator;
 import dev.baton.core.model.PartitionId;
@@ -127,6 +128,10 @@ public final class Incarnation {
 
   public Operator operator() {
     return node.operator();
+  }
+
+  public Audit audit() {
+    return node.audit();
   }
 
   public GroupApi groups() {
