@@ -57,6 +57,25 @@ final class RequestFields {
     throw new IllegalArgumentException(field + " must be true or false");
   }
 
+  /** From one to {@code max} node ids. */
+  List<Integer> ids(String field, int max) {
+    if (fields.get(field) instanceof List<?> items
+        && !items.isEmpty()
+        && items.size() <= max
+        && items.stream().allMatch(Integer.class::isInstance)) {
+      return items.stream().map(Integer.class::cast).distinct().toList();
+    }
+    throw new IllegalArgumentException(field + " must be an array of 1 to " + max + " node ids");
+  }
+
+  /** Empty, if the field is left out. */
+  String text(String field) {
+    if (fields.getOrDefault(field, "") instanceof String text) {
+      return text;
+    }
+    throw new IllegalArgumentException(field + " must be text");
+  }
+
   private static String name(@Nullable Object value, String rule) {
     if (value instanceof String text && !text.isEmpty()) {
       return text;
