@@ -23,6 +23,7 @@ public final class StatusText {
                 realm.degraded(),
                 realm.node(),
                 realm.stage()));
+    text.add("Feature level " + realm.featureLevel());
     if (realm.scheduled() > 0) {
       text.add("%,d scheduled messages are pending".formatted(realm.scheduled()));
     }
@@ -63,16 +64,20 @@ public final class StatusText {
   }
 
   private static String of(ClusterStatus cluster) {
-    Table nodes = new Table("NODE", "ZONE", "STAGE", "LEADS", "SEATS", "KAFKA", "ADMIN", "");
+    Table nodes =
+        new Table(
+            "NODE", "ZONE", "STAGE", "LEADS", "SEATS", "KAFKA", "ADMIN", "BUILD", "LEVELS", "");
     for (NodeStatus node : cluster.nodes()) {
       nodes.add(
           node.id(),
           node.zone(),
-          node.stage(),
+          node.duty().isEmpty() ? node.stage() : node.stage() + ", " + node.duty(),
           node.leads(),
           node.seats(),
           node.kafka(),
           node.admin(),
+          node.build(),
+          "1-" + node.maxFeatureLevel(),
           node.id() == cluster.controller() ? "controller" : "");
     }
     return "Cluster %s (%s%s)\n%s"

@@ -16,6 +16,7 @@ import java.util.List;
 public record RealmStatus(
     int node,
     String stage,
+    int featureLevel,
     List<ClusterStatus> clusters,
     int topics,
     int partitions,
@@ -28,9 +29,21 @@ public record RealmStatus(
   public record ClusterStatus(
       String name, String store, boolean retired, int controller, List<NodeStatus> nodes) {}
 
-  /** {@code stage} is a node's own, or "down". */
+  /**
+   * {@code stage} is a node's own, or "down". {@code duty} is empty for a node in service, and
+   * otherwise draining, drained, leaving or removed.
+   */
   public record NodeStatus(
-      int id, String zone, String kafka, String admin, String stage, int leads, int seats) {}
+      int id,
+      String zone,
+      String kafka,
+      String admin,
+      String stage,
+      int leads,
+      int seats,
+      String duty,
+      String build,
+      int maxFeatureLevel) {}
 
   /** {@code remedy} says what an operator can do, and is empty if Baton needs no help. */
   public record Problem(String partition, String cause, String remedy) {}

@@ -59,6 +59,7 @@ public final class StatusReport {
     return new RealmStatus(
         host.node(),
         stage(host.node()),
+        catalog.content().maintenance().featureLevel(),
         stores.entrySet().stream().map(entry -> cluster(entry.getKey(), entry.getValue())).toList(),
         topics.size(),
         topics.stream().mapToInt(Topic::getFirstLegsCount).sum(),
@@ -179,7 +180,19 @@ public final class StatusReport {
         node.getAdminAddress(),
         stage(id),
         leads.getOrDefault(id, 0),
-        seats.getOrDefault(id, 0));
+        seats.getOrDefault(id, 0),
+        duty(id),
+        node.getBuild(),
+        node.getMaxFeatureLevel());
+  }
+
+  private String duty(int node) {
+    if (host.directory().duties().isLeaving(node)) {
+      return host.directory().duties().of(node).name().toLowerCase(Locale.ROOT);
+    }
+    Standing standing = host.directory().standing(node);
+    boolean empty = standing == null || standing.getDrain() == Standing.Drain.EMPTY;
+    return !host.directory().isDraining(node) ? "" : empty ? "drained" : "draining";
   }
 
   private String stage(int node) {
