@@ -138,7 +138,7 @@ public final class AdminClient {
     call(Route.RETIRE, Bodies.write(new Bodies.Retire(cluster)));
   }
 
-  private Response call(Route route, byte[] body) throws AdminException {
+  Response call(Route route, byte[] body) throws AdminException {
     var search = new NodeSearch(nodes, access.tls(), timeout.toMillis());
     AdminException failure = null;
     int opinions = 0;
@@ -202,7 +202,7 @@ public final class AdminClient {
     }
   }
 
-  private static <T extends Record> T read(Response answer, Class<T> type) throws AdminException {
+  static <T extends Record> T read(Response answer, Class<T> type) throws AdminException {
     try {
       return Bodies.readAnswer(answer.body(), type);
     } catch (IOException _) {

@@ -7,8 +7,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one node in this process.
  *
- * <p>A node has no orderly shutdown. All that it has acknowledged is already on disk, so stopping
- * and crashing are the same, and recovery is the only way to start.
+ * <p>A node that is told to end drains first, but only for its clients' sake. All that it has
+ * acknowledged is already on disk, so for the data stopping and crashing are the same, and recovery
+ * is the only way to start.
  */
 public final class BatonServer {
   private static final Logger LOG = LoggerFactory.getLogger(BatonServer.class);
@@ -28,7 +29,7 @@ public final class BatonServer {
     Thread.ofPlatform().daemon().name("warm-up").start(Coordinators::warmUp);
     try (var node = RunningNode.start(config, BatonServer::halt)) {
       // A JVM takes a while to exit. Closing the sockets first lets peers take over at once.
-      Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
+      Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndStop, "stop"));
       node.serve();
     }
   }

@@ -53,6 +53,9 @@ final class RunningNode implements AutoCloseable {
   private static final long DISK_CHECK_MS = 500;
   private static final long STOP_TIMEOUT_MS = 1_000;
 
+  /** Enough to shed the slowest stock client, and less than Kubernetes waits before it kills. */
+  private static final long DRAIN_TIMEOUT_MS = 25_000;
+
   private final NodeConfig config;
   private final NodeSecurity security;
   private final ProtocolLoop loop;
@@ -115,6 +118,20 @@ final class RunningNode implements AutoCloseable {
     }
   }
 
+  /** Hands over what the node leads and sheds its clients, for a bounded time, and then stops. */
+  void drainAndStop() {
+    Node node = core;
+    if (node != null && kafka.isOpen() && !loop.isShuttingDown()) {
+      LOG.info("Asked to stop, so draining first");
+      var drained = new CompletableFuture<Boolean>();
+      loop.execute(() -> node.maintenance().prepareToStop(() -> drained.complete(true)));
+      if (!drained.completeOnTimeout(false, DRAIN_TIMEOUT_MS, MILLISECONDS).join()) {
+        LOG.warn("Stopping after {} s, with the drain unfinished", DRAIN_TIMEOUT_MS / 1000);
+      }
+    }
+    stop();
+  }
+
   /** Closes every socket and ends the core. Any thread may call it, more than once. */
   void stop() {
     var groups = List.of(clientLoops, loop, adminLoop);
@@ -173,7 +190,9 @@ final class RunningNode implements AutoCloseable {
             () -> whyNotReady(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);
     var users = new Users(node.broker(), config.security().sasl().isPresent());
-    var api = new AdminApi(loop, node.operator(), monitor, users, () -> whyNotReady(node));
+    var api =
+        new AdminApi(
+            loop, node.operator(), node::maintenance, monitor, users, () -> whyNotReady(node));
     var gate = new Gate(security::holderOf, api, loop, node.audit());
     var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate);
     awaitBound("admin.listen", config.admin().listen(), admin.bind(config.admin().listen()));

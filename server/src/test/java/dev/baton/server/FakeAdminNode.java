@@ -1,6 +1,7 @@
 package dev.baton.server;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
@@ -47,7 +48,12 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   FakeAdminNode() {
     var api =
         new AdminApi(
-            loop, this, new FakeLookout().monitor(loop), new Users(null, false), () -> whyNotReady);
+            loop,
+            this,
+            Optional.<Maintenance>empty()::orElseThrow,
+            new FakeLookout().monitor(loop),
+            new Users(null, false),
+            () -> whyNotReady);
     var gate = new Gate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
     var listener = new AdminListener(loop.next(), Encryption.NONE, gate);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT));

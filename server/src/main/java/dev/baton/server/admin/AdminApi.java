@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
@@ -28,6 +29,7 @@ public final class AdminApi {
 
   private final Executor protocolLoop;
   private final Operator operator;
+  private final Supplier<Maintenance> maintenance;
   private final Monitor monitor;
   private final Users users;
   private final Supplier<Optional<String>> whyNotReady;
@@ -36,6 +38,7 @@ public final class AdminApi {
   public AdminApi(
       Executor protocolLoop,
       Operator operator,
+      Supplier<Maintenance> maintenance,
       Monitor monitor,
       Users users,
       Supplier<Optional<String>> whyNotReady) {
@@ -43,6 +46,7 @@ public final class AdminApi {
     this.users = users;
     this.protocolLoop = protocolLoop;
     this.operator = operator;
+    this.maintenance = maintenance;
     this.whyNotReady = whyNotReady;
   }
 
@@ -107,6 +111,17 @@ public final class AdminApi {
       case USERS -> users::list;
       case SET_USER -> users.set(body);
       case REMOVE_USER -> users.remove(body);
+      case DRAIN,
+          UNDRAIN,
+          CHECK_STOP,
+          DECOMMISSION,
+          UPGRADE_STATUS,
+          START_UPGRADE,
+          ADVANCE_UPGRADE,
+          HALT_UPGRADE,
+          CANCEL_UPGRADE,
+          RAISE_LEVEL ->
+          MaintenanceApi.action(maintenance.get(), route, body)::accept;
       case RETIRE -> {
         String cluster = new RequestFields(body, "cluster").name("cluster");
         yield change(done -> operator.retire(cluster, done));

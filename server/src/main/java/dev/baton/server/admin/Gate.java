@@ -61,6 +61,8 @@ public final class Gate {
       pass(route, body, answer);
     } else if (caller.isEmpty() || caller.get().role() != Caller.Role.OPERATOR) {
       answer.complete(Answer.refusal(FORBIDDEN, "this secret only reads; use an operator's"));
+    } else if (!route.isRecorded()) {
+      pass(route, body, answer);
     } else {
       var action =
           OperatorAction.newBuilder()

@@ -30,6 +30,16 @@ public enum Route {
   USERS("GET", "/v1/users"),
   SET_USER("POST", "/v1/users/set"),
   REMOVE_USER("POST", "/v1/users/remove"),
+  DRAIN("POST", "/v1/nodes/drain"),
+  UNDRAIN("POST", "/v1/nodes/undrain"),
+  CHECK_STOP("POST", "/v1/nodes/safe-to-stop"),
+  DECOMMISSION("POST", "/v1/nodes/decommission"),
+  UPGRADE_STATUS("GET", "/v1/upgrade"),
+  START_UPGRADE("POST", "/v1/upgrade/start"),
+  ADVANCE_UPGRADE("POST", "/v1/upgrade/advance"),
+  HALT_UPGRADE("POST", "/v1/upgrade/halt"),
+  CANCEL_UPGRADE("POST", "/v1/upgrade/cancel"),
+  RAISE_LEVEL("POST", "/v1/upgrade/raise-level"),
   RETIRE("POST", "/v1/retire");
 
   public final String method;
@@ -48,7 +58,12 @@ public enum Route {
 
   /** The {@link Gate} lets only operators make a change, and records it. */
   boolean isChange() {
-    return hasBody() && this != PLAN_MOVE && this != INSPECT;
+    return hasBody() && this != PLAN_MOVE && this != INSPECT && this != CHECK_STOP;
+  }
+
+  /** An upgrade's driver asks several times a second, and its start is on record. */
+  boolean isRecorded() {
+    return isChange() && this != ADVANCE_UPGRADE;
   }
 
   boolean hasBody() {

@@ -1,0 +1,65 @@
+package dev.baton.server;
+
+import dev.baton.core.api.Maintenance;
+import dev.baton.core.api.Maintenance.StopCheck;
+import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.api.UpgradeStatus;
+import dev.baton.server.admin.Bodies;
+import dev.baton.server.admin.MaintenanceApi.Advance;
+import dev.baton.server.admin.MaintenanceApi.Halt;
+import dev.baton.server.admin.MaintenanceApi.Level;
+import dev.baton.server.admin.MaintenanceApi.Nodes;
+import dev.baton.server.admin.Route;
+import java.util.List;
+
+/** Asks a realm's nodes what {@link Maintenance} describes. */
+public final class MaintenanceClient {
+  private final AdminClient client;
+
+  public MaintenanceClient(AdminClient client) {
+    this.client = client;
+  }
+
+  public void drain(List<Integer> nodes) throws AdminException {
+    client.call(Route.DRAIN, Bodies.write(new Nodes(nodes)));
+  }
+
+  public void undrain(List<Integer> nodes) throws AdminException {
+    client.call(Route.UNDRAIN, Bodies.write(new Nodes(nodes)));
+  }
+
+  public StopCheck checkStop(List<Integer> nodes) throws AdminException {
+    return AdminClient.read(
+        client.call(Route.CHECK_STOP, Bodies.write(new Nodes(nodes))), StopCheck.class);
+  }
+
+  public void decommission(List<Integer> nodes) throws AdminException {
+    client.call(Route.DECOMMISSION, Bodies.write(new Nodes(nodes)));
+  }
+
+  public void raiseFeatureLevel(int level) throws AdminException {
+    client.call(Route.RAISE_LEVEL, Bodies.write(new Level(level)));
+  }
+
+  public void startUpgrade(UpgradeRequest request) throws AdminException {
+    client.call(Route.START_UPGRADE, Bodies.write(request));
+  }
+
+  public UpgradeStatus advanceUpgrade(String driver, boolean restarting) throws AdminException {
+    return AdminClient.read(
+        client.call(Route.ADVANCE_UPGRADE, Bodies.write(new Advance(driver, restarting))),
+        UpgradeStatus.class);
+  }
+
+  public void haltUpgrade(String driver, String reason) throws AdminException {
+    client.call(Route.HALT_UPGRADE, Bodies.write(new Halt(driver, reason)));
+  }
+
+  public void cancelUpgrade() throws AdminException {
+    client.call(Route.CANCEL_UPGRADE, new byte[0]);
+  }
+
+  public UpgradeStatus upgradeStatus() throws AdminException {
+    return AdminClient.read(client.call(Route.UPGRADE_STATUS, new byte[0]), UpgradeStatus.class);
+  }
+}
