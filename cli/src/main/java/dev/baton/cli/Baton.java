@@ -36,6 +36,12 @@ import picocli.CommandLine.TypeConversionException;
       AuditCommand.class,
       UserCommand.class,
       OperatorCommand.class,
+      UpgradeCommand.class,
+      NodeDutyCommand.Drain.class,
+      NodeDutyCommand.Undrain.class,
+      NodeDutyCommand.SafeToStop.class,
+      NodeDutyCommand.Decommission.class,
+      VersionCommand.class,
       LocalBenchCommand.class
     })
 public final class Baton {

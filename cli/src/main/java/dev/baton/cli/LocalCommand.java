@@ -29,6 +29,9 @@ import picocli.CommandLine.Parameters;
       LocalCommand.Nodes.class,
       LocalCommand.Start.class,
       LocalCommand.Stop.class,
+      LocalMaintenance.Upgrade.class,
+      LocalMaintenance.Add.class,
+      LocalMaintenance.Decommission.class,
       LocalCommand.Down.class,
       LocalSignpostCommand.class
     })
@@ -152,7 +155,7 @@ final class LocalCommand {
     }
   }
 
-  @Command(name = "stop", description = "Stop some nodes. Their data stays.")
+  @Command(name = "stop", description = "Drain some nodes and stop them. Their data stays.")
   static final class Stop extends Step {
     @Parameters(index = "1..*", arity = "1..*", paramLabel = "NODE", description = "Node ids.")
     List<Integer> ids = new ArrayList<>();

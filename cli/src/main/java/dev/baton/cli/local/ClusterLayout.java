@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** Gives a new cluster's nodes their ids, zones and addresses, and writes their folders. */
 final class ClusterLayout {
-  private static final int IDS_PER_CLUSTER = 1000;
+  static final int IDS_PER_CLUSTER = 1000;
   private static final int SEEDS = 3;
 
   private final RealmFolder realm;

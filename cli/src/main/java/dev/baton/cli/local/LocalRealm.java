@@ -10,7 +10,9 @@ import java.util.List;
 
 /** Creates, starts and stops the nodes of a local realm. Closing it leaves them running. */
 public final class LocalRealm implements AutoCloseable {
-  private static final Duration GRACE = Duration.ofSeconds(15);
+  /** Longer than a node takes to drain. */
+  private static final Duration GRACE = Duration.ofSeconds(30);
+
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
 
   private final RealmFolder folder;
@@ -66,7 +68,7 @@ public final class LocalRealm implements AutoCloseable {
       awaitGone(stopped);
       for (LocalNode node : stopped) {
         Files.createDirectories(node.data());
-        node.process().launch(batonCommand());
+        node.process().launch(Builds.pinned(node).orElseGet(LocalRealm::batonCommand));
       }
     }
   }

@@ -1,0 +1,46 @@
+package dev.baton.cli.operate;
+
+import dev.baton.cli.console.Deadline;
+import dev.baton.cli.console.Failure;
+import dev.baton.server.AdminException;
+import dev.baton.server.MaintenanceClient;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The waits for nodes to get rid of their work. A refusal ends either at once. */
+public record NodeDuties(Admin admin, Deadline deadline, Consumer<String> onProgress) {
+  private interface Check {
+    List<String> obstacles(MaintenanceClient realm) throws AdminException;
+  }
+
+  public void awaitSafeToStop(List<Integer> nodes) throws AdminException, InterruptedException {
+    await(realm -> realm.checkStop(nodes).reasons());
+  }
+
+  public void decommission(List<Integer> nodes) throws AdminException, InterruptedException {
+    await(
+        realm -> {
+          realm.decommission(nodes);
+          return List.of();
+        });
+  }
+
+  private void await(Check check) throws AdminException, InterruptedException {
+    while (true) {
+      String obstacle;
+      try {
+        obstacle = String.join("; ", check.obstacles(new MaintenanceClient(admin.client())));
+      } catch (AdminException failure) {
+        if (failure.kind() == AdminException.Kind.REFUSED) {
+          throw failure;
+        }
+        obstacle = Failure.describe(failure);
+      }
+      if (obstacle.isEmpty()) {
+        return;
+      }
+      onProgress.accept("Waiting: " + obstacle);
+      deadline.pauseOrFail(obstacle);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.baton.cli.upgrade;
+
+import dev.baton.cli.console.Deadline;
+import dev.baton.cli.console.Failure;
+import dev.baton.cli.operate.Admin;
+import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.api.UpgradeStatus;
+import dev.baton.server.AdminException;
+import dev.baton.server.MaintenanceClient;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** Runs an upgrade to its end. It keeps nothing that a later run would need. */
+public final class UpgradeDriver {
+  private static final int MAX_REASON_CHARS = 500;
+
+  private final Admin admin;
+  private final MaintenanceClient realm;
+  private final UpgradeRequest request;
+  private final Restarter restarter;
+  private final Map<Integer, Future<?>> restarts = new LinkedHashMap<>();
+
+  public UpgradeDriver(Admin admin, UpgradeRequest request, Restarter restarter) {
+    this.admin = admin;
+    this.realm = new MaintenanceClient(admin.client());
+    this.request = request;
+    this.restarter = restarter;
+  }
+
+  /** Returns once the upgrade has finished, and fails with the reason if it halts. */
+  public UpgradeStatus run(Consumer<String> onProgress)
+      throws AdminException, InterruptedException {
+    admin.insist(_ -> realm.startUpgrade(request));
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        UpgradeStatus end = drive(threads, onProgress);
+        return switch (end.state()) {
+          case "finished" -> end;
+          case "halted" ->
+              throw new Failure(
+                  "the upgrade has halted: " + end.reason() + "; mend that, and run this again");
+          default -> throw new Failure("the upgrade was " + end.state());
+        };
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private UpgradeStatus drive(ExecutorService threads, Consumer<String> onProgress)
+      throws AdminException, InterruptedException {
+    Deadline silence = patience();
+    while (true) {
+      String obstacle = "";
+      try {
+        boolean restarting = !restarts.values().stream().allMatch(Future::isDone);
+        reportFailedRestart();
+        UpgradeStatus status = realm.advanceUpgrade(request.driver(), restarting);
+        if (!status.state().equals("running")) {
+          return status;
+        }
+        onProgress.accept(UpgradeText.progress(status));
+        for (UpgradeStatus.Restart node : status.restart()) {
+          restarts.computeIfAbsent(node.id(), _ -> threads.submit(() -> restart(node)));
+        }
+        silence = patience();
+      } catch (AdminException failure) {
+        if (failure.kind() == AdminException.Kind.REFUSED) {
+          throw failure;
+        }
+        obstacle = Failure.describe(failure);
+        onProgress.accept("Waiting: " + obstacle);
+      }
+      silence.pauseOrFail(obstacle);
+    }
+  }
+
+  private UpgradeStatus.Restart restart(UpgradeStatus.Restart node) throws Exception {
+    restarter.restart(node);
+    return node;
+  }
+
+  private void reportFailedRestart() throws AdminException {
+    for (Map.Entry<Integer, Future<?>> restart : restarts.entrySet()) {
+      if (restart.getValue().state() == Future.State.FAILED) {
+        String cause = Failure.describe(restart.getValue().exceptionNow());
+        realm.haltUpgrade(
+            request.driver(),
+            "the restart of node %d failed: %s".formatted(restart.getKey(), oneLine(cause)));
+      }
+    }
+  }
+
+  private Deadline patience() {
+    return Deadline.after(Duration.ofMillis(request.stepTimeoutMs()));
+  }
+
+  private static String oneLine(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_REASON_CHARS)).replaceAll("\\p{Cc}", " ");
+  }
+}
