@@ -1,6 +1,7 @@
 package dev.baton.sim;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.RealmStatus;
@@ -12,6 +13,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.sim.client.Clients;
 import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.MoveAdmin;
+import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Incarnation;
@@ -41,6 +43,7 @@ final class Recovery {
     realm.demandAllServing(Scenario.STEP_LIMIT_MS);
     scenario.drain(producers);
     demand("every request is answered", () -> firstOf(scenario.checks().answers.owed()));
+    demandThatMaintenanceEnds();
     scenario.insist("list topics", new TopicAdmin(clients)::list, Replies::isOk);
     clients.partitions().forEach(partition -> scenario.write(partition, 1));
     demandThatTheMoveEnds();
@@ -54,6 +57,42 @@ final class Recovery {
         scenario.insist("commit", committer::commit, Committer.Result::isOk);
       }
     }
+  }
+
+  /** Nodes that are leaving must get to the end of it, and those that are drained come back. */
+  private void demandThatMaintenanceEnds() {
+    var admin = new NodeAdmin(clients);
+    scenario.<Reply>insist(
+        "cancel the upgrade",
+        (via, next) -> admin.order(via, "cancel upgrade", Maintenance::cancelUpgrade, next),
+        Replies::isOk);
+    demand(
+        "every node is in service or removed",
+        () -> {
+          Incarnation server = scenario.anyServer();
+          for (RealmStatus.ClusterStatus cluster : server.operator().status().clusters()) {
+            for (RealmStatus.NodeStatus node : cluster.nodes()) {
+              if (!cluster.retired() && !node.duty().isEmpty()) {
+                return node + " after " + endDuty(admin, server, node);
+              }
+            }
+          }
+          return null;
+        });
+  }
+
+  private Optional<Reply> endDuty(
+      NodeAdmin admin, Incarnation server, RealmStatus.NodeStatus node) {
+    NodeAdmin.Command undrain = (core, done) -> core.undrain(List.of(node.id()), done);
+    return scenario.<Reply>ask(
+        server,
+        (via, next) -> {
+          if (node.duty().startsWith("drain")) {
+            admin.order(via, "undrain", undrain, next);
+          } else {
+            admin.decommission(via, node.id(), next);
+          }
+        });
   }
 
   void demandThatTheMoveEnds() {

@@ -27,6 +27,7 @@ public final class Workload {
   private final Timeline timeline;
   private final Dice dice;
   private final Errands errands;
+  private final NodeAdmin nodes;
   private final int paceMs;
   private final double scheduledShare;
   private final Set<PartitionId> crowded = new HashSet<>();
@@ -39,6 +40,7 @@ public final class Workload {
     timeline = clients.realm().timeline();
     dice = clients.dice();
     errands = new Errands(clients);
+    nodes = new NodeAdmin(clients);
     paceMs = dice.spread(40, 600);
     scheduledShare = dice.chance(0.4) ? 0 : dice.spread(5, 60) / 100.0;
   }
@@ -49,7 +51,7 @@ public final class Workload {
     every(DISCOVERY_MS, () -> running, () -> clients.partitions().forEach(this::crowd));
   }
 
-  /** Adds operators, who move the realm about and change its topics. */
+  /** Adds operators, who move the realm about and change its topics and nodes. */
   public void meddle(boolean mayRetire) {
     if (dice.chance(0.5)) {
       var topics = new TopicAdmin(clients);
@@ -69,6 +71,13 @@ public final class Workload {
       loop(dice.spread(200, 2_000), () -> running, (via, next) -> access.revoke(via, ok(next)));
       loop(paceMs, () -> running, (via, next) -> access.renewLease(via, ok(next)));
     }
+    if (dice.chance(0.35)) {
+      loop(dice.spread(100, 2_000), () -> running, (via, next) -> nodes.doSomething(via, ok(next)));
+    }
+    if (dice.chance(0.2)) {
+      String cluster = dice.nextBoolean() ? Layout.OLD : Layout.NEW;
+      loop(50, () -> running, (via, next) -> nodes.driveUpgrade(via, cluster, ok(next)));
+    }
     if (dice.chance(0.85)) {
       var moves = new MoveAdmin(clients);
       int gapMs = dice.spread(200, 6_000);
@@ -80,6 +89,7 @@ public final class Workload {
   /** No new work starts. Producers carry on until their batches are acknowledged. */
   public void stop() {
     running = false;
+    nodes.finish();
   }
 
   public List<Producer> producers() {

@@ -2,6 +2,7 @@ package dev.baton.sim.world;
 
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Operator;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.node.Node;
@@ -134,6 +135,10 @@ public final class Incarnation {
     return node.audit();
   }
 
+  public Maintenance maintenance() {
+    return node.maintenance();
+  }
+
   public GroupApi groups() {
     if (groups == null) {
       groups = new GroupApi(broker());
@@ -215,13 +220,23 @@ public final class Incarnation {
     public void stageChanged(Stage next) {
       trace.note(id(), null, () -> "is " + next);
       stage = next;
-      if (next == Stage.RETIRED) {
+      if (next == Stage.RETIRED && broker().node(id()) == null) {
         realm.retired(machine.cluster());
+      } else if (next == Stage.RETIRED) {
+        realm.removed(id());
       }
     }
 
     @Override
     public void refused(String reason) {
+      if (reason.contains("was decommissioned")) {
+        realm.removed(id());
+        return;
+      }
+      if (!machine.info().getBuild().isEmpty() && reason.contains("feature level")) {
+        realm.timeline().afterMicros(0, () -> machine.giveUp(reason));
+        return;
+      }
       if (!realm.wasAskedToRetire(machine.cluster()) || !reason.contains("is retired")) {
         throw new Violation("NoRefusalToServe", machine + " gave up: " + reason);
       }

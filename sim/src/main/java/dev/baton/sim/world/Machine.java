@@ -17,11 +17,12 @@ public final class Machine {
 
   private final Realm realm;
   private final Dice dice;
-  private final NodeInfo info;
   private final List<String> seeds;
   private final List<String> link;
   private final Drive drive;
   private final Set<Integer> incarnations = new HashSet<>();
+  private NodeInfo info;
+  private String lastRefusal = "";
   private @Nullable Incarnation process;
   private long clockSkewMs;
   private boolean destroyed;
@@ -81,6 +82,16 @@ public final class Machine {
       throw new Violation("NoException", this + " threw " + e + " in recovery", e);
     }
     process.start();
+  }
+
+  /** The next process claims to be of this build. Its code is the same. */
+  public void install(String build, int maxFeatureLevel) {
+    info = info.toBuilder().setBuild(build).setMaxFeatureLevel(maxFeatureLevel).build();
+  }
+
+  /** Why an installed build last refused to run, if it has. */
+  public String lastRefusal() {
+    return lastRefusal;
   }
 
   /** SIGKILL. Peers see their connections close, and unsynced writes stay, still at risk. */
@@ -179,6 +190,11 @@ public final class Machine {
     } else {
       kill();
     }
+  }
+
+  void giveUp(String reason) {
+    lastRefusal = reason;
+    kill();
   }
 
   void destroy() {

@@ -3,6 +3,7 @@ package dev.baton.sim.world;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
@@ -132,6 +133,20 @@ public final class Realm {
     return retired.contains(cluster);
   }
 
+  /** Some node has said that this one may be switched off for good, so it is, disk and all. */
+  public void removed(int node) {
+    timeline.afterMicros(
+        0,
+        () -> {
+          Machine machine = byAddress.remove(address(node));
+          if (machine != null) {
+            trace.headline("destroy the decommissioned " + machine);
+            trace.count("run: node decommissioned");
+            machine.destroy();
+          }
+        });
+  }
+
   /**
    * Runs until nothing is in the way of a goal, and fails if that takes too long.
    *
@@ -189,6 +204,7 @@ public final class Realm {
               .setId(id)
               .setCluster(name)
               .setStore(store)
+              .setMaxFeatureLevel(FeatureLevel.LATEST)
               .setZone("zone" + id % layout.zones())
               .setHost("n" + id)
               .setPeerAddress(address(id))

@@ -1,0 +1,151 @@
+package dev.baton.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that are drained, stopped or decommissioned. */
+class DrainStoriesTest extends MaintenanceStories {
+  @Test
+  void aDrainedNodeLeadsNothingAndRestartsWithNoElectionOrCopy() {
+    start(5, 0, 10);
+    scenario.write(partition, 20);
+    scenario.runFor(20_000);
+    Machine first = realm.machines().getFirst();
+    long seats = seatsOf(first);
+    long elections = count(Event.ELECTED);
+    long snapshots = count(Event.SNAPSHOT_INSTALLED);
+    assertThat(reasonsNotToStop(first)).singleElement().asString().contains("is not drained");
+
+    drain(first);
+    awaitSafeToStop(first);
+    assertThat(leadsOf(first)).isZero();
+    assertThat(leader().process().broker().brokers())
+        .map(NodeInfo::getId)
+        .doesNotContain(first.id());
+    first.kill();
+    scenario.runFor(30_000);
+    assertThat(seatsOf(first)).isEqualTo(seats);
+    assertThat(count(Event.SNAPSHOT_INSTALLED)).isEqualTo(snapshots);
+    first.start();
+    scenario.runFor(20_000);
+
+    assertThat(leadsOf(first)).as("a drain outlasts a restart").isZero();
+    assertThat(count(Event.ELECTED)).isEqualTo(elections);
+    assertThat(count(Event.MEMBER_REPLACED)).isZero();
+    scenario.recover();
+  }
+
+  @Test
+  void loadReturnsGradually() {
+    start(3, 0, 200);
+    scenario.runFor(16_000);
+    Machine node = leader();
+    drain(node);
+    awaitSafeToStop(node);
+
+    order((core, done) -> core.undrain(ids(node), done));
+    scenario.runFor(1_000);
+    assertThat(leadsOf(node)).isBetween(1L, 20L);
+    scenario.runFor(10_000);
+    assertThat(leadsOf(node)).isGreaterThan(65);
+  }
+
+  @Test
+  void aDrainedNodeThatStaysAwayIsReplacedInTheEnd() {
+    start(6, 0);
+    Machine away = leader();
+    drain(away);
+    awaitSafeToStop(away);
+
+    away.kill();
+    scenario.runFor(305_000);
+
+    assertThat(members()).hasSize(3).doesNotContain(away);
+  }
+
+  @Test
+  void twoMembersAreNeverBothSafeToStop() {
+    start(3, 0);
+    Machine one = follower(0);
+    Machine other = follower(1);
+    drain(one);
+    awaitSafeToStop(one);
+
+    drain(other);
+    scenario.runFor(5_000);
+    assertThat(reasonsNotToStop(other))
+        .singleElement()
+        .asString()
+        .contains("no quorum", "node " + one.id() + " is drained too");
+
+    one.kill();
+    assertThat(reasonsNotToStop(other).getFirst()).contains("node " + one.id() + " is down");
+  }
+
+  @Test
+  void aSignalDrainsOneNodeButDoesNotHoldUpAWholeCluster() {
+    start(3, 0, 20);
+    List<Machine> ready = new ArrayList<>();
+    Machine node = leader();
+    terminate(node, ready);
+    scenario.runUntil("it may stop", () -> !ready.isEmpty());
+    assertThat(leadsOf(node)).isZero();
+    node.kill();
+    scenario.recover();
+
+    ready.clear();
+    realm.machines().forEach(machine -> terminate(machine, ready));
+    scenario.runFor(200);
+    assertThat(ready).hasSize(3);
+  }
+
+  @Test
+  void aDecommissionedNodeIsNeededByNothing() {
+    start(5, 0, 6);
+    scenario.write(partition, 20);
+    Machine leaving = leader();
+
+    assertThat(order((core, done) -> core.decommission(ids(leaving), done)).getStatus())
+        .isEqualTo(Status.OK);
+    scenario.runFor(1_000);
+
+    assertThat(realm.machines()).doesNotContain(leaving);
+    assertThat(partitions())
+        .allSatisfy(each -> assertThat(each.members()).hasSize(3).doesNotContain(leaving.id()));
+    assertThat(order((core, done) -> core.undrain(ids(leaving), done)).getReason())
+        .contains("was decommissioned");
+    realm.machines().forEach(Machine::powerOff);
+    scenario.recover();
+    assertThat(scenario.readAll(partition)).hasSizeGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  void aDeadNodeCanBeDecommissionedButNotOneThatIsNeeded() {
+    start(4, 0, 4);
+    scenario.write(partition, 5);
+    Machine dead = leader();
+    dead.wipe();
+
+    assertThat(order((core, done) -> core.decommission(ids(dead), done)).getStatus())
+        .isEqualTo(Status.OK);
+    assertThat(order((core, done) -> core.decommission(ids(leader()), done)).getReason())
+        .contains("would have 2 nodes left");
+
+    dead.start();
+    scenario.runUntil("it refuses to serve", () -> !realm.machines().contains(dead));
+    scenario.recover();
+  }
+
+  private static void terminate(Machine machine, List<Machine> ready) {
+    Incarnation process = machine.process();
+    process.run(() -> process.maintenance().prepareToStop(() -> ready.add(machine)));
+  }
+}

@@ -1,0 +1,216 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Maintenance;
+import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.UpgradeStatus;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.client.MoveAdmin;
+import dev.baton.sim.client.NodeAdmin;
+import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rolling upgrades, and the feature level. */
+class UpgradeStoriesTest extends MaintenanceStories {
+  private static final int NEXT_LEVEL = FeatureLevel.LATEST + 1;
+
+  private final List<List<Integer>> waves = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"false, 6", "true, 3"})
+  void everyNodeRestartsOnceWithNoElectionAndNoRepair(boolean byZone, int expectedWaves) {
+    start(6, 0, 12);
+    scenario.write(partition, 10);
+    long elections = count(Event.ELECTED);
+
+    order((core, done) -> core.startUpgrade(request("a", OLD, "v2", byZone), done));
+    UpgradeStatus end = drive("a", this::installV2, this::hasEnded);
+
+    assertThat(end.state()).as(end.reason()).isEqualTo("finished");
+    assertThat(waves).hasSize(expectedWaves);
+    assertThat(waves.stream().flatMap(List::stream)).hasSize(6).doesNotHaveDuplicates();
+    assertThat(count(Event.ELECTED)).isEqualTo(elections);
+    assertThat(count(Event.MEMBER_REPLACED)).isZero();
+    assertThat(realm.machines()).allSatisfy(each -> assertThat(leadsOf(each)).isPositive());
+    scenario.recover();
+  }
+
+  @Test
+  void itHaltsWhenAnotherNodeDiesAndResumesWhereItWas() {
+    start(3, 0);
+    begin("a", OLD, "v2");
+    drive("a", this::installV2, it -> it.done().size() == 1 && it.step().equals("draining"));
+    Machine victim = realm.machines().getLast();
+    victim.kill();
+
+    UpgradeStatus halted = drive("a", this::installV2, this::hasEnded);
+    assertThat(halted.reason()).isEqualTo("node " + victim.id() + " is down");
+    assertThat(waves).hasSize(1);
+
+    victim.start();
+    scenario.runFor(1_000);
+    begin("b", OLD, "v2");
+    assertThat(drive("b", this::installV2, this::hasEnded).state()).isEqualTo("finished");
+    assertThat(waves).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aWrongBuildHaltsIt() {
+    start(3, 0);
+    begin("a", OLD, "v3");
+
+    assertThat(drive("a", this::installV2, this::hasEnded).reason())
+        .contains("with build v2, not v3");
+  }
+
+  @Test
+  void aBuildThatDoesNotStartCanBeTakenBack() {
+    start(3, 0);
+    begin("a", OLD, "v2");
+    drive("a", this::installV2, this::hasEnded);
+    waves.clear();
+    begin("b", OLD, "broken");
+
+    assertThat(drive("b", Machine::kill, this::hasEnded).reason())
+        .contains("have yet to come back");
+    waves.clear();
+    begin("c", OLD, "v2");
+
+    assertThat(drive("c", this::installV2, this::hasEnded).state()).isEqualTo("finished");
+    assertThat(waves).containsExactly(ids(realm.machines().getFirst()));
+  }
+
+  @Test
+  void aSecondDriverWaitsUntilTheFirstIsSilentAndThenShutsItOut() {
+    start(3, 3);
+    begin("a", OLD, "");
+    var admin = new NodeAdmin(scenario.clients());
+    NodeAdmin.Command second =
+        (core, done) -> core.startUpgrade(request("b", OLD, "", false), done);
+
+    assertThat(
+            scenario.<Reply>ask(
+                leader().process(), (via, next) -> admin.order(via, "start", second, next)))
+        .hasValueSatisfying(reply -> assertThat(reply.getReason()).contains("another command"));
+    assertThat(begin("c", NEW, "").getReason()).contains("upgrade of cluster old is under way");
+    assertThat(order((core, done) -> core.drain(ids(leader()), done)).getStatus())
+        .isEqualTo(Status.REFUSED);
+
+    assertThat(order(second).getStatus()).isEqualTo(Status.OK);
+    assertThat(order((core, done) -> core.advanceUpgrade("a", false, _ -> {}, done)).getReason())
+        .contains("taken the upgrade over");
+  }
+
+  @Test
+  void anUpgradeAndARunningMoveShutEachOtherOut() {
+    start(3, 3, 200);
+    scenario.startMove(OLD, NEW);
+    assertThat(begin("a", OLD, "").getReason()).contains("a move is under way");
+
+    scenario.order("pause", Operator::pauseMove);
+    assertThat(begin("a", OLD, "").getStatus()).isEqualTo(Status.OK);
+    var moves = new MoveAdmin(scenario.clients());
+    assertThat(
+            scenario.<Reply>ask(
+                leader().process(),
+                (via, next) -> moves.order(via, "resume", Operator::resumeMove, next)))
+        .hasValueSatisfying(reply -> assertThat(reply.getReason()).contains("an upgrade"));
+
+    drive("a", this::installV2, it -> it.step().equals("draining"));
+    order(Maintenance::cancelUpgrade);
+    scenario.order("resume", Operator::resumeMove);
+    scenario.recover();
+  }
+
+  @Test
+  void theLevelRisesOnlyWhenBothClustersSupportItAndThenOldBuildsStayOut() {
+    start(3, 3);
+    NodeAdmin.Command raise = (core, done) -> core.raiseFeatureLevel(NEXT_LEVEL, done);
+    begin("a", NEW, "v2");
+    drive("a", this::installV2, this::hasEnded);
+    assertThat(order(raise).getReason()).contains(realm.cluster(OLD).getFirst().id() + ", ");
+    waves.clear();
+    begin("b", OLD, "v2");
+    drive("b", this::installV2, this::hasEnded);
+
+    assertThat(order(raise).getStatus()).isEqualTo(Status.OK);
+    scenario.write(partition, 3);
+    Machine ownDisk = realm.cluster(OLD).getLast();
+    Machine blankDisk = realm.cluster(NEW).getLast();
+    blankDisk.wipe();
+    for (Machine machine : List.of(ownDisk, blankDisk)) {
+      restartWith(machine, "v1", FeatureLevel.LATEST);
+      scenario.runUntil("it gives up", () -> machine.process() == null);
+      assertThat(machine.lastRefusal()).contains("the realm is at feature level " + NEXT_LEVEL);
+      installV2(machine);
+    }
+    scenario.recover();
+  }
+
+  private Reply begin(String driver, String cluster, String build) {
+    return order((core, done) -> core.startUpgrade(request(driver, cluster, build, false), done));
+  }
+
+  private static UpgradeRequest request(
+      String driver, String cluster, String build, boolean byZone) {
+    return new UpgradeRequest(driver, cluster, build, byZone, 30_000);
+  }
+
+  /** Does what the command does, until the status will do. */
+  private UpgradeStatus drive(
+      String driver, Consumer<Machine> restart, Predicate<UpgradeStatus> willDo) {
+    var seen = new ArrayList<UpgradeStatus>();
+    for (int turn = 0; turn < 1_000; turn++) {
+      Reply reply =
+          order(
+              (core, done) ->
+                  core.advanceUpgrade(
+                      driver,
+                      false,
+                      status -> {
+                        seen.add(status);
+                        done.accept(Replies.OK);
+                      },
+                      done));
+      assertThat(reply).isEqualTo(Replies.OK);
+      UpgradeStatus status = seen.getLast();
+      if (willDo.test(status)) {
+        return status;
+      }
+      if (!status.restart().isEmpty() && !waves.contains(status.wave())) {
+        waves.add(status.wave());
+        status.restart().forEach(node -> restart.accept(realm.machine(node.id())));
+      }
+      scenario.runFor(200);
+    }
+    throw new AssertionError("the upgrade is stuck: " + seen.getLast());
+  }
+
+  private boolean hasEnded(UpgradeStatus status) {
+    return !status.state().equals("running");
+  }
+
+  private void installV2(Machine machine) {
+    restartWith(machine, "v2", NEXT_LEVEL);
+  }
+
+  private static void restartWith(Machine machine, String build, int level) {
+    machine.kill();
+    machine.install(build, level);
+    machine.start();
+  }
+}
