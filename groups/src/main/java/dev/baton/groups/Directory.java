@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -23,7 +24,15 @@ final class Directory {
   /** How long shedding waits for a moment at which a client has nothing else in flight. */
   static final long SHED_PATIENCE_MS = 10_000;
 
+  /** Longer than a client takes to ask every broker. */
+  static final long KEEP_LISTING_MS = 2_000;
+
   private static final short BATCHED_FIND_VERSION = 4;
+
+  private static final List<PartitionId> SHARDS =
+      IntStream.range(0, PartitionId.GROUP_SHARDS)
+          .mapToObj(index -> new PartitionId(PartitionId.GROUPS_TOPIC, index))
+          .toList();
 
   /** Since when this node has wanted to shed the clients of a shard's term. */
   private record Shedding(int epoch, long sinceMs) {}
@@ -31,8 +40,13 @@ final class Directory {
   private final Broker broker;
   private final Map<PartitionId, Shedding> shedding = new HashMap<>();
 
+  /** For each shard that this node leads or has led, when it stops listing its groups. */
+  private final Map<PartitionId, Long> listUntilMs = new HashMap<>();
+
   Directory(Broker broker) {
     this.broker = broker;
+    SHARDS.forEach(this::noteLeader);
+    broker.watchRoutes(this::noteLeader);
   }
 
   FindCoordinatorResponseData find(FindCoordinatorRequestData request, short version) {
@@ -81,16 +95,17 @@ final class Directory {
 
   /**
    * The shards whose groups this node lists. Clients ask every broker, so the first broker also
-   * answers for the shards whose leader they will not ask.
+   * answers for the shards whose leader they will not ask. A leader that has just handed over
+   * answers too, as the client may have asked its successor a moment too early.
    */
   List<PartitionId> shardsToList() {
     int self = broker.self().getId();
     int first = broker.brokers().stream().mapToInt(NodeInfo::getId).min().orElse(self);
     var shards = new ArrayList<PartitionId>();
-    for (int index = 0; index < PartitionId.GROUP_SHARDS; index++) {
-      var shard = new PartitionId(PartitionId.GROUPS_TOPIC, index);
+    for (PartitionId shard : SHARDS) {
       NodeInfo leader = servingLeader(shard);
-      if ((leader == null ? first : leader.getId()) == self) {
+      if ((leader == null ? first : leader.getId()) == self
+          || broker.scheduler().nowMs() < listUntilMs.getOrDefault(shard, Long.MIN_VALUE)) {
         shards.add(shard);
       }
     }
@@ -127,6 +142,16 @@ final class Directory {
   boolean hasLeftForGood(PartitionId shard) {
     NodeInfo leader = broker.isVacating() ? servingLeader(shard) : null;
     return leader != null && !leader.getCluster().equals(broker.self().getCluster());
+  }
+
+  private void noteLeader(PartitionId partition) {
+    Route route = partition.topic() == PartitionId.GROUPS_TOPIC ? broker.route(partition) : null;
+    if (route != null && route.getLeader() == broker.self().getId()) {
+      listUntilMs.put(partition, Long.MAX_VALUE);
+    } else if (route != null) {
+      long untilMs = broker.scheduler().nowMs() + KEEP_LISTING_MS;
+      listUntilMs.computeIfPresent(partition, (_, earlier) -> Math.min(earlier, untilMs));
+    }
   }
 
   private @Nullable NodeInfo servingLeader(PartitionId shard) {

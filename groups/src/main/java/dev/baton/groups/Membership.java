@@ -27,6 +27,7 @@ import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.SyncGroupRequest;
 
 /** Joining, staying in and leaving a group, by the classic protocol and by KIP-848. */
 final class Membership {
@@ -70,7 +71,11 @@ final class Membership {
         response.thenApply(data -> new JoinGroupResponse(data, exchange.version()).data()));
   }
 
-  void sync(Exchange exchange, SyncGroupRequestData request) {
+  void sync(Exchange exchange, SyncGroupRequest sync) {
+    if (!sync.areMandatoryProtocolTypeAndNamePresent()) {
+      throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
+    }
+    SyncGroupRequestData request = sync.data();
     requireGroup(request.groupId());
     var response = new CompletableFuture<SyncGroupResponseData>();
     kafka.write(groups -> groups.classicGroupSync(exchange.context(), request, response));

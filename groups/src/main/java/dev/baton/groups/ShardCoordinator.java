@@ -26,6 +26,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /** One term of a shard's coordinator: it puts the parts together, and gives each its requests. */
@@ -84,7 +85,7 @@ final class ShardCoordinator implements GroupShard.Coordinator {
       case HeartbeatRequestData beat -> membership.heartbeat(exchange, beat);
       case ConsumerGroupHeartbeatRequestData beat -> membership.heartbeat(exchange, beat);
       case JoinGroupRequestData join -> membership.join(exchange, join);
-      case SyncGroupRequestData sync -> membership.sync(exchange, sync);
+      case SyncGroupRequestData _ -> membership.sync(exchange, (SyncGroupRequest) request);
       case LeaveGroupRequestData _ -> membership.leave(exchange, (LeaveGroupRequest) request);
       case OffsetFetchRequestData _ -> reader.fetch(exchange, (OffsetFetchRequest) request);
       case OffsetDeleteRequestData delete -> writer.delete(exchange, delete);

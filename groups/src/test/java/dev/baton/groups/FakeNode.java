@@ -37,6 +37,9 @@ final class FakeNode implements Broker {
   /** Whether a coordinator's next reply is lost, which this node finds out 100 ms later. */
   boolean losesNextReply;
 
+  /** Routes change silently, unless a test calls this. */
+  Consumer<PartitionId> routeListener;
+
   boolean vacating;
   int dataCalls;
 
@@ -111,6 +114,9 @@ final class FakeNode implements Broker {
 
   @Override
   public Route route(PartitionId shard) {
+    if (api == null) {
+      return null;
+    }
     FakeShard.Term term = term(shard);
     return Route.newBuilder()
         .setLeader(term.broker().self.getId())
@@ -231,7 +237,8 @@ final class FakeNode implements Broker {
 
   @Override
   public Watch watchRoutes(Consumer<PartitionId> listener) {
-    throw unused();
+    routeListener = listener;
+    return () -> {};
   }
 
   @Override

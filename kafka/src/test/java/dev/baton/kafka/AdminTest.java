@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.protocol.Errors;
@@ -57,6 +59,22 @@ class AdminTest extends OnFakeRealm {
     assertThat(admin.describeCluster().nodes().get()).hasSize(2);
 
     admin.deleteTopics(List.of("a")).all().get();
+    assertThat(admin.listTopics().names().get()).containsExactly(TOPIC);
+  }
+
+  @Test
+  void hasTheClientTryAgainWhileTheCatalogHasNoLeader() throws Exception {
+    realm.old.leaderlessCreations = 2;
+    create(new NewTopic("a", 1, (short) 1));
+    assertThat(realm.old.leaderlessCreations).isZero();
+    assertThat(admin.listTopics().names().get()).contains("a");
+  }
+
+  @Test
+  void refusesTooManyPartitionsInOneRequestBeforePlacingAny() throws Exception {
+    var topics = IntStream.range(0, 11).mapToObj(i -> new NewTopic("t" + i, 10_000, (short) 3));
+    assertThatThrownBy(() -> admin.createTopics(topics.toList()).all().get())
+        .hasCauseInstanceOf(PolicyViolationException.class);
     assertThat(admin.listTopics().names().get()).containsExactly(TOPIC);
   }
 

@@ -32,6 +32,10 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean cutOff;
   boolean hasReplicas = true;
   int dependentClients = -1;
+
+  /** How many creations will find the catalog without a leader. */
+  volatile int leaderlessCreations;
+
   int calls;
   Request lastRequest;
   RuntimeException callFailure;
@@ -205,6 +209,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public void create(
       String name, int partitions, int replicas, Map<String, String> set, Consumer<Reply> done) {
+    if (leaderlessCreations > 0) {
+      leaderlessCreations--;
+      done.accept(Replies.of(Status.NO_LEADER));
+      return;
+    }
     realm.create(name, partitions, set);
     done.accept(Replies.OK);
   }

@@ -84,7 +84,9 @@ public final class DataContent implements Content {
     if (sent.hasProducerId()) {
       Reply verdict = producers.admit(sent, offset);
       if (verdict != null) {
-        return verdict;
+        return Replies.isOk(verdict)
+            ? verdict.toBuilder().setStartOffset(startOffset).build()
+            : verdict;
       }
     }
     if (sent.hasClosesChunk()) {

@@ -1,22 +1,12 @@
 package dev.baton.kafka.access;
 
-import static dev.baton.core.proto.Acl.Operation.ALTER;
-import static dev.baton.core.proto.Acl.Operation.ALTER_CONFIGS;
-import static dev.baton.core.proto.Acl.Operation.CLUSTER_ACTION;
-import static dev.baton.core.proto.Acl.Operation.CREATE;
-import static dev.baton.core.proto.Acl.Operation.DELETE;
-import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
-import static dev.baton.core.proto.Acl.Operation.DESCRIBE_CONFIGS;
-import static dev.baton.core.proto.Acl.Operation.IDEMPOTENT_WRITE;
-import static dev.baton.core.proto.Acl.Operation.READ;
-import static dev.baton.core.proto.Acl.Operation.WRITE;
-
 import dev.baton.core.model.Rights;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Operations;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -45,15 +35,14 @@ final class Screening {
 
   static final String CLUSTER_NAME = Resource.CLUSTER_NAME;
 
-  private static final int CONFIGS = Rights.bits(DESCRIBE, DESCRIBE_CONFIGS, ALTER_CONFIGS);
   private static final Map<Acl.Resource, Integer> MEANINGFUL_OPERATIONS =
       Map.of(
           Acl.Resource.TOPIC,
-          CONFIGS | Rights.bits(READ, WRITE, CREATE, DELETE, ALTER),
+          Operations.ON_TOPIC,
           Acl.Resource.GROUP,
-          CONFIGS | Rights.bits(READ, DELETE),
+          Operations.ON_GROUP,
           Acl.Resource.CLUSTER,
-          CONFIGS | Rights.bits(CREATE, ALTER, CLUSTER_ACTION, IDEMPOTENT_WRITE));
+          Operations.ON_CLUSTER);
 
   private final Session session;
   private final Directory directory;

@@ -55,7 +55,9 @@ public final class DeleteRecordsApi {
             },
             error -> {
               if (error.isFailure()) {
-                result.setErrorCode(error.error().code()).setLowWatermark(-1);
+                Errors cause =
+                    error.is(Errors.NOT_CONTROLLER) ? Errors.NOT_LEADER_OR_FOLLOWER : error.error();
+                result.setErrorCode(cause.code()).setLowWatermark(-1);
               }
             });
       }

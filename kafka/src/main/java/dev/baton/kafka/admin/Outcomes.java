@@ -84,6 +84,8 @@ final class Outcomes {
           case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
           case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
           case REFUSED -> Errors.INVALID_REQUEST;
+          // Admin clients try again after this code, and give up after a timeout.
+          case NO_LEADER -> Errors.NOT_CONTROLLER;
           default -> Errors.REQUEST_TIMED_OUT;
         };
     return new ApiError(error, reply.getReason().isEmpty() ? null : reply.getReason());

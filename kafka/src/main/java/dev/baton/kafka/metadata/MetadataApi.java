@@ -6,6 +6,7 @@ import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Operations;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.EndpointType;
@@ -69,7 +70,7 @@ public final class MetadataApi {
         addTopic(response, topic, serving);
       }
     }
-    exchange.answer(response);
+    exchange.answer(Operations.allowAll(request, response));
   }
 
   public void describeCluster(Exchange exchange, DescribeClusterRequestData request) {
@@ -95,6 +96,7 @@ public final class MetadataApi {
                     .setPort(node.port())
                     .setRack(node.rack()));
       }
+      Operations.allowAll(request, response);
     }
     exchange.answer(response);
   }

@@ -7,6 +7,7 @@ import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Operations;
 import dev.baton.kafka.wire.Usage;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -47,7 +48,7 @@ public final class GroupTraffic {
         exchange.header(),
         request,
         response -> {
-          exchange.answer(response);
+          exchange.answer(Operations.allowAll(request, response));
           if (request instanceof OffsetCommitRequestData commit) {
             committed(client, commit.groupId());
           } else if (response instanceof FindCoordinatorResponseData found) {
