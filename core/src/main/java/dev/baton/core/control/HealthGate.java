@@ -80,7 +80,7 @@ public final class HealthGate {
     return standing != null && standing.getDiskLow();
   }
 
-  private static boolean lacksQuorumOn(String cluster, Route route, Directory directory) {
+  public static boolean lacksQuorumOn(String cluster, Route route, Directory directory) {
     return route.getLeg().getCluster().equals(cluster)
         && !route.getDeleted()
         && !Quorum.isReached(route.getLeg(), directory::incarnation);

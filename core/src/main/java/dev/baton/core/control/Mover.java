@@ -35,6 +35,7 @@ public final class Mover {
   private long allowanceAtMs;
   private long pacedMoveId;
   private long pacedSinceMs;
+  private long completeMoveId;
   private String gateCause = "";
 
   Mover(Host host, Steering steering) {
@@ -68,6 +69,9 @@ public final class Mover {
         }
       }
     }
+    if (waiting.isEmpty() && shadowing == 0) {
+      logIfComplete(scope, items);
+    }
     if (!waiting.isEmpty() && isGated(move, items)) {
       return true;
     }
@@ -84,11 +88,26 @@ public final class Mover {
     return !waiting.isEmpty() || shadowing > 0;
   }
 
+  private void logIfComplete(MoveScope scope, List<Survey.Item> items) {
+    Move move = scope.move();
+    if (completeMoveId != move.getFirstId()
+        && items.stream()
+            .filter(scope::selects)
+            .allMatch(item -> scope.phase(item.route()) == MoveScope.Phase.RELEASED)) {
+      completeMoveId = move.getFirstId();
+      host.observer().log("the move from " + move.getFrom() + " has released all its partitions");
+    }
+  }
+
   private boolean isGated(Move move, List<Survey.Item> items) {
     String cause = HealthGate.check(host, move, items).map(HealthGate.Closure::cause).orElse("");
     if (!cause.equals(gateCause)) {
       gateCause = cause;
-      host.observer().log(cause.isEmpty() ? "the move goes on" : "the move waits: " + cause);
+      if (cause.isEmpty()) {
+        host.observer().log("the move goes on");
+      } else {
+        host.observer().warn("the move waits: " + cause);
+      }
     }
     return !cause.isEmpty();
   }

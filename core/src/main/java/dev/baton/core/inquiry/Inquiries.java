@@ -127,7 +127,9 @@ public final class Inquiries {
 
   private void answer(PartitionId partition, Inquiry inquiry, Consumer<Finding.Builder> done) {
     switch (inquiry.getKindCase()) {
-      case COUNT -> done.accept(Finding.newBuilder().setCount(counter.count(inquiry.getCount())));
+      case COUNT ->
+          counter.count(
+              inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
       case EXAMINE -> examiner.examine(partition, inquiry.getExamine(), done);
       case VITALS -> vitals.take(own -> done.accept(Finding.newBuilder().setVitals(own)));
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());

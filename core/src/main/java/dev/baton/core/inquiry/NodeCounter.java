@@ -20,6 +20,7 @@ import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.History;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Counts this node's part in a move when someone asks: its bytes, disk, links and clients. */
@@ -65,7 +66,7 @@ public final class NodeCounter {
     }
   }
 
-  NodeCount.Builder count(Inquiry.Count asked) {
+  void count(Inquiry.Count asked, Consumer<NodeCount.Builder> done) {
     Move move = asked.getMove();
     NodeCount.Builder count =
         NodeCount.newBuilder()
@@ -79,27 +80,35 @@ public final class NodeCounter {
         .forEach(count::addUnreachable);
     var scope = new MoveScope(move);
     var target = new Placer(move.getTo(), host.directory());
-    for (Replica replica : replicas.all()) {
-      Topic topic = catalog.topic(replica.id().topic());
-      Route route = replica.route();
-      if (topic == null || !scope.selects(new Survey.Item(replica.id(), topic, route))) {
-        continue;
-      }
-      List<History> histories = replica.state().content().histories();
-      if (host.cluster().equals(move.getTo())) {
-        if (route.getUnreleased() || route.getCopyFirst()) {
-          count.setMissingBytes(count.getMissingBytes() + missingBytes(host, replica));
-        }
-      } else if (replica.leadership() != null
-          && !route.getCopyFirst()
-          && !Routes.hasHistoryOn(route, move.getTo())) {
-        long bytes = histories.stream().mapToLong(History::bytes).sum();
-        int members = target.replicas(replica.id(), topic.getReplicas());
-        count.setUnsentBytes(count.getUnsentBytes() + bytes);
-        count.setUnsentReplicaBytes(count.getUnsentReplicaBytes() + bytes * members);
-      }
+    Slices.run(
+        host.scheduler(),
+        replicas.all().iterator(),
+        replica -> addBytes(replica, scope, target, count),
+        () -> done.accept(count));
+  }
+
+  private void addBytes(Replica replica, MoveScope scope, Placer target, NodeCount.Builder count) {
+    Move move = scope.move();
+    Topic topic = catalog.topic(replica.id().topic());
+    Route route = replica.route();
+    if (replica.isDropped()
+        || topic == null
+        || !scope.selects(new Survey.Item(replica.id(), topic, route))) {
+      return;
     }
-    return count;
+    List<History> histories = replica.state().content().histories();
+    if (host.cluster().equals(move.getTo())) {
+      if (route.getUnreleased() || route.getCopyFirst()) {
+        count.setMissingBytes(count.getMissingBytes() + missingBytes(host, replica));
+      }
+    } else if (replica.leadership() != null
+        && !route.getCopyFirst()
+        && !Routes.hasHistoryOn(route, move.getTo())) {
+      long bytes = histories.stream().mapToLong(History::bytes).sum();
+      int members = target.replicas(replica.id(), topic.getReplicas());
+      count.setUnsentBytes(count.getUnsentBytes() + bytes);
+      count.setUnsentReplicaBytes(count.getUnsentReplicaBytes() + bytes * members);
+    }
   }
 
   static long missingBytes(Host host, Replica replica) {

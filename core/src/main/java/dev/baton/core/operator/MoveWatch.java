@@ -8,6 +8,7 @@ import dev.baton.core.control.MoveScope.Phase;
 import dev.baton.core.control.Mover;
 import dev.baton.core.control.Survey;
 import dev.baton.core.inquiry.Inquiries;
+import dev.baton.core.inquiry.Slices;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
@@ -16,6 +17,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Route;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -57,7 +59,7 @@ final class MoveWatch {
     catalog.confirm(
         reply -> {
           Move move = catalog.content().move();
-          Runnable answer = () -> done.accept(Optional.of(status(Replies.isOk(reply))));
+          Runnable answer = () -> examineAll(Replies.isOk(reply), done);
           long nowMs = host.scheduler().nowMs();
           if (move.getId() == 0) {
             done.accept(Optional.empty());
@@ -90,28 +92,28 @@ final class MoveWatch {
     }
   }
 
-  private MoveStatus status(boolean confirmed) {
-    Move move = catalog.content().move();
-    var scope = new MoveScope(move);
-    var obstacles = new Obstacles(host, scope);
-    List<Survey.Item> items = Survey.of(catalog.content(), host.routes());
-    int[] inPhase = new int[Phase.values().length];
-    int unsettled = 0;
-    for (Survey.Item item : items) {
-      if (scope.selects(item)) {
-        Phase phase = scope.phase(item.route());
-        inPhase[phase.ordinal()]++;
-        unsettled += scope.isSettled(item.route()) ? 0 : 1;
-        obstacles.examine(item, phase, stillMs(item.id(), move));
-      }
-    }
+  /** The web page asks often, so the partitions are examined in slices between requests. */
+  private void examineAll(boolean confirmed, Consumer<Optional<MoveStatus>> done) {
+    var tally = new Tally(catalog.content().move());
+    Slices.run(
+        host.scheduler(),
+        Survey.lazily(catalog.content(), host.routes()),
+        tally::add,
+        () -> done.accept(Optional.of(status(tally, confirmed))));
+  }
+
+  private MoveStatus status(Tally tally, boolean confirmed) {
+    Move move = tally.scope.move();
+    int[] inPhase = tally.inPhase;
     int planned = inPhase[Phase.PLANNED.ordinal()];
     int shadowing = inPhase[Phase.SHADOWING.ordinal()];
     int draining = inPhase[Phase.DRAINING.ordinal()];
     boolean running = move.getState() == Move.State.RUNNING;
     Optional<HealthGate.Closure> gate =
-        running && planned + shadowing > 0 ? HealthGate.check(host, move, items) : Optional.empty();
-    List<MoveStatus.Stuck> stuck = obstacles.found();
+        running && planned + shadowing > 0
+            ? HealthGate.check(host, move, tally.withoutQuorum)
+            : Optional.empty();
+    List<MoveStatus.Stuck> stuck = tally.obstacles.found();
     return new MoveStatus(
         move.getFirstId(),
         move.getFrom(),
@@ -125,7 +127,7 @@ final class MoveWatch {
         draining,
         inPhase[Phase.RELEASED.ordinal()],
         Inquiries.nodesOf(host, move).stream().filter(this::isMissed).toList(),
-        unsettled,
+        tally.unsettled,
         gate.map(closure -> closure.cause() + "; " + closure.remedy()).orElse(""),
         new MoveStatus.Terms(
             move.getTopicsList(),
@@ -172,5 +174,30 @@ final class MoveWatch {
 
   private long sum(ToLongFunction<NodeCount> figure) {
     return counts.stream().mapToLong(figure).sum();
+  }
+
+  private final class Tally {
+    final MoveScope scope;
+    final Obstacles obstacles;
+    final int[] inPhase = new int[Phase.values().length];
+    final List<Survey.Item> withoutQuorum = new ArrayList<>();
+    int unsettled;
+
+    Tally(Move move) {
+      scope = new MoveScope(move);
+      obstacles = new Obstacles(host, scope);
+    }
+
+    void add(Survey.Item item) {
+      if (HealthGate.lacksQuorumOn(scope.move().getTo(), item.route(), host.directory())) {
+        withoutQuorum.add(item);
+      }
+      if (scope.selects(item)) {
+        Phase phase = scope.phase(item.route());
+        inPhase[phase.ordinal()]++;
+        unsettled += scope.isSettled(item.route()) ? 0 : 1;
+        obstacles.examine(item, phase, stillMs(item.id(), scope.move()));
+      }
+    }
   }
 }

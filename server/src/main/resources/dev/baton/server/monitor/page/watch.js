@@ -113,7 +113,7 @@ function showMap(overview) {
 /** Each is what is wrong, then why or where, then what helps. */
 function* blockers({status, move, vitals}) {
   for (const cluster of status.clusters) {
-    const down = cluster.nodes.filter(node => node.stage === 'down').map(node => node.id);
+    const down = cluster.nodes.filter(node => node.stage === 'down' && node.duty !== 'removed').map(node => node.id);
     if (down.length > 0) yield [`Nodes of ${cluster.name} that are down:`, down.join(', '), ''];
   }
   if (details?.gate) yield ['The move is held', details.gate, ''];
@@ -142,7 +142,7 @@ function nodeRow(node, vitals, bucketsMs) {
   const rate = rates.of(node.id);
   const cell = (text, className = '') => element('td', className, text);
   return element('tr', '',
-    cell(node.id), cell(node.zone), cell(node.stage, node.stage === 'down' ? 'bad' : ''),
+    cell(node.id), cell(node.zone), cell([node.stage, node.duty].filter(Boolean).join(', '), node.stage === 'down' ? 'bad' : ''),
     cell(count(node.leads)), cell(count(node.seats)), cell(vitals ? count(vitals.connections) : '–'),
     cell(rate ? count(rate.writes) : '–'), cell(rate ? bound(percentile(rate.writeWaits, bucketsMs, 0.99)) : '–'),
     cell(rate?.copied ? `${bytes(rate.copied)}/s` : '–'));
