@@ -138,10 +138,10 @@ final class Directory {
     return elsewhere && servingLeader(shard) != null ? route : null;
   }
 
-  /** Whether the shard has left this node's cluster, which is about to be switched off. */
+  /** Whether the shard has left this node or its cluster, which is about to be switched off. */
   boolean hasLeftForGood(PartitionId shard) {
-    NodeInfo leader = broker.isVacating() ? servingLeader(shard) : null;
-    return leader != null && !leader.getCluster().equals(broker.self().getCluster());
+    NodeInfo leader = broker.isVacating() || broker.isDraining() ? servingLeader(shard) : null;
+    return leader != null && broker.isSuccessor(leader.getId());
   }
 
   private void noteLeader(PartitionId partition) {

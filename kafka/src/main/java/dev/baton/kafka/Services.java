@@ -129,7 +129,7 @@ final class Services implements AutoCloseable {
   }
 
   private void addGroupApis() {
-    var groups = new GroupTraffic(broker, directory);
+    var groups = new GroupTraffic(broker);
     GroupApi.supported()
         .forEach(
             (key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, groups::serve)));

@@ -96,14 +96,13 @@ public final class Directory {
     return node == null ? null : Endpoint.of(node);
   }
 
-  /** A serving node of another cluster, if this node is being vacated. */
+  /** A serving node that will outlast this one, if this one is being vacated or drained. */
   public @Nullable Endpoint successor() {
-    if (!broker.isVacating()) {
+    if (!broker.isVacating() && !broker.isDraining()) {
       return null;
     }
-    String cluster = broker.self().getCluster();
     return serving().values().stream()
-        .filter(node -> !node.cluster().equals(cluster))
+        .filter(node -> broker.isSuccessor(node.id()))
         .findFirst()
         .orElse(null);
   }

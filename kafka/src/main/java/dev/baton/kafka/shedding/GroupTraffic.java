@@ -3,8 +3,6 @@ package dev.baton.kafka.shedding;
 import dev.baton.core.api.Broker;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.GroupApi;
-import dev.baton.kafka.routing.Directory;
-import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
@@ -27,13 +25,11 @@ public final class GroupTraffic {
 
   private final Broker broker;
   private final Scheduler scheduler;
-  private final Directory directory;
   private final GroupApi groups;
 
-  public GroupTraffic(Broker broker, Directory directory) {
+  public GroupTraffic(Broker broker) {
     this.broker = broker;
     this.scheduler = broker.scheduler();
-    this.directory = directory;
     this.groups = new GroupApi(broker);
   }
 
@@ -52,7 +48,7 @@ public final class GroupTraffic {
           if (request instanceof OffsetCommitRequestData commit) {
             committed(client, commit.groupId());
           } else if (response instanceof FindCoordinatorResponseData found) {
-            usage.toldOfNewBrokers |= broker.isVacating() && namesAnotherCluster(found);
+            usage.toldOfNewBrokers |= namesSuccessor(found);
           }
         });
   }
@@ -84,14 +80,9 @@ public final class GroupTraffic {
   }
 
   /** An admin client that is given a broker it does not know refreshes its metadata. */
-  private boolean namesAnotherCluster(FindCoordinatorResponseData found) {
+  private boolean namesSuccessor(FindCoordinatorResponseData found) {
     return found.coordinators().isEmpty()
-        ? isInAnotherCluster(found.nodeId())
-        : found.coordinators().stream().anyMatch(each -> isInAnotherCluster(each.nodeId()));
-  }
-
-  private boolean isInAnotherCluster(int node) {
-    Endpoint endpoint = directory.serving().get(node);
-    return endpoint != null && !endpoint.cluster().equals(broker.self().getCluster());
+        ? broker.isSuccessor(found.nodeId())
+        : found.coordinators().stream().anyMatch(each -> broker.isSuccessor(each.nodeId()));
   }
 }

@@ -71,8 +71,7 @@ public final class Redirects {
 
   /** A client that is refused and sent on refreshes its metadata, if only from another node. */
   public void sent(Client client, Redirect redirect) {
-    client.usage().toldOfNewBrokers |=
-        broker.isVacating() && !redirect.leader().cluster().equals(broker.self().getCluster());
+    client.usage().toldOfNewBrokers |= broker.isSuccessor(redirect.leader().id());
   }
 
   /** Whether the route is so recent that things may yet fall into place. */

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Closes the connections of clients that belong elsewhere and cannot be told so in a response,
- * because a closed connection makes a client refresh its metadata. On a node that is being vacated,
- * it also counts the clients that still depend on the node.
+ * because a closed connection makes a client refresh its metadata. On a node that is being vacated
+ * or drained, it also counts the clients that still depend on the node.
  */
 public final class Shedder implements AutoCloseable {
   private static final long SWEEP_MS = 250;
@@ -63,6 +63,7 @@ public final class Shedder implements AutoCloseable {
   private final Leaders leaders;
   private Scheduler.Timer timer = () -> {};
   private boolean vacating;
+  private boolean draining;
   private long lastLedAtMs = Usage.NEVER;
   private long lastDismissalMs = Usage.NEVER;
   private long lastReportMs = Usage.NEVER;
@@ -106,13 +107,15 @@ public final class Shedder implements AutoCloseable {
         shedProducer(client, nowMs);
       }
     }
-    if (broker.isVacating()) {
-      vacating = true;
-      vacate(nowMs);
-    } else if (vacating) {
-      vacating = false;
+    if (vacating != broker.isVacating() || (draining != broker.isDraining() && !vacating)) {
+      // What clients were told for one reason to leave does not do for another.
       clients.all().forEach(client -> client.usage().toldOfNewBrokers = false);
       broker.setDependentClients(0);
+    }
+    vacating = broker.isVacating();
+    draining = broker.isDraining();
+    if (vacating || draining) {
+      vacate(nowMs);
     }
   }
 
@@ -193,7 +196,7 @@ public final class Shedder implements AutoCloseable {
     }
     lastReportMs = nowMs;
     LOG.info(
-        "This node leads nothing, but {} client connections hold up its retirement, among them {}",
+        "This node leads nothing, but {} client connections still depend on it, among them {}",
         dependents.size(),
         dependents.stream().limit(REPORTED_CLIENTS).map(Shedder::explain).collect(joining("; ")));
   }
