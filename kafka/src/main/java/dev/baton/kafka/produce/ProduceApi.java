@@ -13,6 +13,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
@@ -39,11 +40,13 @@ public final class ProduceApi {
   private final Broker broker;
   private final Directory directory;
   private final Redirects redirects;
+  private final ProducerTraffic traffic;
 
   public ProduceApi(Broker broker, Directory directory, Redirects redirects) {
     this.broker = broker;
     this.directory = directory;
     this.redirects = redirects;
+    this.traffic = new ProducerTraffic(broker, redirects);
   }
 
   /** Checks and copies the batches on the client's loop, and gives the step that writes them. */
@@ -160,8 +163,16 @@ public final class ProduceApi {
         fail(write.answer, Errors.MESSAGE_TOO_LARGE, cause);
       } else if (!shed(write, partition)) {
         gather.partStarted();
-        broker.call(partition, write.request, reply -> written(write, partition, reply));
+        if (write.records().hasProducerId()) {
+          call(write, partition);
+        } else {
+          traffic.admit(exchange.client(), partition, () -> call(write, partition));
+        }
       }
+    }
+
+    private void call(Write write, PartitionId partition) {
+      broker.call(partition, write.request, reply -> written(write, partition, reply));
     }
 
     /**
@@ -227,7 +238,7 @@ public final class ProduceApi {
     /** As in Kafka, a closed connection is the only sign of failure that acks=0 can be given. */
     private void finish() {
       if (wantsAnswer) {
-        exchange.answer(response);
+        exchange.answer(response.setThrottleTimeMs(traffic.pauseMs(exchange.client())));
         return;
       }
       if (failed) {
