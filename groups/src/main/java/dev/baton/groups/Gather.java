@@ -3,26 +3,34 @@ package dev.baton.groups;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Waits for several callbacks, any of which may come at once. */
-final class Gather {
-  private int waiting;
+/** Waits for all parts of a request, any of which may finish before the next has started. */
+public final class Gather {
+  private int unfinished;
   private @Nullable Runnable next;
 
-  /** Wraps a callback that must run before {@link #then}'s action does. */
-  <T> Consumer<T> part(Consumer<T> callback) {
-    waiting++;
+  public void partStarted() {
+    unfinished++;
+  }
+
+  public void partDone() {
+    if (--unfinished == 0 && next != null) {
+      next.run();
+    }
+  }
+
+  /** Starts a part that is done once the callback has run. */
+  public <T> Consumer<T> part(Consumer<T> callback) {
+    partStarted();
     return result -> {
       callback.accept(result);
-      if (--waiting == 0 && next != null) {
-        next.run();
-      }
+      partDone();
     };
   }
 
-  /** Call it once, after the last {@link #part}. */
-  void then(Runnable action) {
+  /** Call it once, after the last part has started. */
+  public void then(Runnable action) {
     next = action;
-    if (waiting == 0) {
+    if (unfinished == 0) {
       action.run();
     }
   }

@@ -2,9 +2,9 @@ package dev.baton.kafka.admin;
 
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.Gather;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Gather;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,22 +31,22 @@ final class Outcomes {
 
   private final Exchange exchange;
   private final Directory directory;
-  private final Gather gather;
+  private final Runnable answer;
+  private final Gather gather = new Gather();
   private final Map<Object, Long> mentions;
 
   /** {@code subjects} are what the items are about. Kafka refuses those that appear twice. */
   Outcomes(Exchange exchange, Directory directory, ApiMessage response, List<?> subjects) {
     this.exchange = exchange;
     this.directory = directory;
-    this.gather = new Gather(() -> exchange.answer(response));
+    this.answer = () -> exchange.answer(response);
     this.mentions =
         subjects.stream()
             .collect(Collectors.groupingBy(Function.<Object>identity(), Collectors.counting()));
   }
 
   void attempt(Object subject, Item item, Consumer<ApiError> outcome) {
-    gather.partStarted();
-    Consumer<ApiError> done = outcome.andThen(_ -> gather.partDone());
+    Consumer<ApiError> done = gather.part(outcome);
     try {
       if (mentions.getOrDefault(subject, 0L) > 1) {
         throw new InvalidRequestException("The request names this topic more than once");
@@ -61,7 +61,7 @@ final class Outcomes {
   }
 
   void answerWhenDone() {
-    gather.allStarted();
+    gather.then(answer);
   }
 
   /** The topic, or else the refusal that the catalog's state justifies. */

@@ -15,12 +15,12 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.Gather;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Gather;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.HashSet;
 import java.util.Map;
@@ -64,7 +64,7 @@ public final class ListOffsetsApi {
       return;
     }
     var response = new ListOffsetsResponseData();
-    var gather = new Gather(() -> exchange.answer(response));
+    var gather = new Gather();
     Set<TopicPartition> repeated = repeated(request);
     for (var askedTopic : request.topics()) {
       Topic topic = directory.topic(askedTopic.name());
@@ -90,7 +90,7 @@ public final class ListOffsetsApi {
         }
       }
     }
-    gather.allStarted();
+    gather.then(() -> exchange.answer(response));
   }
 
   private static Set<TopicPartition> repeated(ListOffsetsRequestData request) {

@@ -11,6 +11,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.Gather;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.ProducerTraffic;
@@ -18,7 +19,6 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Gather;
 import dev.baton.kafka.wire.Usage;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +109,7 @@ public final class ProduceApi {
     final boolean wantsAnswer;
     final ProduceResponseData response = new ProduceResponseData();
     final List<Write> writes = new ArrayList<>(2);
-    final Gather gather = new Gather(this::finish);
+    final Gather gather = new Gather();
     boolean failed;
 
     Production(Exchange exchange, boolean wantsAnswer) {
@@ -127,7 +127,7 @@ public final class ProduceApi {
       }
       exchange.client().usage().servedAtMs = broker.scheduler().nowMs();
       writes.forEach(this::start);
-      gather.allStarted();
+      gather.then(this::finish);
     }
 
     @Override
