@@ -80,6 +80,7 @@ public final class Scenarios {
             "a node whose store has flipped bits leads, on each store format",
             SMALL.with(Storage.BUSY),
             Scenarios::rottenLeader));
+    all.add(UpgradeFaults.scenario());
     return all;
   }
 
