@@ -50,6 +50,7 @@ public final class LocalRealm implements AutoCloseable {
     readiness.awaitConnected();
     readiness.initialize();
     readiness.awaitAvailable();
+    new RealmUsers(folder, nodes).createOnce();
     return nodes;
   }
 

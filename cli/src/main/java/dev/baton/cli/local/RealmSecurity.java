@@ -9,18 +9,16 @@ import dev.baton.server.security.Caller;
 import dev.baton.server.security.Operators;
 import dev.baton.server.security.Pem;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.Properties;
 
 /**
  * The files of a secured local realm.
  *
  * <pre>
- * DIR/ca.pem, ca.key, operators, operator.secret, client.properties
+ * DIR/ca.pem, ca.key, operators, operator.secret, and the files of {@link RealmUsers}
  * DIR/CLUSTER/ID/node.pem, node.key
  * </pre>
  */
@@ -31,6 +29,7 @@ public record RealmSecurity(Path realm) {
 
   private static final String NODE_SETTINGS =
       """
+      kafka.sasl=SCRAM-SHA-256,SCRAM-SHA-512,PLAIN
       tls.cert.file=node.pem
       tls.key.file=node.key
       tls.ca.file=../../ca.pem
@@ -38,7 +37,7 @@ public record RealmSecurity(Path realm) {
       """;
 
   public boolean isOn() {
-    return Files.exists(realm.resolve(CA));
+    return Files.exists(caFile());
   }
 
   /** Settings for Kafka's Java clients and tools. */
@@ -46,8 +45,12 @@ public record RealmSecurity(Path realm) {
     return realm.resolve("client.properties");
   }
 
+  Path caFile() {
+    return realm.resolve(CA);
+  }
+
   AdminAccess access() throws IOException {
-    return AdminAccess.read(realm.resolve(OPERATORS_SECRET), realm.resolve(CA));
+    return AdminAccess.read(realm.resolve(OPERATORS_SECRET), caFile());
   }
 
   /** The CA's certificate comes last, so an interrupted command can be repeated. */
@@ -56,11 +59,10 @@ public record RealmSecurity(Path realm) {
     PrivateFiles.write(realm.resolve(OPERATORS_SECRET), secret + "\n");
     String line = Operators.line(new Caller("admin", Caller.Role.OPERATOR), secret);
     Files.writeString(realm.resolve("operators"), line + "\n");
-    writeClientProperties();
     try {
       Identity authority = Authority.create("Baton local realm").identity();
       PrivateFiles.write(realm.resolve(CA_KEY), authority.keyPem());
-      PrivateFiles.write(realm.resolve(CA), authority.certificatePem());
+      PrivateFiles.write(caFile(), authority.certificatePem());
     } catch (GeneralSecurityException e) {
       throw new Failure("cannot make a certificate authority: " + e.getMessage());
     }
@@ -74,7 +76,7 @@ public record RealmSecurity(Path realm) {
     var authority =
         new Authority(
             new Identity(
-                Pem.read(realm.resolve(CA)).certificates().getFirst(),
+                Pem.read(caFile()).certificates().getFirst(),
                 Pem.read(realm.resolve(CA_KEY)).privateKey()));
     try {
       Identity identity =
@@ -85,15 +87,5 @@ public record RealmSecurity(Path realm) {
       throw new Failure("cannot make a certificate: " + e.getMessage());
     }
     return NODE_SETTINGS;
-  }
-
-  private void writeClientProperties() throws IOException {
-    var settings = new Properties();
-    settings.put("security.protocol", "SSL");
-    settings.put("ssl.truststore.type", "PEM");
-    settings.put("ssl.truststore.location", realm.resolve(CA).toString());
-    var text = new StringWriter();
-    settings.store(text, "For Kafka's Java clients and tools");
-    PrivateFiles.write(clientProperties(), text.toString());
   }
 }

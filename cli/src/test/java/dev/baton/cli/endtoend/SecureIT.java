@@ -38,11 +38,13 @@ class SecureIT {
 
     realm.local("down");
     realm.local("start", 2001);
-    assertThat(realm.baton("audit"))
+    String audit = realm.baton("audit");
+    assertThat(audit)
         .containsPattern("alice +127.0.0.1 +2001 +done +move start .*\"to\":\"new\"")
         .containsPattern("admin +127.0.0.1 +2001 +done +retire .*old");
-    for (String secret : List.of("secret", "operator.secret", "alice.secret")) {
-      assertThat(logOfNew()).doesNotContain(Files.readString(file(secret)).strip());
+    String told = audit + logOfNew() + Files.readString(file("old/1001/node.log"));
+    for (String secret : List.of("secret", "alice.secret", "admin.password", "client.password")) {
+      assertThat(told).doesNotContain(Files.readString(file(secret)).strip());
     }
   }
 
