@@ -35,6 +35,9 @@ record Plan(String run, Load load) {
   /** Among light clients, one stock producer and one stock group share so many of their topics. */
   private static final int WITNESSED_TOPICS = 8;
 
+  /** Fewer are witnessed if they are busy: a stock consumer costs a light one many times over. */
+  private static final long WITNESSED_MESSAGES_A_SECOND = 100;
+
   private static final int MAX_WITNESS_MESSAGES_A_SECOND = 20;
 
   static Plan fresh(Load load) {
@@ -224,7 +227,10 @@ record Plan(String run, Load load) {
   }
 
   private List<Topic> witnessed(List<Topic> topics) {
-    return share(live(topics), 0, Math.ceilDiv(load.topics().count(), WITNESSED_TOPICS));
+    int count = load.topics().count();
+    long affordable =
+        Math.ceilDiv(WITNESSED_MESSAGES_A_SECOND * count, load.producers().messagesPerSecond());
+    return share(live(topics), 0, Math.ceilDiv(count, Math.clamp(affordable, 1, WITNESSED_TOPICS)));
   }
 
   /** Deals out the topics so that every topic has a client, and every client a topic. */

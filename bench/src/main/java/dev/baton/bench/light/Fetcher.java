@@ -142,12 +142,16 @@ final class Fetcher {
         .nodeEndpoints()
         .forEach(it -> client.routes.addBroker(it.nodeId(), it.host(), it.port()));
     boolean again = true;
-    for (var entry : answer.responseData(handler.sessionTopicNames(), VERSION).entrySet()) {
-      Position position = positions.get(entry.getKey());
-      long askedAt = requireNonNull(asked.sessionPartitions().get(entry.getKey())).fetchOffset;
-      // Otherwise the partition was taken away, or its new leader answered first.
-      if (position != null && position.next == askedAt) {
-        again &= take(position, entry.getValue());
+    for (var topic : answer.data().responses()) {
+      String topicName = handler.sessionTopicNames().get(topic.topicId());
+      for (var partition : topic.partitions()) {
+        var name = new TopicPartition(topicName, partition.partitionIndex());
+        Position position = positions.get(name);
+        long askedAt = requireNonNull(asked.sessionPartitions().get(name)).fetchOffset;
+        // Otherwise the partition was taken away, or its new leader answered first.
+        if (position != null && position.next == askedAt) {
+          again &= take(position, partition);
+        }
       }
     }
     return again;

@@ -12,10 +12,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -32,10 +29,6 @@ import org.apache.kafka.common.utils.Utils;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures are caught where they happen.
 final class Loop implements AutoCloseable {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  private record Timer(long atNanos, Runnable action) {}
-
   final Recorder recorder;
   final RandomGenerator random;
 
@@ -47,11 +40,11 @@ final class Loop implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
               1, new DefaultThreadFactory("bench-light", true), EpollIoHandler.newFactory())
           .next();
-  private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::atNanos));
-  private long tickedAtNanos;
+  private final Timers timers;
 
   Loop(Recorder recorder, String bootstrapServers, long seed) {
     this.recorder = recorder;
+    this.timers = new Timers(nowNanos());
     this.random = new SplittableRandom(seed);
     for (String server : bootstrapServers.trim().split("\\s*,\\s*", -1)) {
       bootstrap.add(new Node(-1 - bootstrap.size(), Utils.getHost(server), Utils.getPort(server)));
@@ -83,7 +76,7 @@ final class Loop implements AutoCloseable {
   }
 
   void at(long nanos, Runnable action) {
-    timers.add(new Timer(nanos, action));
+    timers.add(nanos, action);
   }
 
   void after(long ms, Runnable action) {
@@ -141,12 +134,8 @@ final class Loop implements AutoCloseable {
   }
 
   private void tick() {
-    LockSupport.parkNanos(tickedAtNanos + TICK_NANOS - nowNanos());
-    long nowNanos = nowNanos();
-    tickedAtNanos = nowNanos;
-    while (!timers.isEmpty() && timers.element().atNanos() <= nowNanos) {
-      guarded(timers.remove().action());
-    }
+    LockSupport.parkNanos(timers.nextTickNanos() - nowNanos());
+    timers.fireUntil(nowNanos(), this::guarded);
   }
 
   private void guarded(Runnable action) {
