@@ -44,6 +44,7 @@ final class Fetcher {
   private final Map<Integer, Session> sessions = new HashMap<>();
   private int holds;
   private boolean hasRead;
+  private boolean stopped;
 
   Fetcher(Client client, Group group, Reader reader, Map<TopicPartition, Position> positions) {
     this.client = client;
@@ -60,6 +61,12 @@ final class Fetcher {
   /** Sends no fetch until a matching {@link #release}. */
   void hold() {
     holds++;
+  }
+
+  /** Delivers nothing more, not even from a fetch in flight, which the last commit would miss. */
+  void stop() {
+    stopped = true;
+    hold();
   }
 
   void release() {
@@ -149,7 +156,7 @@ final class Fetcher {
         Position position = positions.get(name);
         long askedAt = requireNonNull(asked.sessionPartitions().get(name)).fetchOffset;
         // Otherwise the partition was taken away, or its new leader answered first.
-        if (position != null && position.next == askedAt) {
+        if (!stopped && position != null && position.next == askedAt) {
           again &= take(position, partition);
         }
       }

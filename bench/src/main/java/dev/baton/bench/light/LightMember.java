@@ -99,7 +99,7 @@ final class LightMember {
       return;
     }
     stopping = true;
-    fetcher.hold();
+    fetcher.stop();
     Runnable close =
         () -> {
           client.close();

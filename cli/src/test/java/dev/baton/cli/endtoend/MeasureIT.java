@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Small versions of the stress jobs of scripts/measure. They check every answer, and no speed. */
+@Execution(ExecutionMode.CONCURRENT)
 class MeasureIT {
   private static final Map<String, String> SMALL =
       Map.of(
