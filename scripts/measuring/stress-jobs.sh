@@ -63,6 +63,19 @@ job_history() {
   check_move move
 }
 
+job_upgrade() {
+  local options
+  read -ra options <<<"$UPGRADE_OPTIONS"
+  servers_up
+  start_load load --planned "$@"
+  begin load
+  cluster_up upgrade "$work/realm" --cluster old "${options[@]}" || status=1
+  echo "The upgrade ended after $(seconds_since "$began") s"
+  finish load
+  report load 'summary, timeline'
+  check_move load
+}
+
 job_pending() {
   servers_up spare
   echo "Empty: $(memory_of "$(pid_of old/1001)")"
