@@ -9,7 +9,7 @@ cluster_up() {
 
 # servers_up [spare]: starts the old nodes, and with `spare` the new ones too. Sets `bootstrap`.
 servers_up() {
-  cluster_up up "$work/realm" --heap "$HEAP" --cluster old --nodes "$OLD_NODES" --store segments
+  cluster_up up "$work/realm" --heap "$HEAP" --cluster old --nodes "$OLD_NODES" --store segments ${SECURE:+--secure}
   bootstrap=$(sed -n 's/^kafka.listen=//p' "$work"/realm/old/*/node.properties | paste -sd,)
   [[ ${1:-} == spare ]] || return 0
   cluster_up up "$work/realm" --heap "$HEAP" --cluster new --nodes "$NEW_NODES" --store packs --link old
@@ -52,7 +52,7 @@ admin() {
   local address
   for address in $(sed -n 's/^admin.listen=//p' ${2:-"$work"/realm/*/*/node.properties}); do
     curl -sf -m 10 -H @<(printf 'Authorization: Bearer %s' "$(<"$work/realm/secret")") \
-      "http://$address$1" && return
+      ${SECURE:+--cacert "$work/realm/ca.pem"} "http${SECURE:+s}://$address$1" && return
   done
 }
 

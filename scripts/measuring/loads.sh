@@ -17,6 +17,7 @@ start_load() {
   local files=$work/$1
   rm -f "$files".*
   taskset -c "$CLIENT_CORES" "$baton" bench --bootstrap "$bootstrap" --commit sync --json \
+    ${SECURE:+--client-config "$work/realm/client.properties"} \
     --ready-file "$files.ready" --start-file "$files.start" --stop-file "$files.stop" "${@:2}" \
     >"$files.json" 2>"$files.log" &
   load_pids[$1]=$!
