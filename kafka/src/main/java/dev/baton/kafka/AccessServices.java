@@ -12,6 +12,7 @@ import dev.baton.kafka.wire.Clients;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.DeleteAclsRequestData;
@@ -27,7 +28,9 @@ import org.apache.kafka.common.protocol.ApiMessage;
 final class AccessServices {
   private final Broker broker;
   private final Map<ApiKeys, Api> apis;
+  private final Clients clients;
   private Runnable stop = () -> {};
+  private BooleanSupplier holdsLease = () -> true;
 
   /** Without SASL no API is wrapped, so requests pay nothing. */
   AccessServices(
@@ -39,6 +42,7 @@ final class AccessServices {
       Executor protocolLoop) {
     this.broker = broker;
     this.apis = apis;
+    this.clients = clients;
     addAdminApis(sasl.isPresent());
     if (sasl.isPresent()) {
       protect(new Gate(broker, clients, directory, sasl.get().leaseMs()), sasl.get(), protocolLoop);
@@ -46,6 +50,15 @@ final class AccessServices {
       apis.put(ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, ApiMessage.class, SaslApi::refuse));
       apis.put(ApiKeys.SASL_AUTHENTICATE, Api.of(0, 2, ApiMessage.class, SaslApi::refuse));
     }
+  }
+
+  Optional<String> whyRefusing() {
+    if (clients.isUnprotected()) {
+      return Optional.of("the realm has users, and this node has no kafka.sasl");
+    }
+    return holdsLease.getAsBoolean()
+        ? Optional.empty()
+        : Optional.of("the node has not reached the catalog within kafka.sasl.lease.ms");
   }
 
   void close() {
@@ -61,6 +74,7 @@ final class AccessServices {
         Api.of(0, 2, SaslAuthenticateRequestData.class, logins::authenticate));
     apis.replaceAll(gate::guard);
     gate.start();
+    holdsLease = gate.lease()::isHeld;
     stop =
         () -> {
           gate.close();

@@ -98,6 +98,11 @@ public final class KafkaListener implements AutoCloseable {
     return ClientKinds.of(services.clients());
   }
 
+  /** Why every client is turned away, if that is so. Call it on the protocol loop. */
+  public Optional<String> whyRefusing() {
+    return services.whyRefusing();
+  }
+
   /** Drops all clients. Call it off the event loops, while they still run. */
   @Override
   public void close() {

@@ -81,6 +81,10 @@ final class Services implements AutoCloseable {
     shedder.addVitals(vitals);
   }
 
+  Optional<String> whyRefusing() {
+    return access.whyRefusing();
+  }
+
   @Override
   public void close() {
     access.close();

@@ -82,6 +82,11 @@ final class KafkaPort {
     return open == null ? List.of() : open.clientKinds();
   }
 
+  /** For the protocol loop. */
+  Optional<String> whyRefusing() {
+    return Optional.ofNullable(listener).flatMap(KafkaListener::whyRefusing);
+  }
+
   void close() {
     KafkaListener open = listener;
     if (open != null) {

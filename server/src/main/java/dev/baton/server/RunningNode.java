@@ -245,7 +245,7 @@ final class RunningNode implements AutoCloseable {
     }
     return node.broker().isCutOff()
         ? Optional.of("the node is cut off from its cluster")
-        : Optional.empty();
+        : kafka.whyRefusing();
   }
 
   private Turn nextTurn() {

@@ -167,7 +167,7 @@ public final class SaslApi implements AutoCloseable {
     /** An unknown name stays out of the log, since it may be a password in the wrong field. */
     private void fail(Exchange exchange) {
       over = true;
-      String who = claim == null ? "an unknown user" : claim.user();
+      String who = claim == null ? "a name without such a credential" : claim.user();
       log.warn("Refused the " + mechanism + " login of " + who + " by " + client.describe());
       var refusal =
           new SaslAuthenticateResponseData()

@@ -26,6 +26,9 @@ final class BatchChecker {
   /** Each record of a compressed batch is expanded into an array of its own. */
   private static final int RECORD_BYTES = Limits.REQUEST_BYTES;
 
+  /** What a smaller record counts as, since checking it takes as long. */
+  private static final int MIN_RECORD_BYTES = 128;
+
   /** A batch as a log entry's body, and its size as it was sent. */
   record Checked(Records records, int sentBytes) {}
 
@@ -143,7 +146,7 @@ final class BatchChecker {
         if (record.offset() != offset) {
           throw new InvalidRecordException("Record " + offset + " has offset " + record.offset());
         }
-        decompressedBytes += record.sizeInBytes();
+        decompressedBytes += Math.max(record.sizeInBytes(), MIN_RECORD_BYTES);
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
         hasScheduled |= ScheduleSplitter.isScheduled(record);
       }

@@ -9,7 +9,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 final class Allowance {
   /** Ordinary requests have fewer, and never cause a rest. */
-  private static final int FREE_FIELDS = 100;
+  private static final int FREE_FIELDS = 1_000;
 
   private final NodeRoom room;
   private final AtomicLong nodeBytes;

@@ -39,10 +39,14 @@ public final class Clients {
 
   /** A cluster that was set up without SASL must not lay open the data that moves to it. */
   public void barIfUnprotected(Client client) {
-    if (firstPhase == Phase.OPEN && !broker.catalog().access().users().isEmpty()) {
+    if (isUnprotected()) {
       log.warn("Closing " + client.describe() + ": the realm has users, so set kafka.sasl here");
       client.bar();
     }
+  }
+
+  public boolean isUnprotected() {
+    return firstPhase == Phase.OPEN && !broker.catalog().access().users().isEmpty();
   }
 
   /** Any loop may ask. */

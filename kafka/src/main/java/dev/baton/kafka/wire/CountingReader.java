@@ -9,6 +9,9 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
  * object and a look-up, so a request's size says little of what it costs.
  */
 final class CountingReader extends ByteBufferAccessor {
+  /** Names end up in hash tables, and Kafka's own get slow with many that are alike. */
+  private static final int STRING_FIELDS = 10;
+
   private int fields;
 
   CountingReader(ByteBuffer frame) {
@@ -21,24 +24,31 @@ final class CountingReader extends ByteBufferAccessor {
 
   @Override
   public short readShort() {
-    count();
+    count(1);
     return super.readShort();
   }
 
   @Override
   public int readInt() {
-    count();
+    count(1);
     return super.readInt();
   }
 
   @Override
   public int readUnsignedVarint() {
-    count();
+    count(1);
     return super.readUnsignedVarint();
   }
 
-  private void count() {
-    if (++fields > Limits.REQUEST_FIELDS) {
+  @Override
+  public byte[] readArray(int size) {
+    count(STRING_FIELDS);
+    return super.readArray(size);
+  }
+
+  private void count(int weight) {
+    fields += weight;
+    if (fields > Limits.REQUEST_FIELDS) {
       throw new InvalidRequestException("a request has over " + Limits.REQUEST_FIELDS + " fields");
     }
   }

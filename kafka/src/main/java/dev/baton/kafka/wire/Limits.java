@@ -16,10 +16,10 @@ public final class Limits {
   public static final int LOGIN_TOKEN_BYTES = 1 << 10;
 
   public static final int REQUEST_BYTES = 32 << 20;
-  public static final int REQUEST_FIELDS = 500_000;
+  public static final int REQUEST_FIELDS = 250_000;
 
   /** A connection rests for 1 ms after each so many fields, in requests that have many. */
-  public static final int FIELDS_PER_REST_MS = 2_500;
+  public static final int FIELDS_PER_REST_MS = 2_000;
 
   /** And after each so many bytes by which its records expand beyond {@link #FREE_EXPANSION}. */
   public static final int EXPANDED_BYTES_PER_REST_MS = 128 << 10;
