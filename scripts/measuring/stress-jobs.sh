@@ -9,7 +9,7 @@ stress_move() {
   servers_up spare
   start_load load --load counts --commit mixed --churning-groups 200 --rewinding-groups 20 \
     --scheduled-percent 5 --distant-percent 1 --backlog "${BACKLOG_MB}MB" \
-    --storm-file "$work/storm" --storm-every 20s "${@:2}"
+    --storm-file "$work/storm" --storm-every 60s "${@:2}"
   begin load
   start_move old new
   await_move >"$work/move-times" &

@@ -58,7 +58,9 @@ final class WorkerPart implements Part {
   /** The job goes through standard input, because client properties may be secret. */
   WorkerPart(Job job) {
     name = "worker %d of %d".formatted(job.share().index() + 1, job.share().count());
-    List<String> command = new ArrayList<>();
+    // Linux shares the CPU among sessions first. In one, all workers would weigh as much as one
+    // broker.
+    List<String> command = new ArrayList<>(List.of("setsid", "--wait"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_FLAGS);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));

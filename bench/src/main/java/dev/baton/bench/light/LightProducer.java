@@ -273,18 +273,31 @@ final class LightProducer {
     }
   }
 
-  /** A failed batch leaves a gap in the sequence, so the lane starts again in a new epoch. */
+  /**
+   * A failed batch leaves a gap in the sequence, so the lane starts again in a new epoch. After an
+   * expiry its other batches may be stored already, so they keep their numbers until they are
+   * settled.
+   */
   private void fail(Batch batch, Exception cause) {
     settle(batch, false);
     batch.messages.forEach(message -> message.failed(cause));
-    if (batch.attempts > 0 && !client.isClosed()) {
+    if (batch.attempts == 0 || client.isClosed()) {
+      return;
+    }
+    if (cause instanceof TimeoutException) {
+      nextEpoch();
+    } else {
       bumpEpoch(batch.lane);
     }
   }
 
   private void bumpEpoch(Lane lane) {
+    lane.restart(nextEpoch());
+  }
+
+  private short nextEpoch() {
     loop.recorder.add(Count.EPOCH_BUMPS, 1);
-    lane.restart(++producerEpoch);
+    return ++producerEpoch;
   }
 
   private void settle(Batch batch, boolean acknowledged) {

@@ -32,6 +32,9 @@ public final class Controller {
   /** A round looks at every partition, so a large realm has fewer of them. */
   private static final int PARTITIONS_PER_INTERVAL_MS = 100;
 
+  /** A move's own steady changes of route call for a round only this much less often. */
+  private static final int INTERVALS_IN_A_MOVE = 8;
+
   private static final long NODE_CHECK_INTERVAL_MS = 500;
 
   private final Host host;
@@ -43,26 +46,38 @@ public final class Controller {
   private final Balancer balancer;
   private final Reseater reseater;
   private final Set<Integer> purging = new HashSet<>();
-  private boolean due;
+  private Scheduler.@Nullable Timer round;
+  private boolean roundIsLate;
   private Scheduler.@Nullable Timer nodeCheck;
 
   public Controller(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
-    this.steering = new Steering(calls, this::wake);
+    this.steering = new Steering(calls, this::lookAgain);
     this.mover = new Mover(host, steering);
     this.repairer = new Repairer(host, steering);
     this.balancer = new Balancer(host, steering);
     this.reseater = new Reseater(host, steering);
-    host.routes().onChange(_ -> wake());
+    host.routes().onChange(_ -> lookAgain());
   }
 
   /** Call this when the catalog, a link or the control leader has changed. */
   public void wake() {
-    if (!due && isInCharge()) {
-      due = true;
-      host.scheduler().after(intervalMs(), this::reconcile);
+    mover.halt();
+    if (round != null && roundIsLate) {
+      round.cancel();
+      round = null;
+    }
+    lookAgain();
+  }
+
+  private void lookAgain() {
+    if (round == null && isInCharge()) {
+      roundIsLate = mover.isStepping() && !steering.isFull();
+      round =
+          host.scheduler()
+              .after(intervalMs() * (roundIsLate ? INTERVALS_IN_A_MOVE : 1), this::reconcile);
     }
   }
 
@@ -78,8 +93,9 @@ public final class Controller {
   }
 
   private void reconcile() {
-    due = false;
+    round = null;
     if (!isInCharge()) {
+      mover.halt();
       return;
     }
     var scope = new MoveScope(catalog.content().move());
@@ -91,8 +107,8 @@ public final class Controller {
     ours.stream().takeWhile(_ -> !steering.isFull()).forEach(item -> tend(item, scope, placer));
     purgeDeletedTopics();
     reseater.reseat(ours, placer);
-    if (mover.advance(scope, items, placer, intervalMs()) || steering.isFull()) {
-      wake();
+    if (mover.advance(scope, items, placer) || steering.isFull()) {
+      lookAgain();
     } else if (!MoveScope.takesEverythingFrom(scope.move(), host.cluster())
         || scope.move().getState() == Move.State.PAUSED) {
       balancer.balance(ours, placer);

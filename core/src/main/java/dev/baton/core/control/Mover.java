@@ -2,14 +2,22 @@ package dev.baton.core.control;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
-/** Brings partitions to this cluster, at the pace that the move allows. */
+/**
+ * Brings partitions to this cluster, at the pace that the move allows. A survey finds those that
+ * are left. Between surveys it plans them in small steps, and looks only at those under way.
+ */
 public final class Mover {
   /** Bounds the partitions that shadow at once, and so those that a cut can catch at their seal. */
   private static final int MAX_SHADOWING = 128;
@@ -29,8 +37,11 @@ public final class Mover {
 
   private static final double SLOWEST_SHARE = 0.1;
 
+  private static final long STEP_MS = 50;
+
   private final Host host;
   private final Steering steering;
+  private Scheduler.@Nullable Timer nextStep;
   private double allowance;
   private long allowanceAtMs;
   private long pacedMoveId;
@@ -53,39 +64,68 @@ public final class Mover {
   }
 
   /** Returns whether partitions are left that could not be planned yet. */
-  boolean advance(MoveScope scope, List<Survey.Item> items, Placer placer, long roundMs) {
+  boolean advance(MoveScope scope, List<Survey.Item> items, Placer placer) {
+    halt();
     Move move = scope.move();
     if (move.getState() != Move.State.RUNNING || !move.getTo().equals(host.cluster())) {
       return false;
     }
-    var waiting = new ArrayList<Survey.Item>();
-    int shadowing = 0;
+    var waiting = new ArrayDeque<Survey.Item>();
+    var shadowing = new ArrayList<Survey.Item>();
     for (Survey.Item item : items) {
       if (scope.isOnSource(item) && scope.selects(item)) {
         if (!steering.awaits(item) && !isUnderWay(item, move)) {
           waiting.add(item);
         } else if (isLed(item)) {
-          shadowing++;
+          shadowing.add(item);
         }
       }
     }
-    if (waiting.isEmpty() && shadowing == 0) {
+    if (waiting.isEmpty() && shadowing.isEmpty()) {
       logIfComplete(scope, items);
+      return false;
     }
-    if (!waiting.isEmpty() && isGated(move, items)) {
-      return true;
+    if (!waiting.isEmpty() && !isGated(move, items)) {
+      step(scope, waiting, shadowing, placer);
     }
-    refillAllowance(move, roundMs);
-    for (Survey.Item item : waiting) {
-      if (allowance < 1 || shadowing >= MAX_SHADOWING) {
-        break;
-      }
-      if (isLed(item) && plan(item, move, placer)) {
+    return true;
+  }
+
+  /** Whether it has work that needs no survey. */
+  boolean isStepping() {
+    return nextStep != null;
+  }
+
+  /** Plans nothing more until the next survey. */
+  void halt() {
+    if (nextStep != null) {
+      nextStep.cancel();
+      nextStep = null;
+    }
+  }
+
+  private void step(
+      MoveScope scope, Queue<Survey.Item> waiting, List<Survey.Item> shadowing, Placer placer) {
+    shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
+    refillAllowance(scope.move());
+    while (!waiting.isEmpty() && allowance >= 1 && shadowing.size() < MAX_SHADOWING) {
+      Survey.Item item = afresh(waiting.remove());
+      if (scope.isOnSource(item) && isLed(item) && plan(item, scope.move(), placer)) {
         allowance--;
-        shadowing++;
+        shadowing.add(item);
       }
     }
-    return !waiting.isEmpty() || shadowing > 0;
+    nextStep =
+        waiting.isEmpty()
+            ? null
+            : host.scheduler().after(STEP_MS, () -> step(scope, waiting, shadowing, placer));
+  }
+
+  private Survey.Item afresh(Survey.Item item) {
+    return new Survey.Item(
+        item.id(),
+        item.topic(),
+        Objects.requireNonNullElse(host.routes().get(item.id()), item.route()));
   }
 
   private void logIfComplete(MoveScope scope, List<Survey.Item> items) {
@@ -147,14 +187,14 @@ public final class Mover {
     return true;
   }
 
-  private void refillAllowance(Move move, long roundMs) {
+  private void refillAllowance(Move move) {
     long nowMs = host.scheduler().nowMs();
     if (pacedMoveId != move.getFirstId()) {
       pacedMoveId = move.getFirstId();
       pacedSinceMs = nowMs;
     }
     double perMs = handoffsPerSecond(move, nowMs - pacedSinceMs) * yielding(move) / 1000.0;
-    double burst = Math.max(1, perMs * 2 * roundMs);
+    double burst = Math.max(1, perMs * 2 * STEP_MS);
     allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
     allowanceAtMs = nowMs;
   }

@@ -43,7 +43,7 @@ public final class PackFiles extends RecordFiles {
       new ConcurrentSkipListMap<>(Comparator.comparingLong(RunFile::number));
 
   private PackFiles(Disk folder, StorageSettings settings) {
-    super(folder);
+    super(folder, _ -> {});
     this.settings = settings;
   }
 

@@ -2,10 +2,12 @@ package dev.baton.storage.run;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.run.RangeMap.Range;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Extents {
   private final SortedMap<PartitionId, RangeMap<Run>> partitions = new TreeMap<>();
-  private final SortedMap<RunFile, Long> liveBytes =
-      new TreeMap<>(Comparator.comparingLong(RunFile::number));
+  private final Map<RunFile, Long> liveBytes = new HashMap<>();
+
+  private final Consumer<RunFile> onUnused;
+
+  /** The listener hears, under this object's lock, of each file that ceases to be used. */
+  Extents(Consumer<RunFile> onUnused) {
+    this.onUnused = onUnused;
+  }
 
   /** Uses the whole of a run, in place of whatever held its offsets. */
   public synchronized void put(Run run) {
@@ -82,6 +90,7 @@ public final class Extents {
     long bytes = extent.value().bytesBetween(extent.from(), extent.to());
     if (liveBytes.merge(file, -bytes, Long::sum) == 0) {
       liveBytes.remove(file);
+      onUnused.accept(file);
     }
   }
 }

@@ -19,10 +19,11 @@ import java.util.function.Predicate;
  */
 public abstract class RecordFiles {
   protected final Disk folder;
-  protected final Extents extents = new Extents();
+  protected final Extents extents;
 
-  protected RecordFiles(Disk folder) {
+  protected RecordFiles(Disk folder, Consumer<RunFile> onUnused) {
     this.folder = folder;
+    this.extents = new Extents(onUnused);
   }
 
   /**

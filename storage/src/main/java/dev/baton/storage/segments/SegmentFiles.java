@@ -14,9 +14,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,16 +32,18 @@ public final class SegmentFiles extends RecordFiles {
   private final Map<PartitionId, SortedMap<Long, Segment>> byPartitionAndNumber = new HashMap<>();
   private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
   private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
+  private final Queue<RunFile> unused;
   private boolean namesUnsynced;
   private long nextNumber;
 
-  private SegmentFiles(Disk folder, StorageSettings settings) {
-    super(folder);
+  private SegmentFiles(Disk folder, StorageSettings settings, Queue<RunFile> unused) {
+    super(folder, unused::add);
+    this.unused = unused;
     this.settings = settings;
   }
 
   public static SegmentFiles open(Disk folder, StorageSettings settings) throws IOException {
-    var files = new SegmentFiles(folder, settings);
+    var files = new SegmentFiles(folder, settings, new ConcurrentLinkedQueue<>());
     files.recover();
     return files;
   }
@@ -88,11 +92,8 @@ public final class SegmentFiles extends RecordFiles {
 
   @Override
   public boolean tidy(BooleanSupplier stopped) throws IOException {
-    for (Segment segment : unused()) {
-      if (stopped.getAsBoolean()) {
-        break;
-      }
-      delete(segment);
+    while (!unused.isEmpty() && !stopped.getAsBoolean()) {
+      delete(unused.remove().number());
     }
     return false;
   }
@@ -164,15 +165,8 @@ public final class SegmentFiles extends RecordFiles {
     }
   }
 
-  private synchronized List<Segment> unused() {
-    return byNumber.values().stream()
-        .filter(it -> extents.liveBytes(it.run().file()) == 0)
-        .toList();
-  }
-
-  private synchronized void delete(Segment segment) throws IOException {
-    long number = numberOf(segment);
-    byNumber.remove(number);
+  private synchronized void delete(long number) throws IOException {
+    Segment segment = Objects.requireNonNull(byNumber.remove(number));
     segment.delete();
     namesUnsynced = true; // An older segment may now grow over these offsets.
     unsynced.remove(number);

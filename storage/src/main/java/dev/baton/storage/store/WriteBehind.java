@@ -35,6 +35,7 @@ final class WriteBehind {
   private final RecordFiles files;
   private final Buffer buffer;
   private final long budgetBytes;
+  private final long gapMs;
   private final Workers workers;
   private final Flushes flushes;
   private final Consumer<DamagedRecordsException> onDamage;
@@ -45,6 +46,7 @@ final class WriteBehind {
   private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
   private Runnable onRoom = () -> {};
   private List<Removal> removals = new ArrayList<>();
+  private boolean removalsDue;
   private boolean started;
   private boolean passing;
   private boolean tidying;
@@ -61,6 +63,7 @@ final class WriteBehind {
     this.workers = workers;
     this.onDamage = onDamage;
     budgetBytes = settings.unwrittenBytes();
+    gapMs = settings.flushGapMs();
     flushes = new Flushes(workers, settings.flushGapMs(), this::passIfDue);
   }
 
@@ -95,12 +98,20 @@ final class WriteBehind {
   }
 
   void removed(PartitionId partition, long from, long to) {
+    // Each delivery of a scheduled message is a removal, so they are gathered for a while.
+    if (removals.isEmpty()) {
+      workers.onLoopAfter(gapMs, this::endGathering);
+    }
     removals.add(new Removal(partition, from, to));
-    passIfDue();
   }
 
   void flush(Runnable done) {
     flushes.request(done);
+  }
+
+  private void endGathering() {
+    removalsDue = !removals.isEmpty();
+    passIfDue();
   }
 
   private long unwrittenBytes() {
@@ -127,7 +138,7 @@ final class WriteBehind {
 
   private void passIfDue() {
     boolean flushDue = flushes.isRoundDue();
-    if (!started || passing || !(flushDue || isWriteDue() || !removals.isEmpty())) {
+    if (!started || passing || !(flushDue || isWriteDue() || removalsDue)) {
       return;
     }
     passing = true;
@@ -146,6 +157,7 @@ final class WriteBehind {
     bytesLeftInPass.set(write ? buffer.openBytes() : 0);
     var pass = new Pass(removals, write ? buffer.startWriting() : List.of());
     removals = new ArrayList<>();
+    removalsDue = false;
     return pass;
   }
 
