@@ -32,6 +32,7 @@ import picocli.CommandLine.TypeConversionException;
       MoveCommand.class,
       InspectionCommand.Verify.class,
       RetireCommand.class,
+      AbandonCommand.class,
       SignpostCommand.class,
       AuditCommand.class,
       UserCommand.class,

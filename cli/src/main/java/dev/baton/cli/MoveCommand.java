@@ -14,7 +14,6 @@ import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -85,9 +84,7 @@ final class MoveCommand {
     @Override
     public Integer call() throws IOException, InterruptedException, AdminException {
       MoveRequest request = options.request();
-      var plans = new ArrayList<MovePlan>();
-      target.connect().insist(client -> plans.add(client.planMove(request)));
-      MovePlan plan = plans.getFirst();
+      MovePlan plan = target.connect().obtain(client -> client.planMove(request));
       output.print(plan, MoveText.of(plan));
       for (MovePlan.Check check : plan.checks()) {
         if (check.result() == MovePlan.Result.BLOCKED) {

@@ -7,6 +7,7 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
@@ -132,6 +133,10 @@ public final class AdminClient {
 
   public void removeUser(String name) throws AdminException {
     call(Route.REMOVE_USER, Bodies.write(new Users.Removal(name)));
+  }
+
+  public Losses abandon(Operator.AbandonRequest request) throws AdminException {
+    return read(call(Route.ABANDON, Bodies.write(request)), Losses.class);
   }
 
   public void retire(String cluster) throws AdminException {

@@ -1,6 +1,7 @@
 package dev.baton.server;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Losses;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
@@ -101,6 +102,11 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   @Override
   public void limitMove(MoveLimits limits, Consumer<Reply> done) {
     answer(limits, done);
+  }
+
+  @Override
+  public void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed) {
+    answer(request, failed);
   }
 
   @Override

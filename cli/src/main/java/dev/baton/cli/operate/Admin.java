@@ -8,6 +8,7 @@ import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import dev.baton.server.AdminException.Kind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,6 +24,18 @@ public record Admin(AdminClient client) {
 
   public static Admin connect(List<String> addresses, AdminAccess access) {
     return new Admin(new AdminClient(addresses, access, REQUEST_TIMEOUT));
+  }
+
+  /** A request with an answer, that is safe to repeat. */
+  public interface Question<T> {
+    T send(AdminClient client) throws AdminException;
+  }
+
+  /** Gives the answer, asking as often as {@link #insist} does. */
+  public <T> T obtain(Question<T> question) throws AdminException, InterruptedException {
+    var answers = new ArrayList<T>();
+    insist(client -> answers.add(question.send(client)));
+    return answers.getFirst();
   }
 
   /** Repeats the request for a while if nodes say to try again, as when a leader changes. */

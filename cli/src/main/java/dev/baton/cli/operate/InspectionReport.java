@@ -57,16 +57,16 @@ public record InspectionReport(
       Consumer<String> onProgress)
       throws AdminException, InterruptedException {
     long run = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-    var pages = new ArrayList<Inspection>();
     var partitions = new ArrayList<Inspection.Partition>();
-    while (pages.isEmpty() || pages.getLast().remaining() > 0) {
-      if (!pages.isEmpty()) {
-        onProgress.accept("%,d partitions are left to read".formatted(pages.getLast().remaining()));
-      }
-      long after = pages.isEmpty() ? 0 : pages.getLast().next();
+    for (long after = 0; ; ) {
       var request = new Inspection.Request(run, after, depth, topics, bytesPerSecond);
-      admin.insist(client -> pages.add(client.inspect(request)));
-      partitions.addAll(pages.getLast().partitions());
+      Inspection page = admin.obtain(client -> client.inspect(request));
+      partitions.addAll(page.partitions());
+      if (page.remaining() == 0) {
+        break;
+      }
+      onProgress.accept("%,d partitions are left to read".formatted(page.remaining()));
+      after = page.next();
     }
     if (partitions.isEmpty() && !topics.isEmpty()) {
       throw new Failure("no topic matches " + topics);

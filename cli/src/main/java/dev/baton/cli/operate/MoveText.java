@@ -129,6 +129,9 @@ public final class MoveText {
     if (terms.topics().isEmpty()) {
       return "everything";
     }
+    if (terms.topics().equals(List.of("*")) && terms.percent() > 0) {
+      return terms.percent() + "% of the partitions";
+    }
     return (terms.percent() == 0 ? "" : terms.percent() + "% of ")
         + "topics "
         + some(terms.topics(), terms.topics().size());

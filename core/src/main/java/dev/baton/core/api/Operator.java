@@ -39,6 +39,9 @@ public interface Operator {
     }
   }
 
+  /** Without {@code acceptLoss}, nothing changes. */
+  record AbandonRequest(String cluster, boolean acceptLoss) {}
+
   /** Zero leaves a limit as it is. */
   record MoveLimits(int handoffsPerSecond, long copyBytesPerSecond) {}
 
@@ -78,4 +81,7 @@ public interface Operator {
 
   /** {@code OK} only when the cluster may be switched off for good. */
   void retire(String cluster, Consumer<Reply> done);
+
+  /** Gives up what only a lost cluster held. Repeat it until the answer says that it is done. */
+  void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed);
 }

@@ -67,6 +67,11 @@ public final class Releases {
       release(tally);
       return;
     }
+    // An abandoned cluster has no control left to tell.
+    if (host.directory().isRetired(route.getFormer(cluster).getCluster())) {
+      raiseFloors(tally, route, cluster + 1);
+      return;
+    }
     var floor =
         ControlChange.Floor.newBuilder()
             .setPartition(route.getPartition())

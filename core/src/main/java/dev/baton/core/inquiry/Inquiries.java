@@ -13,6 +13,7 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Vitals;
 import dev.baton.core.proto.VitalsRequest;
+import dev.baton.core.salvage.Salvager;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,10 +31,13 @@ public final class Inquiries {
   private final NodeCounter counter;
   private final Examiner examiner;
   private final VitalsTaker vitals;
+  private final Salvager salvager;
   private final Map<Integer, Map<Long, Consumer<Finding>>> awaited = new HashMap<>();
   private long lastId;
 
-  public Inquiries(Host host, NodeCounter counter, Examiner examiner, VitalsTaker vitals) {
+  public Inquiries(
+      Host host, NodeCounter counter, Examiner examiner, VitalsTaker vitals, Salvager salvager) {
+    this.salvager = salvager;
     this.vitals = vitals;
     this.host = host;
     this.counter = counter;
@@ -102,7 +106,8 @@ public final class Inquiries {
   }
 
   /** A node that is down, or whose link is reset meanwhile, finds nothing. */
-  void ask(int node, PartitionId partition, Inquiry.Builder inquiry, Consumer<Finding> done) {
+  public void ask(
+      int node, PartitionId partition, Inquiry.Builder inquiry, Consumer<Finding> done) {
     if (node == host.node()) {
       answer(partition, inquiry.build(), finding -> done.accept(finding.build()));
     } else if (host.directory().isUp(node)) {
@@ -114,7 +119,8 @@ public final class Inquiries {
     }
   }
 
-  private void poll(
+  /** Gives the findings of those of the nodes that have any in time. */
+  public void poll(
       List<Integer> nodes,
       Inquiry.Builder inquiry,
       long patienceMs,
@@ -132,6 +138,11 @@ public final class Inquiries {
               inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
       case EXAMINE -> examiner.examine(partition, inquiry.getExamine(), done);
       case VITALS -> vitals.take(own -> done.accept(Finding.newBuilder().setVitals(own)));
+      case HOLDINGS -> done.accept(Finding.newBuilder().setHoldings(salvager.holdings()));
+      case SALVAGE -> {
+        salvager.salvage(partition, inquiry.getSalvage());
+        done.accept(Finding.newBuilder());
+      }
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());
     }
   }

@@ -162,7 +162,7 @@ public final class Inspections {
 
     /** Damage is repaired once it is found, so another attempt could hide it. */
     private void conclude(Route route, List<Integer> nodes, Map<Integer, Examination> found) {
-      Inspection.Partition judged = Verdicts.of(item.name(), route, nodes, found);
+      Inspection.Partition judged = Verdicts.of(item.name(), request.depth(), route, nodes, found);
       if (judged.verdict() == Inspection.Verdict.UNANSWERED && attempts < ATTEMPTS) {
         host.scheduler().after(RETRY_MS, this::examine);
       } else {

@@ -23,7 +23,11 @@ final class Verdicts {
 
   /** The figures are those of the first node that answered. */
   static Inspection.Partition of(
-      String name, Route asked, List<Integer> nodes, Map<Integer, Examination> found) {
+      String name,
+      Inspection.Depth depth,
+      Route asked,
+      List<Integer> nodes,
+      Map<Integer, Examination> found) {
     var verdicts = new Verdicts();
     for (int node : nodes) {
       Examination examination = found.get(node);
@@ -39,6 +43,9 @@ final class Verdicts {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(Examination.newBuilder().setRoute(asked).build());
+    if (depth != Inspection.Depth.ALL) {
+      verdicts.judgeLosses(latest(first));
+    }
     return new Inspection.Partition(
         name,
         verdicts.verdict,
@@ -75,12 +82,27 @@ final class Verdicts {
     Contents sealed = latest(found).getSealed();
     Contents held = found.getHeld();
     Contents expired = found.getExpired();
-    long missing = sealed.getRecords() - held.getRecords() - expired.getRecords();
+    Contents lost = latest(found).getLost();
+    long missing =
+        sealed.getRecords() - held.getRecords() - expired.getRecords() - lost.getRecords();
     if (found.getFlawsCount() == 0 && missing != 0) {
       note(ifShort, "node %s lacks %s of the records that were sealed".formatted(node, missing));
     } else if (found.getFlawsCount() == 0
-        && held.getDigest() + expired.getDigest() != sealed.getDigest()) {
+        && held.getDigest() + expired.getDigest() + lost.getDigest() != sealed.getDigest()) {
       note(Verdict.DAMAGED, "node " + node + " has another digest than was sealed");
+    }
+  }
+
+  private void judgeLosses(Crossing crossing) {
+    String source = crossing.getFrom().getCluster();
+    if (crossing.getSalvaged()) {
+      note(Verdict.LOST, "whatever had not been copied from " + source + " was lost with it");
+    }
+    if (crossing.getLost().getRecords() + crossing.getLostScheduled() > 0) {
+      note(
+          Verdict.LOST,
+          "%s records and %s scheduled messages were lost with %s"
+              .formatted(crossing.getLost().getRecords(), crossing.getLostScheduled(), source));
     }
   }
 

@@ -56,6 +56,7 @@ import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.salvage.Salvager;
 import dev.baton.core.service.Services;
 import java.util.List;
 import java.util.function.Supplier;
@@ -142,7 +143,8 @@ public final class Node {
             host,
             counter,
             new Examiner(host, replicas, keeper),
-            new VitalsTaker(host, replicas, catalog, calls));
+            new VitalsTaker(host, replicas, catalog, calls),
+            new Salvager(host, replicas));
     watches = new Watches(scheduler);
     routes.onChange(route -> watches.onChanged(Routes.partition(route)));
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
@@ -166,7 +168,7 @@ public final class Node {
     drainer = new Drainer(host, replicas);
     maintenance = new NodeMaintenance(host, catalog, drainer);
     var founding = new Founding(host, replicas, calls, config.seeds(), !config.link().isEmpty());
-    operator = new NodeOperator(host, catalog, founding, inquiries);
+    operator = new NodeOperator(host, catalog, calls, founding, inquiries);
   }
 
   /** Takes the journal's next record. All come before {@link #start}. */

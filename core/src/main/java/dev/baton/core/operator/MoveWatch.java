@@ -37,6 +37,9 @@ final class MoveWatch {
   /** A measured rate below this share of its limit is an echo of work that has stopped. */
   private static final double IDLE_SHARE = 0.001;
 
+  /** Measured rates say little of what is to come until new terms have held this long. */
+  private static final long WARM_AFTER_MS = 4_000;
+
   private record Change(String cluster, long atMs) {}
 
   private final Host host;
@@ -47,6 +50,8 @@ final class MoveWatch {
   private Collection<NodeCount> counts = List.of();
   private long countedMoveId;
   private long countedAtMs;
+  private long termsNonce;
+  private long termsSinceMs;
 
   MoveWatch(Host host, CatalogCopy catalog, Inquiries inquiries) {
     this.host = host;
@@ -80,7 +85,17 @@ final class MoveWatch {
         });
   }
 
+  private long termsAgeMs() {
+    long nonce = catalog.content().move().getNonce();
+    if (nonce != termsNonce) {
+      termsNonce = nonce;
+      termsSinceMs = host.scheduler().nowMs();
+    }
+    return host.scheduler().nowMs() - termsSinceMs;
+  }
+
   private void onRoute(Route route) {
+    var _ = termsAgeMs();
     long nowMs = host.scheduler().nowMs();
     String cluster = route.getLeg().getCluster();
     Change last =
@@ -161,9 +176,11 @@ final class MoveWatch {
             : sum(NodeCount::getUnsentReplicaBytes) + sum(NodeCount::getMissingBytes);
     double copyLimit =
         (double) MoveScope.copyBytesPerSecond(move) * host.directory().nodesOf(move.getTo()).size();
-    double copySeconds = bytesLeft / (copyRate > copyLimit * IDLE_SHARE ? copyRate : copyLimit);
+    boolean warm = termsAgeMs() >= WARM_AFTER_MS;
+    double copySeconds =
+        bytesLeft / (warm && copyRate > copyLimit * IDLE_SHARE ? copyRate : copyLimit);
     double handoffSeconds =
-        handoffRate >= 1 ? unsealed / handoffRate : Mover.secondsFor(unsealed, move);
+        warm && handoffRate >= 1 ? unsealed / handoffRate : Mover.secondsFor(unsealed, move);
     return new MoveStatus.Progress(
         Math.round(handoffRate),
         copyRate,

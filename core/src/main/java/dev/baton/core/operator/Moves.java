@@ -208,6 +208,9 @@ final class Moves {
 
   /** A move the other way takes over. Any other waits until the writes have all changed sides. */
   private Optional<String> conflict(Move current, Move next) {
+    if (catalog.content().maintenance().isUpgrading()) {
+      return Optional.of(catalog.content().maintenance().busyUpgrading().getReason());
+    }
     var scope = new MoveScope(current);
     boolean otherWay =
         current.getFrom().equals(next.getTo()) && current.getTo().equals(next.getFrom());

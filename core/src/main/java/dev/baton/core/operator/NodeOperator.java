@@ -1,11 +1,13 @@
 package dev.baton.core.operator;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.Founding;
 import dev.baton.core.inquiry.Inquiries;
@@ -20,16 +22,21 @@ import java.util.function.Consumer;
 public final class NodeOperator implements Operator {
   private final Host host;
   private final CatalogCopy catalog;
+  private final Calls calls;
+  private final Inquiries inquiries;
   private final Founding founding;
   private final Moves moves;
   private final MoveWatch moveWatch;
   private final Inspections inspections;
   private final Retirement retirement;
 
-  public NodeOperator(Host host, CatalogCopy catalog, Founding founding, Inquiries inquiries) {
+  public NodeOperator(
+      Host host, CatalogCopy catalog, Calls calls, Founding founding, Inquiries inquiries) {
     this.host = host;
     this.catalog = catalog;
     this.founding = founding;
+    this.calls = calls;
+    this.inquiries = inquiries;
     this.moves = new Moves(host, catalog, inquiries);
     this.moveWatch = new MoveWatch(host, catalog, inquiries);
     this.inspections = new Inspections(host, catalog, inquiries);
@@ -100,5 +107,10 @@ public final class NodeOperator implements Operator {
   @Override
   public void retire(String cluster, Consumer<Reply> done) {
     retirement.retire(cluster, done);
+  }
+
+  @Override
+  public void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed) {
+    new Abandonment(host, catalog, calls, inquiries, request).run(done, failed);
   }
 }

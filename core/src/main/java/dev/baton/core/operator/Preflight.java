@@ -2,6 +2,7 @@ package dev.baton.core.operator;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MovePlan.Check;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Checks a move that has not started, and estimates it, from what its nodes have counted. */
 final class Preflight {
@@ -84,6 +87,7 @@ final class Preflight {
                 .map(work -> new Check("other work", Result.BLOCKED, work))
                 .orElse(new Check("other work", Result.OK, "none is in the way")),
             reachability(),
+            versions(),
             health(),
             replication(),
             disk(),
@@ -108,6 +112,23 @@ final class Preflight {
         .orElse(
             new Check(
                 "reachability", Result.OK, "all " + nodes.size() + " nodes reach each other"));
+  }
+
+  /** The realm has one feature level, and no node below it can join, so any mix of builds works. */
+  private Check versions() {
+    Set<String> source = buildsOf(move.getFrom());
+    Set<String> target = buildsOf(move.getTo());
+    String detail =
+        "%s runs %s, and %s runs %s".formatted(move.getFrom(), source, move.getTo(), target);
+    return source.size() > 1 || target.size() > 1
+        ? new Check("versions", Result.WARNING, detail + "; finish the upgrade first")
+        : new Check("versions", Result.OK, detail);
+  }
+
+  private Set<String> buildsOf(String cluster) {
+    return host.directory().nodesOf(cluster).stream()
+        .map(NodeInfo::getBuild)
+        .collect(toCollection(TreeSet::new));
   }
 
   private Check health() {

@@ -59,6 +59,10 @@ public final class Directory {
     standing = changed.build();
   }
 
+  public boolean isRetired(String cluster) {
+    return retiredClusters.contains(cluster);
+  }
+
   public void markRetired(String cluster) {
     retiredClusters.add(cluster);
   }

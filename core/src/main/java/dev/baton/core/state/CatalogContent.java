@@ -122,6 +122,7 @@ public final class CatalogContent implements Content {
       case JOIN -> join(change.getJoin());
       case ENLIST -> enlist(change.getEnlist());
       case SET_MOVE -> setMove(change.getSetMove());
+      case ABANDON -> abandon(change.getAbandon());
       case RETIRE -> retire(change.getRetire());
       case ACCESS -> access.apply(change.getAccess());
       case ACTION -> audit.add(change.getAction());
@@ -211,6 +212,25 @@ public final class CatalogContent implements Content {
     move = next;
     if (move.getTopicsCount() == 0) {
       home = move.getState() == Move.State.CANCELLED ? move.getFrom() : move.getTo();
+    }
+    return Replies.OK;
+  }
+
+  /** It leaves the catalog as a finished move of everything would, so earlier plans are void. */
+  private Reply abandon(CatalogChange.Abandon abandon) {
+    String lost = abandon.getCluster();
+    if (!isRetired(lost)) {
+      clusters.computeIfPresent(lost, (_, cluster) -> cluster.toBuilder().setRetired(true).build());
+      home = home.equals(lost) ? abandon.getHeir() : home;
+      move =
+          Move.newBuilder()
+              .setId(move.getId() + 1)
+              .setFirstId(move.getId() + 1)
+              .setFrom(lost)
+              .setTo(abandon.getHeir())
+              .setStartedMs(abandon.getAtMs())
+              .setCopyBytesPerSecond(move.getCopyBytesPerSecond())
+              .build();
     }
     return Replies.OK;
   }

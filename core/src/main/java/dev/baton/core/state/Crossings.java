@@ -58,17 +58,24 @@ public final class Crossings {
   }
 
   /** Call this before the chunks are dropped. A seal closes its chunk, so none straddles one. */
-  void expire(History records, long beforeOffset) {
+  void drop(History records, long beforeOffset, boolean lost) {
     if (crossings.isEmpty() || records.retainedFrom() >= crossings.getLast().getSealOffset()) {
       return;
     }
     Crossing latest = crossings.removeLast();
-    Contents expired = latest.getExpired();
+    Contents dropped = lost ? latest.getLost() : latest.getExpired();
     for (Chunk chunk : records.chunks()) {
       if (chunk.getEndOffset() <= Math.min(beforeOffset, latest.getSealOffset())) {
-        expired = plus(expired, chunk);
+        dropped = plus(dropped, chunk);
       }
     }
-    crossings.add(latest.toBuilder().setExpired(expired).build());
+    Crossing.Builder changed = latest.toBuilder();
+    crossings.add((lost ? changed.setLost(dropped) : changed.setExpired(dropped)).build());
+  }
+
+  void loseScheduled(long messages) {
+    Crossing latest = crossings.removeLast();
+    crossings.add(
+        latest.toBuilder().setLostScheduled(latest.getLostScheduled() + messages).build());
   }
 }

@@ -9,6 +9,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Trim;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -124,12 +125,17 @@ public final class DataContent implements Content {
     return Replies.OK;
   }
 
-  Reply trim(long beforeOffset) {
+  Reply trim(Trim trim) {
+    long beforeOffset = trim.getBeforeOffset();
     if (beforeOffset < 0 || beforeOffset > endOffset()) {
       return Replies.of(Status.OFFSET_OUT_OF_RANGE, "the partition ends at offset " + endOffset());
     }
     startOffset = Math.max(startOffset, beforeOffset);
-    crossings.expire(records, startOffset);
+    crossings.drop(records, startOffset, trim.getLost());
+    trim.getLanesBeforeMap()
+        .forEach(
+            (key, offset) ->
+                crossings.loseScheduled(schedule.giveUp(PartitionId.unpack(key), offset)));
     records.dropBefore(startOffset);
     return Reply.newBuilder().setStartOffset(startOffset).build();
   }

@@ -136,6 +136,20 @@ public final class Schedule {
     return requireNonNull(lanes.get(lane)).dueTimes().remove(offset);
   }
 
+  /** Forgets a lane's messages below an offset, and returns how many were pending. */
+  long giveUp(PartitionId laneKey, long beforeOffset) {
+    long before = pending();
+    for (Lane lane : lanes.values()) {
+      DueTimes times = lane.dueTimes();
+      while (lane.history().key().equals(laneKey)
+          && times.firstPending().orElse(beforeOffset) < beforeOffset) {
+        times.remove(times.firstPending().orElseThrow());
+      }
+    }
+    dropDelivered();
+    return before - pending();
+  }
+
   void dropDelivered() {
     for (Lane lane : lanes.values()) {
       lane.history().dropBefore(lane.dueTimes().firstPending().orElse(lane.history().endOffset()));

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Losses;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
@@ -103,6 +104,10 @@ public final class AdminApi {
         var request = MoveRequests.inspection(body);
         yield AdminApi.<Inspection>question(
             (done, failed) -> operator.inspect(request, done, failed));
+      }
+      case ABANDON -> {
+        var request = MoveRequests.abandonment(body);
+        yield AdminApi.<Losses>question((done, failed) -> operator.abandon(request, done, failed));
       }
       case PAUSE_MOVE -> change(operator::pauseMove);
       case RESUME_MOVE -> change(operator::resumeMove);

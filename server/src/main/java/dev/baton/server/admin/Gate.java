@@ -83,7 +83,8 @@ public final class Gate {
     var _ =
         intent.thenAcceptAsync(
             saved -> {
-              if (!Replies.isOk(saved)) {
+              // The catalog may be lost with the cluster. The repeats that follow are recorded.
+              if (!Replies.isOk(saved) && route != Route.ABANDON) {
                 String reason = "nothing was done, as the catalog could not record the request";
                 answer.complete(
                     new Answer(SERVICE_UNAVAILABLE, new Bodies.Outcome("NOT_RECORDED", reason)));

@@ -1,6 +1,7 @@
 package dev.baton.server.admin;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.Operator.Risk;
@@ -34,6 +35,11 @@ final class MoveRequests {
     var fields = new RequestFields(body, HANDOFFS, COPY_BYTES);
     return new MoveLimits(
         (int) fields.count(HANDOFFS, Integer.MAX_VALUE), fields.count(COPY_BYTES, Long.MAX_VALUE));
+  }
+
+  static AbandonRequest abandonment(byte[] body) {
+    var fields = new RequestFields(body, "cluster", "acceptLoss");
+    return new AbandonRequest(fields.name("cluster"), fields.flag("acceptLoss"));
   }
 
   static Inspection.Request inspection(byte[] body) {

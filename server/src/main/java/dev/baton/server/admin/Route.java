@@ -40,6 +40,7 @@ public enum Route {
   HALT_UPGRADE("POST", "/v1/upgrade/halt"),
   CANCEL_UPGRADE("POST", "/v1/upgrade/cancel"),
   RAISE_LEVEL("POST", "/v1/upgrade/raise-level"),
+  ABANDON("POST", "/v1/abandon"),
   RETIRE("POST", "/v1/retire");
 
   public final String method;

@@ -127,6 +127,10 @@ public final class Incarnation {
     return node.broker();
   }
 
+  public void reportDiskSpace(long freeBytes, long totalBytes) {
+    run(() -> node.setDiskSpace(freeBytes, totalBytes));
+  }
+
   public Operator operator() {
     return node.operator();
   }

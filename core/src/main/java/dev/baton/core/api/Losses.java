@@ -1,0 +1,21 @@
+package dev.baton.core.api;
+
+import java.util.List;
+
+/**
+ * What is left to give up, in order to do without a cluster.
+ *
+ * @param abandoned true once nothing is, and the realm has retired the cluster
+ */
+public record Losses(String cluster, boolean abandoned, List<Loss> partitions) {
+  public enum Kind {
+    /** No surviving node has a copy, so the partition starts again, empty. */
+    EVERYTHING,
+    /** It goes on from a shadow's copy, without whatever had not reached that. */
+    LATEST_WRITES,
+    /** Some of its history had not been copied, so it starts after the gap. */
+    HISTORY
+  }
+
+  public record Loss(String partition, Kind kind, String detail) {}
+}

@@ -1,0 +1,101 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Losses;
+import dev.baton.core.api.Operator.AbandonRequest;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A whole cluster is lost in mid-move, and an operator carries on without it. */
+class AbandonStoriesTest extends Stories {
+  @Test
+  void aSourceThatStillShadowsEverythingLosesNothingWithTheTarget() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    wires.drop((_, _, message) -> message.hasHistoryHeld());
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(5_000);
+    scenario.write(partition, 10);
+    assertThat(isOn(NEW)).isTrue();
+
+    List<Losses.Loss> losses = loseAndAbandon(NEW, OLD);
+
+    assertThat(losses).map(Losses.Loss::partition).contains("orders-0", "groups-0", "catalog");
+    assertThat(losses).map(Losses.Loss::kind).containsOnly(Losses.Kind.LATEST_WRITES);
+    scenario.write(partition, 1);
+    assertThat(scenario.readAll(partition)).hasSize(21);
+    realm.retired(NEW);
+    scenario.recover();
+  }
+
+  @Test
+  void aLostClusterThatComesBackLearnsThatItIsRetired() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    wires.drop((_, _, message) -> message.hasHistoryHeld());
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(5_000);
+    loseAndAbandon(NEW, OLD);
+
+    realm.cluster(NEW).forEach(Machine::start);
+    scenario.runFor(10_000);
+
+    assertThat(realm.serving()).map(it -> it.machine().cluster()).containsOnly(OLD);
+    scenario.write(partition, 1);
+    assertThat(scenario.readAll(partition)).hasSize(11);
+  }
+
+  @Test
+  void aTargetGivesUpTheHistoryThatItHadNotCopiedAndTheReportSaysSo() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    scenario.schedule(partition, List.of(3_600_000L));
+    long sealOffset = bounds(leader()).orElseThrow().getOffset();
+    drop(PeerMessage::hasHistoryRequest);
+    var crawl = new MoveRequest(OLD, NEW, List.of("orders"), 0, 1);
+    scenario.order("start move", (operator, done) -> operator.startMove(crawl, done));
+    awaitOpenOn(NEW);
+
+    List<Losses.Loss> losses = loseAndAbandon(OLD, NEW);
+
+    assertThat(losses)
+        .filteredOn(loss -> loss.partition().equals("orders-0"))
+        .map(Losses.Loss::detail)
+        .containsExactly(
+            "loses the records before offset " + sealOffset,
+            "loses some of its pending scheduled messages");
+    awaitRelease();
+    Inspection.Partition report = scenario.inspect(Inspection.Depth.MOVED).orElseThrow().getFirst();
+    assertThat(report.flaws())
+        .containsExactly(sealOffset + " records and 1 scheduled messages were lost with old");
+    assertThat(report.startOffset()).isEqualTo(sealOffset);
+  }
+
+  /** Every survivor is told at once, as if by several operators. Gives the first list of losses. */
+  private List<Losses.Loss> loseAndAbandon(String lost, String heir) {
+    scenario.runFor(500);
+    realm.cluster(lost).forEach(Machine::powerOff);
+    wires.heal();
+    var rounds = new ArrayList<Losses>();
+    for (int ms = 0; rounds.isEmpty() || !rounds.getLast().abandoned(); ms += 200) {
+      assertThat(ms).as("simulated ms, with %s", rounds).isLessThan(20_000);
+      assertThat(ms >= 10_000 || rounds.isEmpty()).as("a short silence is not a loss").isTrue();
+      for (Machine machine : realm.cluster(heir)) {
+        Incarnation server = machine.process();
+        var request = new AbandonRequest(lost, true);
+        server.run(() -> server.operator().abandon(request, rounds::add, _ -> {}));
+      }
+      scenario.runFor(200);
+    }
+    return rounds.getFirst().partitions();
+  }
+}
