@@ -144,6 +144,26 @@ class DrainStoriesTest extends MaintenanceStories {
     scenario.recover();
   }
 
+  @Test
+  void membersThatComeToShareAZoneAreSpreadOut() {
+    start(6, 0, 12);
+    scenario.write(partition, 5);
+    List<Machine> crowded = members().subList(0, 2);
+    for (Machine machine : crowded) {
+      machine.kill();
+      machine.moveToZone("annex");
+      machine.start();
+      scenario.recover();
+    }
+
+    scenario.runFor(20_000);
+
+    List<Integer> both = crowded.stream().map(Machine::id).toList();
+    assertThat(partitions()).noneMatch(each -> each.members().containsAll(both));
+    assertThat(count(Event.RESEATED)).isPositive();
+    scenario.recover();
+  }
+
   private static void terminate(Machine machine, List<Machine> ready) {
     Incarnation process = machine.process();
     process.run(() -> process.maintenance().prepareToStop(() -> ready.add(machine)));

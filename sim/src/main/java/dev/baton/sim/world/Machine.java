@@ -89,6 +89,11 @@ public final class Machine {
     info = info.toBuilder().setBuild(build).setMaxFeatureLevel(maxFeatureLevel).build();
   }
 
+  /** The next process says that it is in this zone. */
+  public void moveToZone(String zone) {
+    info = info.toBuilder().setZone(zone).build();
+  }
+
   /** Why an installed build last refused to run, if it has. */
   public String lastRefusal() {
     return lastRefusal;
