@@ -107,7 +107,9 @@ public final class Shedder implements AutoCloseable {
         shedProducer(client, nowMs);
       }
     }
-    if (vacating != broker.isVacating() || (draining != broker.isDraining() && !vacating)) {
+    boolean reasonChanged =
+        vacating ? !broker.isVacating() : draining && (broker.isVacating() || !broker.isDraining());
+    if (reasonChanged) {
       // What clients were told for one reason to leave does not do for another.
       clients.all().forEach(client -> client.usage().toldOfNewBrokers = false);
       broker.setDependentClients(0);
