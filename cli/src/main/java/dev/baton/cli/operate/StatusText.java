@@ -47,7 +47,8 @@ public final class StatusText {
             "MEMBERS",
             "PHASE",
             "PLANNED",
-            "FORMER");
+            "FORMER",
+            "WEIGHT");
     for (PartitionStatus each : partitions) {
       table.add(
           each.name(),
@@ -58,7 +59,8 @@ public final class StatusText {
           each.members(),
           each.phase(),
           each.planned(),
-          each.former());
+          each.former(),
+          each.weight());
     }
     return table.toString();
   }

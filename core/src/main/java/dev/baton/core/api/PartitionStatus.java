@@ -9,6 +9,7 @@ import java.util.List;
  * @param phase its phase in the latest move, or empty if that move does not concern it
  * @param planned the nodes that shadow it and will keep its next leg
  * @param former members of earlier legs that still hold its history
+ * @param weight its load, counted in light partitions
  */
 public record PartitionStatus(
     String name,
@@ -19,7 +20,8 @@ public record PartitionStatus(
     List<Integer> members,
     String phase,
     List<Integer> planned,
-    List<Integer> former) {
+    List<Integer> former,
+    int weight) {
 
   /** The users' partitions, and then the internal ones. */
   public record All(List<PartitionStatus> partitions) {}

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Evens out a cluster's seats and leaders, a few handoffs at a time. So a node that was away gets
- * its share back, first of all the partitions whose history it still holds.
+ * Evens out a cluster's seats by count and its leaders by weight, a few handoffs at a time. So a
+ * node that was away gets its share back, first of all the partitions whose history it still holds.
  *
  * <p>Each step narrows the gap between two nodes, so balancing always comes to an end.
  */
@@ -110,7 +110,10 @@ final class Balancer {
   private boolean swapLeader(Survey.Item item, List<Integer> members, Placer placer) {
     int leader = item.route().getLeader();
     int lightest = lightestLeader(members, placer).orElse(leader);
-    boolean swap = isGap(placer.leads(leader), placer.leads(lightest), TOLERANCE_PERCENT);
+    // A busy partition must narrow the gap, and not just turn it round.
+    int extraWeight = Routes.weight(item.route()) - 1;
+    boolean swap =
+        isGap(placer.leads(leader), placer.leads(lightest) + extraWeight, TOLERANCE_PERCENT);
     if (swap) {
       replan(item, members, lightest, placer);
     }

@@ -67,9 +67,13 @@ public final class Placer {
   /** Counts a partition where it is, or where it is planned to be. */
   public void count(Route route) {
     if (Routes.isPlannedOn(route, cluster)) {
-      count(route.getPlanned().getNodesList(), route.getPlanned().getNodes(0), 1);
+      count(
+          route.getPlanned().getNodesList(),
+          route.getPlanned().getNodes(0),
+          1,
+          Routes.weight(route));
     } else if (!route.getDeleted() && route.getLeg().getCluster().equals(cluster)) {
-      count(Routes.nodes(route.getLeg()), route.getLeader(), 1);
+      count(Routes.nodes(route.getLeg()), route.getLeader(), 1, Routes.weight(route));
     }
   }
 
@@ -128,7 +132,7 @@ public final class Placer {
   public Seats seat(List<Integer> chosen, int leader) {
     var ordered = new LinkedHashSet<>(chosen);
     ordered.addFirst(leader);
-    count(ordered, leader, 1);
+    count(ordered, leader, 1, 1);
     return Seats.newBuilder().setCluster(cluster).addAllNodes(ordered).build();
   }
 
@@ -155,7 +159,8 @@ public final class Placer {
 
   /** Seats a partition that was counted on its present members. */
   Seats reseat(Route route, List<Integer> chosen, int leader) {
-    count(Routes.nodes(route.getLeg()), route.getLeader(), -1);
+    count(Routes.nodes(route.getLeg()), route.getLeader(), -1, Routes.weight(route));
+    leads.merge(leader, Routes.weight(route) - 1, Integer::sum);
     return seat(chosen, leader);
   }
 
@@ -163,6 +168,7 @@ public final class Placer {
     return seats.getOrDefault(node, 0);
   }
 
+  /** The weight of all that the node leads. */
   int leads(int node) {
     return leads.getOrDefault(node, 0);
   }
@@ -239,8 +245,8 @@ public final class Placer {
     return sharing;
   }
 
-  private void count(Collection<Integer> members, int leader, int change) {
+  private void count(Collection<Integer> members, int leader, int change, int weight) {
     members.forEach(node -> seats.merge(node, change, Integer::sum));
-    leads.merge(leader, change, Integer::sum);
+    leads.merge(leader, change * weight, Integer::sum);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** One look at the realm's routes and links, for what stands in the way of stopping nodes. */
@@ -120,12 +121,17 @@ final class Inspection {
 
   /** What the node leads, as a share of what it would if all members led equally often. */
   double shareOfLeads(int node) {
+    // A node may rightly lead one busy partition, or many light ones.
+    return Math.max(shareOfLeads(node, _ -> 1), shareOfLeads(node, Routes::weight));
+  }
+
+  private double shareOfLeads(int node, ToDoubleFunction<Route> measure) {
     double due = 0;
     double led = 0;
     for (Route route : routes().toList()) {
       if (Routes.member(route.getLeg(), node) != null) {
-        due += 1.0 / route.getLeg().getMembersCount();
-        led += route.getLeader() == node ? 1 : 0;
+        due += measure.applyAsDouble(route) / route.getLeg().getMembersCount();
+        led += route.getLeader() == node ? measure.applyAsDouble(route) : 0;
       }
     }
     // The balancer leaves a gap of one alone.

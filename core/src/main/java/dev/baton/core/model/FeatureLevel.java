@@ -6,7 +6,11 @@ package dev.baton.core.model;
  */
 public final class FeatureLevel {
   public static final int FIRST = 1;
-  public static final int LATEST = FIRST;
+
+  /** Busy partitions log their weight. */
+  public static final int WEIGHTS = 2;
+
+  public static final int LATEST = WEIGHTS;
 
   private FeatureLevel() {}
 

@@ -28,6 +28,11 @@ public final class Routes {
     return leg.getMembersList().stream().map(Member::getNode).toList();
   }
 
+  /** What leading the partition costs, counted in light partitions. */
+  public static int weight(Route route) {
+    return Math.max(1, route.getWeight());
+  }
+
   public static Seats seats(Leg leg) {
     return Seats.newBuilder().setCluster(leg.getCluster()).addAllNodes(nodes(leg)).build();
   }

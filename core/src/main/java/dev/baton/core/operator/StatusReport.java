@@ -88,7 +88,8 @@ public final class StatusReport {
         Routes.nodes(route.getLeg()),
         scope.selects(item) ? scope.phase(route).name().toLowerCase(Locale.ROOT) : "",
         route.getPlanned().getNodesList(),
-        Routes.formerNodes(route));
+        Routes.formerNodes(route),
+        Routes.weight(route));
   }
 
   private Stream<Survey.Item> items() {

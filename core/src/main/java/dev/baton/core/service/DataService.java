@@ -27,6 +27,7 @@ final class DataService implements Service {
   private final Retention retention;
   private final Overtakers overtakers;
   private final Courier courier;
+  private final Scales scales;
   private final ScheduleBudget scheduleBudget;
 
   DataService(
@@ -43,6 +44,7 @@ final class DataService implements Service {
     this.term = term;
     this.retention = retention;
     this.log = new LogService(term);
+    this.scales = new Scales(host, replica, term);
     this.overtakers = new Overtakers(host, replica.id(), term, this::append);
   }
 
@@ -60,6 +62,7 @@ final class DataService implements Service {
   }
 
   private void produce(Records records, Consumer<Reply> done) {
+    scales.onProduced(records.getPayload().size());
     if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
       done.accept(Replies.of(Status.OVERLOADED, "the partition's members cannot keep up"));
     } else if (records.getScheduledCount() > 0 && !scheduleBudget.hasRoom(replica)) {

@@ -72,6 +72,7 @@ public final class PartitionState {
       case OPEN -> reroute(RouteFold.open(route, entry.getOpen(), entry.getTerm()));
       case PLAN -> plan(entry.getPlan());
       case SEAL -> seal(entry.getSeal());
+      case WEIGH -> reroute(route.toBuilder().setWeight(entry.getWeigh().getWeight()));
       case RELEASE -> release();
       case NO_OP, BODY_NOT_SET -> throw new IllegalStateException("cannot fold " + entry);
     };
