@@ -19,7 +19,7 @@ from clients.harness.roster import ROOT, everyone
 from clients.harness.run import Plan, run
 
 PLANS = {
-    "short": Plan(["steady", "move", "back", "upgrade", "kill"], 3, 20, linger_s=4),
+    "short": Plan(["steady", "move", "back", "upgrade", "kill"], 3, 20, linger_s=2),
     "table": Plan(["steady", "move", "back", "upgrade", "move", "retire", "kill"], 5, 100, 20),
     "faults": Plan(["faulty-move", "faulty-upgrade", "faulty-back", "faulty-upgrade"], 5, 100, 3),
 }

@@ -13,8 +13,6 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -43,10 +41,7 @@ class ChangingNodesTest extends OnFakeRealm {
   }
 
   @Test
-  void aProducerIsToldToPauseAndIsClosedInThePause() throws Exception {
-    var hello =
-        new ApiVersionsRequestData().setClientSoftwareName("lib").setClientSoftwareVersion("1");
-    client.call(hello, 3, ApiVersionsResponseData.class);
+  void aProducerThatCannotBeKafkajsIsToldToPauseAndIsClosedInThePause() throws Exception {
     realm.move(TOPIC, 0);
 
     // There is always a request in flight, as with a busy client, until it is told to pause.

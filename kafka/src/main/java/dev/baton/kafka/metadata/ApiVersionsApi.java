@@ -35,7 +35,7 @@ public final class ApiVersionsApi {
       exchange.answer(response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
       return;
     }
-    exchange.client().usage().namedItsSoftware = !request.clientSoftwareName().isEmpty();
+    exchange.client().usage().survivesAClose = !request.clientSoftwareName().isEmpty();
     exchange.client().usage().software = ClientKinds.printable(request.clientSoftwareName());
     exchange.client().usage().softwareVersion =
         ClientKinds.printable(request.clientSoftwareVersion());

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
 public final class ProduceApi {
   private static final short FIRST_VERSION_WITH_HINTS = 10;
+  private static final short LAST_KAFKAJS_VERSION = 7;
 
   private final Broker broker;
   private final Directory directory;
@@ -190,6 +191,8 @@ public final class ProduceApi {
         return true;
       }
       Usage usage = exchange.client().usage();
+      // kafka-python names itself on some of its connections only.
+      usage.survivesAClose |= exchange.version() > LAST_KAFKAJS_VERSION;
       if (usage.misdirectedAtMs == Usage.NEVER) {
         usage.misdirectedAtMs = broker.scheduler().nowMs();
       }

@@ -72,13 +72,13 @@ public final class ProducerTraffic {
 
   /** The throttle time for an answer. If there is one, the connection is closed during it. */
   public int pauseMs(Client client) {
-    if (!client.usage().namedItsSoftware || Shedder.overdueMs(client, scheduler.nowMs()) < 0) {
+    if (!client.usage().survivesAClose || Shedder.overdueMs(client, scheduler.nowMs()) < 0) {
       return 0;
     }
     scheduler.after(
-        2 * Shedder.NAMED_QUIET_MS,
+        2 * Shedder.QUIET_MS,
         () -> {
-          if (client.quietMs() > Shedder.NAMED_QUIET_MS) {
+          if (client.quietMs() > Shedder.QUIET_MS) {
             client.closeIfQuiet();
           }
         });

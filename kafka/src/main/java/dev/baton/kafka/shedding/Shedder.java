@@ -32,10 +32,10 @@ public final class Shedder implements AutoCloseable {
    * kafkajs can lose a request that meets a closing connection. It does not name itself, so all
    * clients that do not are closed only after a silence in which that is most unlikely.
    */
-  private static final long UNNAMED_QUIET_MS = 1_000;
+  private static final long FRAGILE_QUIET_MS = 1_000;
 
   /** A shorter silence may be no more than the gap between two requests of a burst. */
-  static final long NAMED_QUIET_MS = 15;
+  static final long QUIET_MS = 15;
 
   /** A client that was served this recently is still at work here. */
   private static final long ACTIVE_MS = 1_500;
@@ -135,9 +135,9 @@ public final class Shedder implements AutoCloseable {
     if (overdueMs < 0) {
       return;
     }
-    if (usage.namedItsSoftware && overdueMs >= PATIENCE_MS) {
+    if (usage.survivesAClose && overdueMs >= PATIENCE_MS) {
       client.closeAfterAnswers();
-    } else if (client.quietMs() > (usage.namedItsSoftware ? NAMED_QUIET_MS : UNNAMED_QUIET_MS)) {
+    } else if (client.quietMs() > (usage.survivesAClose ? QUIET_MS : FRAGILE_QUIET_MS)) {
       client.closeIfQuiet();
     }
   }
@@ -162,7 +162,7 @@ public final class Shedder implements AutoCloseable {
 
   private static String explain(Client client) {
     Usage usage = client.usage();
-    if (usage.misdirectedAtMs != Usage.NEVER && !usage.namedItsSoftware) {
+    if (usage.misdirectedAtMs != Usage.NEVER && !usage.survivesAClose) {
       return client.describe()
           + " is too busy to be disconnected safely: restart it, or wait for its own metadata"
           + " refresh, which kafkajs makes every 5 minutes";
@@ -182,9 +182,9 @@ public final class Shedder implements AutoCloseable {
     long idleMs = (usage.runsGroups ? GROUP_STAY_MS : STAY_MS) + jitterMs;
     long allowedMs = usage.isClassicMember ? CLASSIC_MEMBER_STAY_MS + jitterMs : idleMs;
     long overdueMs = Math.min(nowMs - lastLedAtMs, client.ageMs()) - allowedMs;
-    if (usage.namedItsSoftware && overdueMs >= PATIENCE_MS) {
+    if (usage.survivesAClose && overdueMs >= PATIENCE_MS) {
       client.closeAfterAnswers();
-    } else if (client.quietMs() >= idleMs || (usage.namedItsSoftware && overdueMs >= 0)) {
+    } else if (client.quietMs() >= idleMs || (usage.survivesAClose && overdueMs >= 0)) {
       client.closeIfQuiet();
     } else {
       return;

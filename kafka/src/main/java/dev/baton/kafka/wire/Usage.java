@@ -8,8 +8,8 @@ public final class Usage {
   /** It has sent more than ApiVersions. */
   public boolean pastHandshake;
 
-  /** It gave its library's name in ApiVersions. */
-  public boolean namedItsSoftware;
+  /** It cannot be kafkajs: it named its library in ApiVersions, or uses a later Produce. */
+  public boolean survivesAClose;
 
   /** That name, and the library's version, cut short and printable. */
   public String software = "";
