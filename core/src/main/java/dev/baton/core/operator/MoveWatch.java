@@ -19,6 +19,7 @@ import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -119,10 +120,9 @@ final class MoveWatch {
 
   private MoveStatus status(Tally tally, boolean confirmed) {
     Move move = tally.scope.move();
-    int[] inPhase = tally.inPhase;
-    int planned = inPhase[Phase.PLANNED.ordinal()];
-    int shadowing = inPhase[Phase.SHADOWING.ordinal()];
-    int draining = inPhase[Phase.DRAINING.ordinal()];
+    int planned = tally.inPhase.getOrDefault(Phase.PLANNED, 0);
+    int shadowing = tally.inPhase.getOrDefault(Phase.SHADOWING, 0);
+    int draining = tally.inPhase.getOrDefault(Phase.DRAINING, 0);
     boolean running = move.getState() == Move.State.RUNNING;
     Optional<HealthGate.Closure> gate =
         running && planned + shadowing > 0
@@ -138,9 +138,9 @@ final class MoveWatch {
         move.getStartedMs(),
         planned,
         shadowing,
-        inPhase[Phase.SEALED.ordinal()],
+        tally.inPhase.getOrDefault(Phase.SEALED, 0),
         draining,
-        inPhase[Phase.RELEASED.ordinal()],
+        tally.inPhase.getOrDefault(Phase.RELEASED, 0),
         Inquiries.nodesOf(host, move).stream().filter(this::isMissed).toList(),
         tally.unsettled,
         gate.map(closure -> closure.cause() + "; " + closure.remedy()).orElse(""),
@@ -196,7 +196,7 @@ final class MoveWatch {
   private final class Tally {
     final MoveScope scope;
     final Obstacles obstacles;
-    final int[] inPhase = new int[Phase.values().length];
+    final Map<Phase, Integer> inPhase = new EnumMap<>(Phase.class);
     final List<Survey.Item> withoutQuorum = new ArrayList<>();
     int unsettled;
 
@@ -211,7 +211,7 @@ final class MoveWatch {
       }
       if (scope.selects(item)) {
         Phase phase = scope.phase(item.route());
-        inPhase[phase.ordinal()]++;
+        inPhase.merge(phase, 1, Integer::sum);
         unsettled += scope.isSettled(item.route()) ? 0 : 1;
         obstacles.examine(item, phase, stillMs(item.id(), scope.move()));
       }
