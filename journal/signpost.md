@@ -10,6 +10,9 @@ Something must outlive the old cluster, and it must work for clients that use TL
 | Speak Kafka: answer ApiVersions and Metadata with the new nodes | A client logs in before it asks for Metadata. SCRAM proves the server too, so the signpost would need every user's credentials, and a key for TLS. Metadata without the topics would be a lie that makes some clients rebalance, so it would need the catalog as well. That is a node |
 | Pass TCP through to a new node | Chosen. Every node answers for the whole realm, and already sends on a client that belongs elsewhere |
 
+Through it, with TLS and SCRAM, Java 4.4 and 2.8 and kcat started afresh and read everything. Producers that had slept through the whole
+move sent again in 87 ms (Java 4.4), 113 ms (Java 2.8) and 143 ms (kafkajs), in one run.
+
 The price: with TLS the new certificates must name the old hosts, and the nodes see the signpost's address on such connections.
 
 It uses the JDK's sockets on virtual threads and not Netty. It carries a few requests for each client, so size matters and speed does not.

@@ -17,6 +17,7 @@ import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,6 +116,8 @@ public final class StatusReport {
         (present == null ? down : restarted).add(named.getNode());
       }
     }
+    Collections.sort(down);
+    Collections.sort(restarted);
     String name = item.name();
     if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
       unavailable.add(noQuorum(name, down, restarted));

@@ -132,7 +132,10 @@ final class Metrics {
     status(
         "realm.nodes.down",
         "Nodes that this one cannot reach",
-        status -> nodes(status).stream().filter(node -> node.stage().equals("down")).count());
+        status ->
+            nodes(status).stream()
+                .filter(node -> node.stage().equals("down") && !node.duty().equals("removed"))
+                .count());
     for (String phase : PHASES) {
       ToDoubleFunction<Reading> count = now -> now.census().phases().getOrDefault(phase, 0);
       gauge("move.partitions", "Partitions of the latest move", count, "phase", phase);

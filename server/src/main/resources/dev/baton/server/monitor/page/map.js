@@ -70,7 +70,7 @@ function shortened(context, text, width) {
 }
 
 export class PartitionMap {
-  #canvas; #tip; #layout; #pointer;
+  #canvas; #tip; #layout; #shape; #pointer;
   #cells = new Uint16Array();
   #topics = [];
   #nodes = [];
@@ -82,17 +82,24 @@ export class PartitionMap {
     canvas.addEventListener('pointermove', event => this.#point(event));
     canvas.addEventListener('pointerleave', () => this.#point(null));
     addEventListener('resize', () => this.#draw());
+    matchMedia('(prefers-color-scheme: dark)').addEventListener('change', () => this.#draw());
   }
 
   /** Draws the overview, and gives how many partitions have each shade. */
   update({cells, topics, status}) {
-    let first = 0;
+    const before = this.#cells, shape = JSON.stringify([topics, this.#canvas.clientWidth]);
     this.#cells = decode(cells);
-    this.#topics = topics
-      .map(topic => ({...topic, first: (first += topic.partitions) - topic.partitions}))
-      .sort((a, b) => a.internal - b.internal || NAME_ORDER.compare(a.name, b.name));
     this.#nodes = status.clusters.flatMap(cluster => cluster.nodes.map(node => `${node.id} of ${cluster.name}`));
-    this.#draw();
+    if (shape === this.#shape) {
+      this.#paint(i => this.#cells[i] !== before[i]);
+    } else {
+      let first = 0;
+      this.#shape = shape;
+      this.#topics = topics
+        .map(topic => ({...topic, first: (first += topic.partitions) - topic.partitions}))
+        .sort((a, b) => a.internal - b.internal || NAME_ORDER.compare(a.name, b.name));
+      this.#draw();
+    }
     const shades = {'member-down': this.#cells.filter(hasMemberDown).length};
     this.#cells.forEach(cell => shades[shadeOf(cell)] = (shades[shadeOf(cell)] ?? 0) + 1);
     return shades;
@@ -109,26 +116,32 @@ export class PartitionMap {
       this.#layout = layOut(shown, this.#canvas.clientWidth, size);
       if (this.#layout.height <= WANTED_HEIGHT_PX) break;
     }
-    const {blocks, size, rows, labelled, height} = this.#layout;
-    const context = prepare(this.#canvas, height);
+    const context = prepare(this.#canvas, this.#layout.height);
+    context.font = '11px system-ui, sans-serif';
+    context.fillStyle = colour('quiet');
+    for (const {topic, x, y, span} of this.#layout.labelled ? this.#layout.blocks : []) {
+      context.fillText(shortened(context, topic.name, span), x, y - 4);
+    }
+    this.#paint(() => true);
+  }
+
+  /** Most seconds change few cells, so only those are painted. */
+  #paint(isChanged) {
+    const {blocks, size, rows} = this.#layout;
+    const context = this.#canvas.getContext('2d');
     const side = size - 1, stripe = Math.ceil(side / 3), colours = {};
     let inUse;
-    const use = shade => {
+    const fill = (shade, ...rectangle) => {
       if (shade !== inUse) context.fillStyle = colours[shade] ??= colour(shade);
       inUse = shade;
+      context.fillRect(...rectangle);
     };
-    context.font = '11px system-ui, sans-serif';
-    for (const {topic, index, cells, x, y, span} of blocks) {
-      use('quiet');
-      if (labelled) context.fillText(shortened(context, topic.name, span), x, y - 4);
-      for (let i = 0; i < cells; i++) {
-        const cell = this.#cells[topic.first + index + i];
-        const left = x + Math.floor(i / rows) * size, top = y + i % rows * size;
-        use(shadeOf(cell));
-        context.fillRect(left, top, side, side);
-        if (hasMemberDown(cell)) {
-          use('member-down');
-          context.fillRect(left, top + side - stripe, side, stripe);
+    for (const {topic, index, cells, x, y} of blocks) {
+      for (let i = 0, place = topic.first + index; i < cells; i++, place++) {
+        if (isChanged(place)) {
+          const left = x + Math.floor(i / rows) * size, top = y + i % rows * size;
+          fill(shadeOf(this.#cells[place]), left, top, side, side);
+          if (hasMemberDown(this.#cells[place])) fill('member-down', left, top + side - stripe, side, stripe);
         }
       }
     }

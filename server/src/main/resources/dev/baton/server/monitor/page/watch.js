@@ -76,7 +76,7 @@ function showTiles({vitals, bucketsMs}) {
   for (const [title, name] of [['Write wait, p99', 'writeWaits'], ['Seal to open, p99', 'sealToOpen']]) {
     const recent = rates.histogram(name), longest = percentile(recent, bucketsMs, 1);
     showTile(title, bound(percentile(recent, bucketsMs, 0.99)),
-      longest === null ? 'none in the last 10 s' : `longest in 10 s ${bound(longest)}`,
+      longest === null ? 'none in the last 10 s' : `longest ${bound(longest)}`,
       Math.min(percentile(rates.histogram(name, 1), bucketsMs, 0.99), bucketsMs.at(-1)));
   }
   const writes = rates.total('writes'), copied = rates.total('copied'), forwarded = rates.total('forwarded');
@@ -87,7 +87,7 @@ function showTiles({vitals, bucketsMs}) {
   showTile('Batches forwarded', `${count(forwarded)}/s`, `${count(held)} requests held now`, forwarded);
   showTile('History copy', `${bytes(copied)}/s`, `${bytes(left)} left`, copied);
   showTile('Consumer lag, records', count(lag),
-    worst?.records ? `${count(worst.records)}: ${worst.group} on ${worst.partition}` : 'no group is behind', lag);
+    worst?.records ? `${count(worst.records)} by ${worst.group} on ${worst.partition}` : 'no group is behind', lag);
 }
 
 function swatch(shade) {
@@ -118,8 +118,8 @@ function* blockers({status, move, vitals}) {
   }
   if (details?.gate) yield ['The move is held', details.gate, ''];
   if (moving && move.state === 'paused') yield ['The move is paused', '', 'baton move resume'];
-  for (const {count: stuck, partitions, cause, remedy, sinceMs} of details?.stuck ?? []) {
-    yield [`${count(stuck)} stuck for ${duration(Date.now() - sinceMs)}`, `${cause} (${partitions.slice(0, 3).join(', ')})`, remedy];
+  for (const {count: stuck, phase, partitions, cause, remedy, sinceMs} of details?.stuck ?? []) {
+    yield [`${count(stuck)} ${phase} for ${duration(Date.now() - sinceMs)}`, `${cause} (first: ${partitions[0]})`, remedy];
   }
   const problems = Map.groupBy(status.problems.filter(problem => problem.remedy), problem => problem.cause);
   for (const [cause, [first, ...rest]] of problems) {
@@ -160,11 +160,12 @@ function showClusters({status, vitals, bucketsMs}) {
       $('#clusters').append(element('div', 'card', element('div', 'row', element('h2', '', cluster.name), summary), nodes));
     }
     const {summary, body, nodes} = clusterCards.get(cluster.name);
-    const up = cluster.nodes.filter(node => node.stage !== 'down').length;
+    const members = cluster.nodes.filter(node => node.duty !== 'removed');
+    const up = members.filter(node => node.stage !== 'down').length;
     const controller = cluster.controller ? `controller ${cluster.controller}` : 'no controller';
-    summary.textContent = cluster.retired ? 'retired' : `${cluster.store} · ${up} of ${cluster.nodes.length} up · ${controller}`;
-    nodes.hidden = cluster.nodes.length === 0;
-    fill(body, cluster.nodes.map(node => nodeRow(node, vitalsOf.get(node.id), bucketsMs)));
+    summary.textContent = cluster.retired ? 'retired' : `${cluster.store} · ${up} of ${members.length} up · ${controller}`;
+    nodes.hidden = members.length === 0;
+    fill(body, members.map(node => nodeRow(node, vitalsOf.get(node.id), bucketsMs)));
   }
 }
 

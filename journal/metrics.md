@@ -1,0 +1,22 @@
+# What monitoring may cost
+
+## The problem
+
+Almost every request holds one record, so whatever is measured for each one shows in the result. An idle node should stay small, and a
+page that shows 24,000 partitions must not hold up the one thread that runs the protocol.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Plain counts in fixed buckets, which Micrometer reads at a scrape | Micrometer's timers | A record took 2 to 7 ns against 103 to 105 ns, in four rounds of a plain loop. The same counts also travel to the page |
+| Micrometer is loaded by the first scrape | Loading it at the start | The first scrape took 100 to 130 ms and added 3 to 8 MB, on two nodes |
+| Nodes are asked for their figures while a page is open | Figures in every heartbeat | Heartbeats ride on every envelope, watched or not |
+| The loop counts 250 partitions a turn, into 2 bytes each | `/v1/partitions` | At 24,000 partitions that is 3.4 MB, and each call held a probe for 12 to 24 ms. The census is 81 kB |
+| Seal to open by a wall-clock stamp in the next leg | One clock, on the old leader | That would add the way back, and up to 10 ms for which routes are batched, to a figure whose target is 20 ms. The stamp also gives every node the time that the route took to reach it |
+
+## Wrong guesses
+
+- **That the page could borrow `move status` as it was.** Each call held the loop for some 12 ms at 24,000 partitions. It now works in
+  slices too.
+- **That forwarded requests show clients left behind by a move.** A steady cluster forwarded 60 a second from one node: a group's
+  commits go from its coordinator to each partition's leader. Producers' batches now have a count of their own.
+- **That a sample of unavailable partitions is zero in a healthy move.** A few are always sealed. The example alert subtracts them.
