@@ -52,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--rounds", type=int, default=1, help="how often to take the steps (1)")
     add("--seed", type=int, default=random.randrange(10**6), help="of the load and the faults")
+    add("--baton", type=Path, help="the command to test, if not a build of these sources")
     add("--publish", action="store_true", help="write the results into docs/clients.md")
     arguments = parser.parse_args()
     known = sorted({step for plan in PLANS.values() for step in plan.steps})
@@ -106,7 +107,7 @@ def main() -> int:
             os.environ.setdefault("BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
         print(f"Recording in {folder}, with --seed {arguments.seed}", flush=True)
         folder.mkdir(parents=True, exist_ok=not arguments.folder)
-        run(plan, clients, folder, arguments.seed)
+        run(plan, clients, folder, arguments.seed, arguments.baton)
     if not clients:
         raise RuntimeError(f"{folder} holds no record")
     kept = judge(

@@ -99,3 +99,32 @@ three moves. The two builds ran side by side, on a machine with four times more 
 | Refuse with code 6 | 854, 1,101, 2,992 | 370, 855, 2,234 |
 
 Refusing gained nothing, so the close stays, and so does the pause.
+
+## What the client table found
+
+`scripts/clients` at 1,500 messages a second for each client, over six moves, against 1,000 a second over eight after the
+changes. One run each, on a busy machine.
+
+| Finding | Before | Cause | Change | After |
+|---|---|---|---|---|
+| Java without idempotence stored messages out of order | 6 of 132,000 | By the client's source, two: a direct batch overtakes forwarded ones, and batches that a close leaves unread are queued again in reverse. We did not tell them apart | A connection's first batch to a new leader waits 100 ms. A producer is throttled for 100 ms, and closed in that pause | 0 of 112,000 |
+| kafka-python delivered records twice | 2 times | It can have a fetch waiting at both leaders, and its iterator takes both answers. Only Baton's old leader ever answers with new records | A Fetch below v11 is refused at once, and not served from the shadow | 0 |
+| A drain never ended | At the first upgrade | We guessed that a library names itself on every connection. kafka-python does not, and was taken for kafkajs | Produce v8 and later also shows that a client is not kafkajs | It ends |
+
+A round trip to the old leader would follow the load better than a fixed 100 ms. Neither is a proof, since the last batch may still
+be on its way from the client, and the timer needs no new message.
+
+## No way to move a busy kafkajs
+
+Its retry skips the brokers that have answered part of a `send`, and sends all that they now lead to the others. We looked through
+its source for a failure that is safe, and found none.
+
+| Option | Verdict |
+|---|---|
+| Store the batch, and then refuse it | It takes its sequence number back, so its next batch passes for a duplicate |
+| Refuse only when the new leader is in another cluster | The parts that old nodes had answered are sent again, under new numbers. We saw this after a kill: one message at sequences 486 and 487 |
+| Throttle it, and close in the pause | It queues the request, and the close fails that too |
+| Close between two calls | It connects again with no refresh |
+
+So it is forwarded until its own refresh. Likewise, Java with `assign` forgets a close after its reconnect backoff of 50 ms, so
+only a failed commit moves it.

@@ -24,11 +24,15 @@ class Node:
     controller: bool
 
 
+def _build() -> Path:
+    """One build serves the whole run, whatever becomes of the sources meanwhile."""
+    return Path(subprocess.check_output([ROOT / "scripts/build"], text=True).strip(), "bin/baton")
+
+
 class Realm:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, baton: Path | None) -> None:
         self._folder = str(folder)
-        build = subprocess.check_output([ROOT / "scripts/build"], text=True).strip()
-        self._baton = f"{build}/bin/baton"
+        self._baton = baton or _build()
         self.home = "old"
         """The cluster that the partitions are on, or on their way to."""
 

@@ -25,11 +25,11 @@ class Plan:
     linger_s: float
 
 
-def run(plan: Plan, clients: list[Client], folder: Path, seed: int) -> None:
+def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path | None) -> None:
     events = EventFile(folder / "steps.jsonl")
     for client in clients:
         (folder / client.name).mkdir()
-    realm = Realm(folder / "realm")
+    realm = Realm(folder / "realm", baton)
     with ExitStack() as cleanup:
         cleanup.callback(realm.down)
         realm.up(plan.new_nodes)
