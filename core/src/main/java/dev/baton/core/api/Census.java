@@ -32,7 +32,9 @@ public record Census(
   public static final int NO_LEADER = (1 << 11) - 1;
 
   /**
-   * @param phase zero outside the move, or else the place in {@code phases}, counted from one
+   * Packs 3 bits of phase, 2 of health and 11 of leader.
+   *
+   * @param phase zero outside the move, or else its place among the phases, counted from one
    * @param leader the place among all the nodes that {@code status} lists, counted from zero
    */
   @SuppressWarnings("EnumOrdinal")
