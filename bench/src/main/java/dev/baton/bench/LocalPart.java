@@ -64,7 +64,7 @@ final class LocalPart implements Part {
     Load load = share.of(job.load());
     plan = new Plan(share.count() == 1 ? job.run() : job.run() + "-p" + (share.index() + 1), load);
     patience = job.patience();
-    recorder = new Recorder(plan.partitionsByTopic());
+    recorder = new Recorder(plan.partitionsByTopic(), load.scheduling().clockSkewMs());
     factory = new ClientFactory(load, job.bootstrap());
     admin = factory.admin();
     clients = new Clients(recorder);

@@ -36,6 +36,13 @@ final class StressOptions {
   private double distantPercent;
 
   @Option(
+      names = "--clock-skew",
+      paramLabel = "TIME",
+      converter = Converters.Durations.class,
+      description = "How far a broker's clock may be ahead of this host's. Default: 0s.")
+  private Duration clockSkew = Duration.ZERO;
+
+  @Option(
       names = "--backlog",
       paramLabel = "SIZE",
       converter = Converters.Sizes.class,
@@ -106,7 +113,8 @@ final class StressOptions {
   private @Nullable Integer workers;
 
   Scheduling scheduling() {
-    return new Scheduling(scheduledPercent, ms(minDelay), ms(maxDelay), distantPercent);
+    return new Scheduling(
+        scheduledPercent, ms(minDelay), ms(maxDelay), distantPercent, ms(clockSkew));
   }
 
   Backlog backlog() {

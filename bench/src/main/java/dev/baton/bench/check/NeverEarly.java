@@ -4,13 +4,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A scheduled message is not read before its time, by this machine's clock. */
 final class NeverEarly implements Check {
+  private final int clockSkewMs;
+
+  /** A broker on another host may have a clock that is ahead by this much. */
+  NeverEarly(int clockSkewMs) {
+    this.clockSkewMs = clockSkewMs;
+  }
+
   @Override
   public @Nullable String inspect(Event event, History history) {
     if (event instanceof Event.Read(Reader reader, long offset, var stamp)
         && stamp != null
         && stamp.isScheduled()) {
       long earlyMs = stamp.deliverAtEpochMs() - System.currentTimeMillis();
-      if (earlyMs > 0) {
+      if (earlyMs > clockSkewMs) {
         return "%s read message %d, at offset %d, %d ms before its time"
             .formatted(reader, stamp.message(), offset, earlyMs);
       }

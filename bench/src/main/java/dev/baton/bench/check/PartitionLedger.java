@@ -5,32 +5,32 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The record of one partition. Every event passes every check as it arrives. Thread-safe. */
 public final class PartitionLedger {
-  private final List<Check> checks =
-      List.of(
-          new IntactPayloads(),
-          new NothingUnsent(),
-          new OneValuePerOffset(),
-          new NoDuplicates(),
-          new NoGaps(),
-          new ProducerOrder(),
-          new AcknowledgedIsRead(),
-          new AcceptedIsRead(),
-          new NeverEarly(),
-          new SteadyPositions(),
-          new CommitsKept(),
-          new EndNeverFalls(),
-          new GroupsReachTheEnd());
-
+  private final List<Check> checks;
   private final TopicPartition name;
   private final int index;
   private final Violations violations;
   private final History history;
 
-  public PartitionLedger(TopicPartition name, int index, Violations violations) {
+  public PartitionLedger(TopicPartition name, int index, Violations violations, int clockSkewMs) {
     this.name = name;
     this.index = index;
     this.violations = violations;
     this.history = new History(index);
+    this.checks =
+        List.of(
+            new IntactPayloads(),
+            new NothingUnsent(),
+            new OneValuePerOffset(),
+            new NoDuplicates(),
+            new NoGaps(),
+            new ProducerOrder(),
+            new AcknowledgedIsRead(),
+            new AcceptedIsRead(),
+            new NeverEarly(clockSkewMs),
+            new SteadyPositions(),
+            new CommitsKept(),
+            new EndNeverFalls(),
+            new GroupsReachTheEnd());
   }
 
   public TopicPartition name() {

@@ -58,8 +58,13 @@ public final class Recorder {
   private final Map<TopicPartition, PartitionLedger> byName = new HashMap<>();
   private final Map<Count, LongAdder> counts = new ConcurrentHashMap<>();
 
-  /** Keeps the topics in the map's order. */
+  /** For brokers that share this host's clock. */
   public Recorder(Map<String, Integer> partitionsByTopic) {
+    this(partitionsByTopic, 0);
+  }
+
+  /** Keeps the topics in the map's order. */
+  public Recorder(Map<String, Integer> partitionsByTopic, int clockSkewMs) {
     List<Topic> made = new ArrayList<>();
     for (var entry : partitionsByTopic.entrySet()) {
       String topic = entry.getKey();
@@ -67,7 +72,7 @@ public final class Recorder {
       List<PartitionLedger> ledgers = new ArrayList<>();
       for (int number = 0; number < count; number++) {
         var name = new TopicPartition(topic, number);
-        ledgers.add(new PartitionLedger(name, byName.size(), violations));
+        ledgers.add(new PartitionLedger(name, byName.size(), violations, clockSkewMs));
         byName.put(name, ledgers.getLast());
       }
       made.add(new Topic(topic, List.copyOf(ledgers)));

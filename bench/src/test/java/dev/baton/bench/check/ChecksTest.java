@@ -31,7 +31,7 @@ class ChecksTest {
 
   private final Violations violations = new Violations();
   private final PartitionLedger ledger =
-      new PartitionLedger(new TopicPartition("t", 0), PARTITION, violations);
+      new PartitionLedger(new TopicPartition("t", 0), PARTITION, violations, 0);
 
   @BeforeEach
   void soundRecord() {
