@@ -1,0 +1,40 @@
+# A move's proof is written at the seal, and its gates are never stored
+
+## The proof
+
+A report must show both sides, but it is read after the source has deleted its copy, and often after its disks are gone.
+
+| Option | Verdict |
+|---|---|
+| Keep the source until someone has run a report | Doubles the disks for as long as people take, and the report cannot be repeated |
+| Print the digests in the target's state beside the source's | They are one fold of one log, so the check could not fail |
+| Record the source's sums in the seal's fold, and read the target's files | Chosen. It costs one pass over a partition's chunk sums and group offsets at each change of cluster |
+
+Retention goes on after the seal, so the record also adds up what expires. Otherwise every report would show a loss within a week.
+
+The first test of a changed byte passed `verify`. The scrubber, which starts 10 s after a node does, had repaired the block between
+the change and the check. For the same reason an inspection never retries a partition that it has found damaged.
+
+## When a pause holds
+
+The status used to call a cancelled move settled once no route showed a plan. During a failover a plan could be committed and not
+yet announced, or still on its way, and the partition then moved after the operator had been told otherwise. Waiting for a while would
+only have made that rarer. Now each partition left on the source commits the pause's id, after which it refuses the older plans. It
+costs one entry for each of them.
+
+## Gates
+
+A gate could have written `PAUSED` to the catalog. It would then need a flag to tell it from an operator's pause, a writer that is
+alive to lift it, and a working catalog at the worst moment. It is instead a function of what a node sees. The target's controller
+obeys it, and any node can explain it, even when the whole target is down. Two nodes on different sides of a cut may give different causes.
+
+## Copying first
+
+It reuses the plan: a flag holds the seal back, and the leader repeats the plan without it. A plan that may last for hours would
+have kept the source from replacing a dead member, so such a plan yields to a repair, and its copy starts again.
+
+## A lost cluster
+
+`abandon` makes up the seal that the lost members never wrote, from the best shadow. Rather than have survivors ignore the lost nodes,
+it raises the index, leg and epoch past anything that those can have reached. The ordinary rule that a later leg wins then retires them
+if they return. It insists on hearing every survivor, so that two operators pick the same copy.
