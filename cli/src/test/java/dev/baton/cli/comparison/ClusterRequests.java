@@ -1,0 +1,93 @@
+package dev.baton.cli.comparison;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** What clients ask in order to find their way. */
+record ClusterRequests(Session session, Topics topics) {
+  void apiVersions() {
+    short version = session.nextVersion(ApiKeys.API_VERSIONS);
+    var request =
+        new ApiVersionsRequestData().setClientSoftwareName("test").setClientSoftwareVersion("1.0");
+    if (session.odd("illegal software name")) {
+      request.setClientSoftwareName(session.pick(List.of("", "a b")));
+    } else if (session.odd("another broker")) {
+      request.setClusterId("elsewhere").setNodeId(7);
+    } else if (session.odd("half an address")) {
+      request.setClusterId("elsewhere");
+    }
+    session.compare(request, version, ApiVersionsResponseData.class);
+  }
+
+  void metadata() {
+    short version = session.nextVersion(ApiKeys.METADATA);
+    var request = new MetadataRequestData();
+    boolean byId = version >= 10 && session.oneIn(3);
+    if (byId && version < 12) {
+      session.mark("topic ids too early");
+    }
+    for (int count = session.below(3); count > 0; count--) {
+      String name = topics.any();
+      var topic = new MetadataRequestTopic();
+      request.topics().add(byId ? topic.setTopicId(topics.id(name)) : topic.setName(name));
+    }
+    if (request.topics().stream().distinct().count() < request.topics().size()) {
+      session.mark("named twice");
+    }
+    if (version >= 1 && session.oneIn(5)) {
+      request.setTopics(null);
+    }
+    request
+        .setAllowAutoTopicCreation(version < 4 || session.oneIn(2))
+        .setIncludeTopicAuthorizedOperations(version >= 8 && session.oneIn(3))
+        .setIncludeClusterAuthorizedOperations(version >= 8 && version <= 10 && session.oneIn(3));
+    boolean all = request.topics() == null || request.topics().isEmpty();
+    session.compare(
+        request,
+        version,
+        MetadataResponseData.class,
+        answer -> answer.topics().removeIf(topic -> all && !session.owns(topic.name())));
+  }
+
+  void describeCluster() {
+    short version = session.nextVersion(ApiKeys.DESCRIBE_CLUSTER);
+    var request =
+        new DescribeClusterRequestData()
+            .setIncludeClusterAuthorizedOperations(session.oneIn(3))
+            .setIncludeFencedBrokers(version >= 2 && session.oneIn(2));
+    if (version >= 1 && session.oneIn(3)) {
+      request.setEndpointType((byte) session.below(4));
+    }
+    session.compare(request, version, DescribeClusterResponseData.class);
+  }
+
+  void findCoordinator() {
+    short version = session.nextVersion(ApiKeys.FIND_COORDINATOR);
+    var keys = new ArrayList<String>();
+    for (int count = 1 + session.below(2); count > 0; count--) {
+      keys.add(session.pick(List.of("", session.name("one"), session.name("two"))));
+    }
+    var request =
+        version >= 4
+            ? new FindCoordinatorRequestData().setCoordinatorKeys(keys)
+            : new FindCoordinatorRequestData().setKey(keys.getFirst());
+    if (version >= 1 && session.odd("transaction")) {
+      request.setKeyType((byte) 1);
+    } else if (version >= 1 && session.odd("share group")) {
+      request.setKeyType((byte) 2);
+    } else if (version >= 1 && session.odd("unknown key type")) {
+      request.setKeyType((byte) 9);
+    }
+    session.compare(request, version, FindCoordinatorResponseData.class);
+  }
+}
