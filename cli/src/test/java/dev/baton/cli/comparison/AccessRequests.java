@@ -132,9 +132,10 @@ record AccessRequests(Session session, Topics topics, boolean secured) {
       session.compare(
           request,
           session.nextVersion(ApiKeys.SASL_AUTHENTICATE),
-          SaslAuthenticateResponseData.class); }
-// Unlike Kafka, Baton then closes the connection.
-session.reconnect();
+          SaslAuthenticateResponseData.class);
+    }
+    // Unlike Kafka, Baton then closes the connection.
+    session.reconnect();
   }
 
   /** It always names a principal, which keeps it from other seeds' ACLs. */

@@ -133,14 +133,14 @@ final class Session {
   }
 
   void reconnect() {
-try {
-wire.reconnect();
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+    try {
+      wire.reconnect();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-private Optional<ApiMessage> send(ApiMessage request, short version) {
+  private Optional<ApiMessage> send(ApiMessage request, short version) {
     try {
       return wire.call(request, version);
     } catch (IOException e) {

@@ -44,7 +44,8 @@ final class Wire implements AutoCloseable {
       var in = new DataInputStream(socket.getInputStream());
       frame = ByteBuffer.wrap(in.readNBytes(in.readInt()));
     } catch (EOFException | SocketException closed) {
-      reconnect(); return Optional.empty();
+      reconnect();
+      return Optional.empty();
     }
     var answered = ResponseHeader.parse(frame, header.toResponseHeader().headerVersion());
     ApiMessage response = key.messageType.newResponse();
@@ -56,11 +57,11 @@ final class Wire implements AutoCloseable {
   }
 
   void reconnect() throws IOException {
-socket.close();
-connect();
-}
+    socket.close();
+    connect();
+  }
 
-private void connect() throws IOException {
+  private void connect() throws IOException {
     socket = new Socket(Utils.getHost(target.address()), Utils.getPort(target.address()));
     socket.setSoTimeout(PATIENCE_MS);
     socket.setTcpNoDelay(true);

@@ -11,6 +11,7 @@ import static dev.baton.core.proto.Acl.Resource.TOPIC;
 
 import dev.baton.core.proto.Acl;
 import java.util.List;
+import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
@@ -48,7 +49,8 @@ final class AdminRules {
   }
 
   static void describeCluster(Screening s, DescribeClusterRequestData request) {
-    if (request.includeClusterAuthorizedOperations()) {
+    if (request.includeClusterAuthorizedOperations()
+        && request.endpointType() == EndpointType.BROKER.id()) {
       s.amend(
           DescribeClusterResponseData.class,
           response -> response.setClusterAuthorizedOperations(clusterOperations(s)));
