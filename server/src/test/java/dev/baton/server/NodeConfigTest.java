@@ -108,6 +108,9 @@ class NodeConfigTest {
           kafka.allow.unauthenticated=ja | 'ja' is neither true nor false
           peer.listen=192.0.2.1:1        | peer.listen is beyond loopback, and has no TLS
           admin.listen=192.0.2.1:1       | or to accept that, allow.unencrypted=true
+          kafka.sasl=GSSAPI              | kafka.sasl: 'GSSAPI' is not a list of SCRAM-SHA-256
+          kafka.sasl.lease.ms=5000       | kafka.sasl is not set
+          kafka.sasl.lease.ms=1          | kafka.sasl.lease.ms: '1' is not a whole number from 3000
           tls.ports=peer                 | tls.cert.file is not set
           tls.cert.file=node.pem         | tls.key.file is not set
           zone=a # the first             | zone: a value takes no quotes and no comment

@@ -1,5 +1,6 @@
 package dev.baton.kafka.login;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import java.security.GeneralSecurityException;
@@ -8,7 +9,7 @@ import javax.security.sasl.SaslException;
 
 /** The server's side of one login. What it throws may quote a password, and is never shown. */
 interface Dialogue {
-  record Answer(byte[] token, boolean proved) {}
+  record Answer(ByteString token, boolean proved) {}
 
   /** The user that the first token claims to be. This is quick. */
   String claimedUser(byte[] firstToken) throws SaslException;

@@ -2,6 +2,7 @@ package dev.baton.kafka.login;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import java.util.Optional;
@@ -26,7 +27,7 @@ final class PlainDialogue implements Dialogue {
     if (!Credentials.matches(credential, parse(token).password())) {
       throw new SaslException("wrong password");
     }
-    return new Answer(new byte[0], true);
+    return new Answer(ByteString.EMPTY, true);
   }
 
   private static Message parse(byte[] token) throws SaslException {

@@ -161,7 +161,8 @@ public final class SaslApi implements AutoCloseable {
         over = true;
         gate.admit(client, claimed.user(), claimed.credential());
       }
-      exchange.answer(new SaslAuthenticateResponseData().setAuthBytes(answer.token()));
+      exchange.answer(
+          new SaslAuthenticateResponseData().setAuthBytes(answer.token().toByteArray()));
     }
 
     /** An unknown name stays out of the log, since it may be a password in the wrong field. */

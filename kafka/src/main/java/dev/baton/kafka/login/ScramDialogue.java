@@ -1,5 +1,6 @@
 package dev.baton.kafka.login;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import java.security.InvalidKeyException;
@@ -52,8 +53,8 @@ final class ScramDialogue implements Dialogue {
       throws SaslException, InvalidKeyException {
     ScramFormatter formulas = Credentials.formatter(mechanism);
     if (challenge != null) {
-      return new Answer(
-          verify(formulas, challenge, new ClientFinalMessage(token), credential), true);
+      byte[] signature = verify(formulas, challenge, new ClientFinalMessage(token), credential);
+      return new Answer(ByteString.copyFrom(signature), true);
     }
     var opening = new ClientFirstMessage(token);
     var sent =
@@ -63,7 +64,7 @@ final class ScramDialogue implements Dialogue {
             credential.getSalt().toByteArray(),
             credential.getIterations());
     challenge = new Challenge(opening, sent);
-    return new Answer(sent.toBytes(), false);
+    return new Answer(ByteString.copyFrom(sent.toBytes()), false);
   }
 
   private static byte[] verify(

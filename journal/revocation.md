@@ -1,0 +1,57 @@
+# Authorizing requests, and making a revocation hold
+
+## The problem
+
+A right must end on both clusters at a time that an operator can name, also for connections that are open and
+fetches that are waiting. Checks must cost little, and nobody who adds an API may be able to forget them.
+
+## Where to check
+
+| Option | Verdict |
+|---|---|
+| In each handler, as Kafka does | A new handler is open until someone remembers. Existence leaks through whichever error comes first |
+| On the node that does the work, with the principal forwarded | Every peer message grows, and the entry node still has to filter Metadata |
+| One wrapper around the table of APIs, on the node that the client reached | Chosen. Refused items are cut out before the handler runs |
+
+Two things did not fit the wrapper. Produce is taken apart on a client loop before it is authorized, so its step
+has one method for dropping topics. A KIP-848 regular expression is resolved by the coordinator, so group requests
+carry the user's name.
+
+## What is already running
+
+Checking each fetch session's partitions again at each wake-up would put ACLs inside the fetch path. Closing all
+of a user's connections at any change would hurt producers for an unrelated ACL. Instead a connection's cache of
+decisions also records which rights it has used, and it is closed when one of those goes.
+
+A session may hold a topic id that does not exist yet. Baton's ids count upwards, so a consumer could have waited
+for the next topic unchecked. The wrapper therefore answers for unknown ids itself.
+
+## A node that does not hear
+
+| Option | Verdict |
+|---|---|
+| Serve from the last copy for ever | No bound at all |
+| A quorum read for each request | A round trip on every write, and an outage at each catalog failover |
+| Acknowledge only once every node has confirmed | One dead node blocks every revocation |
+| A lease, renewed by quorum reads | Chosen. The price is that a cluster cut off from the catalog stops after it |
+
+On six local nodes in two clusters, the last request that a removed user got served was sent 1 to 7 ms after the
+acknowledgement, in five runs. With a 5 s lease and the catalog's cluster frozen, the other served for 4.97 s.
+
+## Kafka's SCRAM server
+
+Kafka 4.4's `ScramSaslServer` demands the nonce exactly, and librdkafka 2.0 repeats its own half in front. So
+Baton uses Kafka's parser and formulas under its own short state machine.
+
+## Limits: the wrong guess
+
+We took a request's size in bytes for its cost, and then a count of 500,000 fields. One client then ran against a real
+node, beside ten well-behaved ones, on a heavily loaded machine:
+
+| The one client | Others' worst wait, at first | After the change | The change |
+|---|---|---|---|
+| Metadata with as many names as fit | 2.9 s, and peers took the node for dead | 64 ms | A string weighs 11 fields, of 250,000 |
+| Millions of empty compressed records | 2.8 s | 298 ms | A record weighs at least 128 bytes |
+
+Records that expand to the limit still hold their client loop for about 0.3 s there. Moving such requests to another
+thread would end that. It is not built.
