@@ -204,12 +204,12 @@ public final class BufferedStore implements RecordStore {
 
   private static boolean isNew(PartitionState state, long from, long to) {
     Range<Boolean> next = state.held().atOrAfter(from);
-    boolean isNew = next == null || next.from() >= to;
+    if (next == null || next.from() >= to) {
+      return true;
+    }
     Invariants.check(
-        isNew || (next.from() <= from && to <= next.to()),
-        "a batch is held whole or not at all",
-        state.id);
-    return isNew;
+        next.from() <= from && to <= next.to(), "a batch is held whole or not at all", state.id);
+    return false;
   }
 
   private PartitionState stateOf(PartitionId partition) {
