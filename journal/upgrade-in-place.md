@@ -43,3 +43,6 @@ wrong: a replaced command is refused by name.
   towards the three that a decommission must leave. Removal is final.
 - That a wave's share of leads could be summed. In the simulator a zone passed as loaded while one of its two nodes led nothing.
 - That a stop is safe if the others have a quorum now. Two operators would each be told yes, so other drained nodes count as stopped.
+- That a node which no route names is not needed. In one simulated run of a thousand, a node that had just restarted had no route for
+  the other cluster's control, and removed one of its members. That cluster then could not restart. Removal now needs every route to
+  have a live leader, in the incarnation that it names.

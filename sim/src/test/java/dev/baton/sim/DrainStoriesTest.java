@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +144,23 @@ class DrainStoriesTest extends MaintenanceStories {
 
     dead.start();
     scenario.runUntil("it refuses to serve", () -> !realm.machines().contains(dead));
+    scenario.recover();
+  }
+
+  @Test
+  void aNodeIsNotRemovedOnTheWordOfOneThatHasNotHeardFromItsCluster() {
+    start(3, 5);
+    Machine member = realm.cluster(Layout.NEW).getFirst();
+    realm.machines().forEach(Machine::powerOff);
+    realm.cluster(Layout.OLD).forEach(Machine::start);
+    scenario.runFor(5_000);
+    var admin = new NodeAdmin(scenario.clients());
+    Scenario.Errand<Reply> decommission = (via, next) -> admin.decommission(via, member.id(), next);
+
+    scenario.ask(leader().process(), decommission);
+
+    assertThat(scenario.ask(leader().process(), decommission).orElseThrow().getReason())
+        .contains("control partition of cluster new");
     scenario.recover();
   }
 

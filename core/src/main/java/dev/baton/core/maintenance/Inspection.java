@@ -22,14 +22,16 @@ import java.util.stream.Stream;
 final class Inspection {
   private final Directory directory;
   private final List<Survey.Item> items;
+  private final List<String> unheardClusters;
 
   Inspection(Directory directory, RouteTable routes, CatalogContent catalog) {
     this.directory = directory;
+    List<String> clusters =
+        catalog.maintenance().activeNodes().stream().map(NodeInfo::getCluster).distinct().toList();
+    unheardClusters =
+        clusters.stream().filter(cluster -> Survey.control(cluster, routes).isEmpty()).toList();
     Stream<Survey.Item> controls =
-        catalog.maintenance().activeNodes().stream()
-            .map(NodeInfo::getCluster)
-            .distinct()
-            .flatMap(cluster -> Survey.control(cluster, routes).stream());
+        clusters.stream().flatMap(cluster -> Survey.control(cluster, routes).stream());
     items =
         Stream.concat(Survey.of(catalog, routes).stream(), controls)
             .filter(item -> !item.route().getDeleted())
@@ -39,6 +41,7 @@ final class Inspection {
   /** None, if the nodes may be stopped together and no client would notice. */
   List<String> reasonsNotToStop(List<Integer> nodes) {
     var reasons = new ArrayList<String>();
+    unknownControl(nodes).ifPresent(reasons::add);
     quorumAtRisk(nodes).ifPresent(reasons::add);
     some(route -> holdAllHistory(nodes, route), "still copy their history from nodes " + nodes)
         .ifPresent(reasons::add);
@@ -102,9 +105,12 @@ final class Inspection {
         "are still on nodes " + nodes);
   }
 
-  /** A partition with no leader may have a newer route than any that has been announced. */
-  Optional<String> leaderless() {
-    return some(route -> !route.getOpen() || !directory.isUp(route.getLeader()), "have no leader");
+  /**
+   * Routes are announced by leaders. So one whose leader is down, or has restarted since, may be
+   * older than the truth, and a node that has just started may have none for another's control.
+   */
+  Optional<String> doubtfulRoutes(List<Integer> nodes) {
+    return unknownControl(nodes).or(() -> some(route -> !isLed(route), "have no leader"));
   }
 
   /** Nothing, once each of the cluster's partitions has a leader and all its members in full. */
@@ -136,6 +142,20 @@ final class Inspection {
     }
     // The balancer leaves a gap of one alone.
     return due == 0 ? 1 : (led + 1) / due;
+  }
+
+  private boolean isLed(Route route) {
+    Member leader = directory.participant(route.getLeader(), Routes.partition(route));
+    return route.getOpen() && leader != null && route.getLeg().getMembersList().contains(leader);
+  }
+
+  private Optional<String> unknownControl(List<Integer> nodes) {
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(directory.info(node)))
+        .map(NodeInfo::getCluster)
+        .filter(unheardClusters::contains)
+        .findFirst()
+        .map(cluster -> "the control partition of cluster " + cluster + " has no known leader");
   }
 
   private Optional<String> weakness(Member named) {

@@ -119,7 +119,7 @@ public final class NodeMaintenance implements Maintenance {
     Optional<String> obstacle =
         inspection
             .seatsOf(nodes)
-            .or(inspection::leaderless)
+            .or(() -> inspection.doubtfulRoutes(nodes))
             .or(() -> nodes.stream().flatMap(node -> inspection.workOf(node).stream()).findFirst());
     if (obstacle.isPresent()) {
       done.accept(Replies.of(Status.NOT_YET, obstacle.get()));
