@@ -72,9 +72,13 @@ public final class NodeCounter {
         NodeCount.newBuilder()
             .setDiskFreeBytes(diskFreeBytes)
             .setDiskBytes(diskBytes)
-            .setCopiedBytes(copied.total() - copiedBeforeMove)
-            .setCopyBytesPerSecond((long) copied.perSecond(host.scheduler().nowMs()))
             .addAllClients(asked.getWithClients() ? clients.get() : List.of());
+    // After a move back, the source may still be copying for the move before.
+    if (host.cluster().equals(move.getTo())) {
+      count
+          .setCopiedBytes(copied.total() - copiedBeforeMove)
+          .setCopyBytesPerSecond((long) copied.perSecond(host.scheduler().nowMs()));
+    }
     Inquiries.nodesOf(host, move).stream()
         .filter(node -> !host.directory().isUp(node))
         .forEach(count::addUnreachable);
