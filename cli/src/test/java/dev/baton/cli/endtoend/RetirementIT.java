@@ -47,7 +47,7 @@ class RetirementIT {
     assertThatThrownBy(() -> realm.local("signpost", "--cluster", "old"))
         .hasMessageContaining("not retired");
 
-    realm.baton("move", "start", "--from", "old", "--to", "new");
+    realm.baton("move", "start", "--from", "old", "--to", "new", "--handoffs-per-second", 500);
     realm.baton("retire", "old", "--wait", "--timeout", "2m");
     assertShowsTheMove(get(admin, "/metrics"), get(admin, "/v1/overview"));
 
