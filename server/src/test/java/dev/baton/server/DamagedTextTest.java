@@ -64,7 +64,7 @@ class DamagedTextTest {
     Collections.shuffle(lines, random);
     var text = new StringBuilder(pick(random, "", "\uFEFF"));
     for (String line : lines) {
-      String[] parts = line.split("=");
+      String[] parts = line.split("=", 2);
       text.append(pick(random, "", "  ", "\t", "\n", "# store=segments\n"))
           .append(pick(random, parts[0], parts[0].toUpperCase(Locale.ROOT)))
           .append(pick(random, "=", " = ", ": ", "\t"))

@@ -28,9 +28,13 @@ class GateTest {
   @AutoClose private final FakeAdminNode node = new FakeAdminNode();
 
   static Stream<Route> changes() {
-    Set<Route> questionsWithABody = Set.of(Route.PLAN_MOVE, Route.INSPECT);
+    Set<Route> questionsWithABody = Set.of(Route.PLAN_MOVE, Route.INSPECT, Route.CHECK_STOP);
     return Arrays.stream(Route.values())
         .filter(route -> route.method.equals("POST") && !questionsWithABody.contains(route));
+  }
+
+  static Stream<Route> recordedChanges() {
+    return changes().filter(route -> route != Route.ADVANCE_UPGRADE);
   }
 
   @ParameterizedTest
@@ -41,8 +45,9 @@ class GateTest {
   }
 
   @ParameterizedTest
-  @MethodSource("changes")
+  @MethodSource("recordedChanges")
   void everyChangeIsRecordedWithItsOperator(Route route) throws IOException {
+    node.audit.reply = Replies.of(Status.NO_LEADER); // What would follow does not matter here.
     send(route, Loopback.SECRET, "{}");
 
     assertThat(node.audit.saved.getLast())

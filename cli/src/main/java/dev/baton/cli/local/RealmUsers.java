@@ -19,6 +19,7 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
 
 /**
  * The Kafka users that a secured local realm starts with: {@code admin}, a super user, and {@code
@@ -27,9 +28,6 @@ import org.apache.kafka.common.resource.ResourceType;
 final class RealmUsers {
   private static final String SUPER_USER = "admin";
   private static final String CLIENT = "client";
-  private static final String LOGIN =
-      "org.apache.kafka.common.security.scram.ScramLoginModule required"
-          + " username=\"%s\" password=\"%s\";";
 
   private final RealmFolder realm;
   private final List<LocalNode> nodes;
@@ -68,7 +66,10 @@ final class RealmUsers {
     settings.put("ssl.truststore.type", "PEM");
     settings.put("ssl.truststore.location", realm.security().caFile().toString());
     settings.put("sasl.mechanism", "SCRAM-SHA-256");
-    settings.put("sasl.jaas.config", LOGIN.formatted(user, password));
+    settings.put(
+        "sasl.jaas.config",
+        "%s required username=\"%s\" password=\"%s\";"
+            .formatted(ScramLoginModule.class.getName(), user, password));
     return settings;
   }
 

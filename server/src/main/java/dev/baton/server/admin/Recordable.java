@@ -16,6 +16,7 @@ final class Recordable {
   private static final Set<String> PUBLIC_FIELDS =
       Set.of(
           "accept",
+          "acceptLoss",
           "build",
           "byZone",
           "cluster",
