@@ -23,8 +23,10 @@ class Violation:
 
 def something_happened(record: Record) -> Iterator[str]:
     """An empty record would pass every other check."""
-    if not (record.steps and record.commits and record.looks):
-        yield "the record lacks steps, commits or looks at the group's offsets"
+    if not (record.steps and record.commits):
+        yield "the record lacks steps or commits"
+    elif not any(look.began >= record.steps[-1].at for look in record.looks):
+        yield "the run was cut short: nobody looked at the group's offsets after its last step"
     for step in record.steps:
         if not any(m.acked and step.holds(m.intended) for m in record.messages.values()):
             yield f"nothing that was sent during '{step.name}' was acknowledged"

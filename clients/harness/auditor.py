@@ -3,7 +3,7 @@
 import logging
 import threading
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +16,7 @@ from clients.harness.events import EventFile, now_ms
 from clients.harness.roster import Client
 
 LOOK_INTERVAL_S = 0.5
+LOOK_TIMEOUT_S = 3
 TIMEOUT_S = 60
 
 # Lost connections are expected here, and are not worth a line each.
@@ -50,7 +51,11 @@ class Auditor:
         self._stopping.set()
         self._watcher.join()
 
-    def look(self, timeout_s: float = TIMEOUT_S) -> None:
+    def look_afresh(self) -> None:
+        self._admin = AdminClient(self._settings)
+        self._look(TIMEOUT_S)
+
+    def _look(self, timeout_s: float) -> None:
         began = now_ms()
         asked = {
             name: self._admin.list_consumer_group_offsets(
@@ -91,8 +96,11 @@ class Auditor:
 
     def _watch(self) -> None:
         while not self._stopping.wait(LOOK_INTERVAL_S):
-            with suppress(KafkaException):  # No answer is not a wrong answer.
-                self.look(timeout_s=2)
+            try:
+                self._look(LOOK_TIMEOUT_S)
+            except KafkaException:
+                # Once a coordinator has stopped, this admin client can time out for minutes on end.
+                self._admin = AdminClient(self._settings)
 
 
 def _partitions(topic: str) -> list[TopicPartition]:

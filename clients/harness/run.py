@@ -54,7 +54,8 @@ def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path 
         _stragglers(applications, Application.is_settled)
         ends = auditor.read_everything()
         _stragglers(applications, lambda each: each.has_read(ends[each.name]))
-        auditor.look()
+        auditor.stop_looking()
+        auditor.look_afresh()
 
 
 def _warm_up(applications: list[Application], plan: Plan, seed: int) -> None:

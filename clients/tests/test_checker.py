@@ -40,6 +40,7 @@ def clean() -> Events:
         *journey("later", 1, 0, at=500, due=900),
         event("committed", 600, partition=0, offset=2),
         event("looked", 710, began=700, partition=0, offset=2),
+        event("looked", 20_010, began=20_000, partition=1, offset=-1),
     ]
 
 
@@ -88,6 +89,7 @@ SLOW_ACK = change("acked", "c", at=3_401)
 
 VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("something_happened", [drop("committed")]),
+    ("something_happened", [lambda events: events.pop()]),
     ("something_happened", [add(event("step", 12_000, name="kill", began=10_000))]),
     ("acknowledged_is_stored", LOSE_C),
     ("acknowledged_is_stored", [*LOSE_C, FAULT]),
