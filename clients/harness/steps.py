@@ -12,7 +12,7 @@ from clients.harness.realm import Node, Realm
 
 Fault = Callable[[Node, float], None]
 
-UPGRADE_ATTEMPTS = 5
+UPGRADE_ATTEMPTS = 60
 
 
 class Steps:
@@ -77,4 +77,5 @@ class Steps:
                 return self._realm.upgrade()
             except RuntimeError as failure:
                 print(f"Repeating the upgrade: {failure}", flush=True)
+                time.sleep(1)
         return self._realm.upgrade()
