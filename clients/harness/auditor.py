@@ -3,7 +3,7 @@
 import logging
 import threading
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +15,7 @@ from clients.harness.application import PARTITIONS
 from clients.harness.events import EventFile, now_ms
 from clients.harness.roster import Client
 
-LOOK_INTERVAL_S = 0.5
+LOOK_INTERVAL_S = 1
 LOOK_TIMEOUT_S = 3
 TIMEOUT_S = 60
 
@@ -27,7 +27,6 @@ QUIET.disabled = True
 class Auditor:
     def __init__(self, clients: list[Client], folder: Path, bootstrap: str) -> None:
         self._settings: dict[str, Any] = {"bootstrap.servers": bootstrap, "logger": QUIET}
-        self._admin = AdminClient(self._settings)
         self._stopping = threading.Event()
         self._watcher = threading.Thread(target=self._watch, daemon=True)
         self._files = {c.name: EventFile(folder / c.name / "audit.jsonl") for c in clients}
@@ -41,7 +40,8 @@ class Auditor:
 
     def create_topics(self) -> None:
         topics = [NewTopic(name, PARTITIONS) for name in self._files]
-        for creation in self._admin.create_topics(topics, request_timeout=TIMEOUT_S).values():
+        admin = AdminClient(self._settings)
+        for creation in admin.create_topics(topics, request_timeout=TIMEOUT_S).values():
             creation.result()
 
     def start_looking(self) -> None:
@@ -51,14 +51,12 @@ class Auditor:
         self._stopping.set()
         self._watcher.join()
 
-    def look_afresh(self) -> None:
-        self._admin = AdminClient(self._settings)
-        self._look(TIMEOUT_S)
-
-    def _look(self, timeout_s: float) -> None:
+    def look(self, timeout_s: float = TIMEOUT_S) -> None:
+        """With a new admin client each time, since one keeps to the first coordinator it found."""
+        admin = AdminClient(self._settings)
         began = now_ms()
         asked = {
-            name: self._admin.list_consumer_group_offsets(
+            name: admin.list_consumer_group_offsets(
                 [ConsumerGroupTopicPartitions(name, _partitions(name))], request_timeout=timeout_s
             )[name]
             for name in self._files
@@ -96,11 +94,8 @@ class Auditor:
 
     def _watch(self) -> None:
         while not self._stopping.wait(LOOK_INTERVAL_S):
-            try:
-                self._look(LOOK_TIMEOUT_S)
-            except KafkaException:
-                # Once a coordinator has stopped, this admin client can time out for minutes on end.
-                self._admin = AdminClient(self._settings)
+            with suppress(KafkaException):  # No answer is not a wrong answer.
+                self.look(LOOK_TIMEOUT_S)
 
 
 def _partitions(topic: str) -> list[TopicPartition]:

@@ -55,7 +55,7 @@ def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path 
         ends = auditor.read_everything()
         _stragglers(applications, lambda each: each.has_read(ends[each.name]))
         auditor.stop_looking()
-        auditor.look_afresh()
+        auditor.look()
 
 
 def _warm_up(applications: list[Application], plan: Plan, seed: int) -> None:
