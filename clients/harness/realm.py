@@ -74,17 +74,24 @@ class Realm:
     def kill(self, node: Node, down_s: float) -> None:
         self._signal(node, signal.SIGKILL)
         time.sleep(down_s)
-        self._local("start", str(node.id))
+        self._start(node)
 
     def restart(self, node: Node, down_s: float) -> None:
         self._local("stop", str(node.id))
         time.sleep(down_s)
-        self._local("start", str(node.id))
+        self._start(node)
 
     def pause(self, node: Node, down_s: float) -> None:
         self._signal(node, signal.SIGSTOP)
         time.sleep(down_s)
         self._signal(node, signal.SIGCONT)
+
+    def _start(self, node: Node) -> None:
+        try:
+            self._local("start", str(node.id))
+        except RuntimeError as failure:  # An upgrade may be restarting the same node.
+            print(f"Trying once more: {failure}", flush=True)
+            self._local("start", str(node.id))
 
     @staticmethod
     def _signal(node: Node, number: signal.Signals) -> None:
