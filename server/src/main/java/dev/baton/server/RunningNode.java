@@ -192,7 +192,7 @@ final class RunningNode implements AutoCloseable {
     var users = new Users(node.broker(), config.security().sasl().isPresent());
     var api =
         new AdminApi(
-            loop, node.operator(), node::maintenance, monitor, users, () -> whyNotReady(node));
+            loop, node.operator(), node.maintenance(), monitor, users, () -> whyNotReady(node));
     var gate = new Gate(security::holderOf, api, loop, node.audit());
     var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate);
     awaitBound("admin.listen", config.admin().listen(), admin.bind(config.admin().listen()));

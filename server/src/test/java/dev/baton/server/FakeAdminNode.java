@@ -21,6 +21,7 @@ import dev.baton.server.net.Encryption;
 import dev.baton.server.net.Sockets;
 import dev.baton.server.security.Caller;
 import io.netty.channel.EventLoopGroup;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,7 +52,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
         new AdminApi(
             loop,
             this,
-            Optional.<Maintenance>empty()::orElseThrow,
+            maintenance(),
             new FakeLookout().monitor(loop),
             new Users(null, false),
             () -> whyNotReady);
@@ -142,5 +143,19 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   private void answer(Object request, Consumer<Reply> done) {
     asked.add(request);
     done.accept(reply);
+  }
+
+  /** Every call's last argument takes a reply, and its first is what was asked. */
+  @SuppressWarnings("unchecked")
+  private Maintenance maintenance() {
+    return (Maintenance)
+        Proxy.newProxyInstance(
+            Maintenance.class.getClassLoader(),
+            new Class<?>[] {Maintenance.class},
+            (_, _, arguments) -> {
+              asked.add(arguments[0]);
+              ((Consumer<Reply>) arguments[arguments.length - 1]).accept(reply);
+              return null;
+            });
   }
 }

@@ -30,7 +30,7 @@ public final class AdminApi {
 
   private final Executor protocolLoop;
   private final Operator operator;
-  private final Supplier<Maintenance> maintenance;
+  private final Maintenance maintenance;
   private final Monitor monitor;
   private final Users users;
   private final Supplier<Optional<String>> whyNotReady;
@@ -39,7 +39,7 @@ public final class AdminApi {
   public AdminApi(
       Executor protocolLoop,
       Operator operator,
-      Supplier<Maintenance> maintenance,
+      Maintenance maintenance,
       Monitor monitor,
       Users users,
       Supplier<Optional<String>> whyNotReady) {
@@ -126,7 +126,7 @@ public final class AdminApi {
           HALT_UPGRADE,
           CANCEL_UPGRADE,
           RAISE_LEVEL ->
-          MaintenanceApi.action(maintenance.get(), route, body)::accept;
+          MaintenanceApi.action(maintenance, route, body)::accept;
       case RETIRE -> {
         String cluster = new RequestFields(body, "cluster").name("cluster");
         yield change(done -> operator.retire(cluster, done));
