@@ -64,9 +64,9 @@ class AdminTest extends OnFakeRealm {
 
   @Test
   void hasTheClientTryAgainWhileTheCatalogHasNoLeader() throws Exception {
-    realm.old.leaderlessCreations = 2;
+    realm.old.leaderlessCreations.set(2);
     create(new NewTopic("a", 1, (short) 1));
-    assertThat(realm.old.leaderlessCreations).isZero();
+    assertThat(realm.old.leaderlessCreations).hasValue(-1);
     assertThat(admin.listTopics().names().get()).contains("a");
   }
 

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -34,7 +35,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   int dependentClients = -1;
 
   /** How many creations will find the catalog without a leader. */
-  volatile int leaderlessCreations;
+  final AtomicInteger leaderlessCreations = new AtomicInteger();
 
   int calls;
   Request lastRequest;
@@ -209,8 +210,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public void create(
       String name, int partitions, int replicas, Map<String, String> set, Consumer<Reply> done) {
-    if (leaderlessCreations > 0) {
-      leaderlessCreations--;
+    if (leaderlessCreations.getAndDecrement() > 0) {
       done.accept(Replies.of(Status.NO_LEADER));
       return;
     }
