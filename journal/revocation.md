@@ -55,3 +55,7 @@ node, beside ten well-behaved ones, on a heavily loaded machine:
 
 Records that expand to the limit still hold their client loop for about 0.3 s there. Moving such requests to another
 thread would end that. It is not built.
+
+A hundred clients that each asked for 32 MiB and read nothing were closed, and no other client failed. But others'
+writes waited up to 1.5 s and their fetches 2.8 s, in one run with ten times more runnable threads than cores. A fetch
+counts against the node only once its answer exists. Reserving its room when it starts is not built.

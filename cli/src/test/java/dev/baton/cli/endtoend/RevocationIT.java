@@ -85,7 +85,7 @@ class RevocationIT {
         realm.baton("user", "remove", "ann");
         // Each login confirms the catalog, so after these both nodes know.
         for (String cluster : List.of("old", "new")) {
-          try (Program refused = kcat("ann", cluster, "-L")) {
+          try (Program refused = kcat("ann", cluster, "-L", "-d", "broker")) {
             Program.await("kcat is refused", () -> refused.err().contains("invalid credentials"));
           }
           Properties config = config("ann");
