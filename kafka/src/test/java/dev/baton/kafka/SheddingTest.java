@@ -92,16 +92,15 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
-  void closesAnUnnamedProducerOnlyInALongSilence() throws Exception {
+  void goesOnForwardingAProducerThatMayBeKafkajs() throws Exception {
     realm.move(TOPIC, 0);
     for (int sequence = 0; sequence < 80; sequence++) {
       var response =
           client.call(produce(0, idempotentBatch(sequence)), 7, ProduceResponseData.class);
       assertThat(only(response).baseOffset()).isEqualTo(sequence);
-      Thread.sleep(50);
+      assertThat(response.throttleTimeMs()).isZero();
+      Thread.sleep(sequence == 78 ? 1_500 : 30);
     }
-
-    assertThat(client.isClosedByBroker()).isTrue();
   }
 
   @Test

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
 public final class ProduceApi {
   private static final short FIRST_VERSION_WITH_HINTS = 10;
-  private static final short LAST_KAFKAJS_VERSION = 7;
 
   private final Broker broker;
   private final Directory directory;
@@ -190,12 +189,7 @@ public final class ProduceApi {
         hint(write.answer, redirect);
         return true;
       }
-      Usage usage = exchange.client().usage();
-      // kafka-python names itself on some of its connections only.
-      usage.survivesAClose |= exchange.version() > LAST_KAFKAJS_VERSION;
-      if (usage.misdirectedAtMs == Usage.NEVER) {
-        usage.misdirectedAtMs = broker.scheduler().nowMs();
-      }
+      traffic.misdirected(exchange.client(), exchange.version());
       return false;
     }
 

@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Usage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,15 @@ public final class ProducerTraffic {
 
   /** Long enough for the close, and about what a client's reconnection costs anyway. */
   private static final int PAUSE_MS = 100;
+
+  /**
+   * kafka-python throws away an answer that it reads together with the close, and sends the batch
+   * again. So it gets the long silence of a fragile client, and a sweep's time on top.
+   */
+  private static final int FRAGILE_PAUSE_MS = 1_400;
+
+  /** The last Produce of kafka-python, and one past that of kafkajs. */
+  private static final short KAFKA_PYTHON_VERSION = 8;
 
   private record Arrival(Client client, PartitionId partition) {}
 
@@ -70,10 +80,23 @@ public final class ProducerTraffic {
     writes.forEach(Runnable::run);
   }
 
+  /** Notes a producer that is due elsewhere, and cannot be told so in a response. */
+  public void misdirected(Client client, short version) {
+    Usage usage = client.usage();
+    if (usage.misdirectedAtMs == Usage.NEVER) {
+      usage.misdirectedAtMs = scheduler.nowMs();
+      usage.survivesAClose &= usage.isJava || version != KAFKA_PYTHON_VERSION;
+      usage.takesAPause = usage.survivesAClose || version >= KAFKA_PYTHON_VERSION;
+    }
+  }
+
   /** The throttle time for an answer. If there is one, the connection is closed during it. */
   public int pauseMs(Client client) {
-    if (!client.usage().survivesAClose || Shedder.overdueMs(client, scheduler.nowMs()) < 0) {
+    if (!client.usage().takesAPause || Shedder.overdueMs(client, scheduler.nowMs()) < 0) {
       return 0;
+    }
+    if (!client.usage().survivesAClose) {
+      return FRAGILE_PAUSE_MS;
     }
     scheduler.after(
         2 * Shedder.QUIET_MS,

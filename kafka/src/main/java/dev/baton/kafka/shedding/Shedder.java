@@ -28,10 +28,7 @@ public final class Shedder implements AutoCloseable {
   /** How long a client that should leave may stay too busy for a quiet close. */
   private static final long PATIENCE_MS = 1_000;
 
-  /**
-   * kafkajs can lose a request that meets a closing connection. It does not name itself, so all
-   * clients that do not are closed only after a silence in which that is most unlikely.
-   */
+  /** The silence after which even a busy kafka-python has read its last answer. */
   private static final long FRAGILE_QUIET_MS = 1_000;
 
   /** A shorter silence may be no more than the gap between two requests of a burst. */
@@ -132,7 +129,8 @@ public final class Shedder implements AutoCloseable {
   private static void shedProducer(Client client, long nowMs) {
     Usage usage = client.usage();
     long overdueMs = overdueMs(client, nowMs);
-    if (overdueMs < 0) {
+    // A close can make kafkajs lose a request, and does not make it refresh.
+    if (overdueMs < 0 || !usage.takesAPause) {
       return;
     }
     if (usage.survivesAClose && overdueMs >= PATIENCE_MS) {
@@ -162,7 +160,7 @@ public final class Shedder implements AutoCloseable {
 
   private static String explain(Client client) {
     Usage usage = client.usage();
-    if (usage.misdirectedAtMs != Usage.NEVER && !usage.survivesAClose) {
+    if (usage.misdirectedAtMs != Usage.NEVER && !usage.takesAPause) {
       return client.describe()
           + " is too busy to be disconnected safely: restart it, or wait for its own metadata"
           + " refresh, which kafkajs makes every 5 minutes";

@@ -8,7 +8,10 @@ public final class Usage {
   /** It has sent more than ApiVersions. */
   public boolean pastHandshake;
 
-  /** It cannot be kafkajs: it named its library in ApiVersions, or uses a later Produce. */
+  /** It is a producer that cannot be kafkajs, so it can be told to pause and then be closed. */
+  public boolean takesAPause;
+
+  /** It named its library in ApiVersions, and has not shown itself to be kafka-python. */
   public boolean survivesAClose;
 
   /** That name, and the library's version, cut short and printable. */
