@@ -40,6 +40,9 @@ public final class ProducerTraffic {
   /** The last Produce of kafka-python, and one past that of kafkajs. */
   private static final short KAFKA_PYTHON_VERSION = 8;
 
+  /** A shorter silence may be no more than the gap between two requests of a burst. */
+  private static final long QUIET_MS = 15;
+
   private record Arrival(Client client, PartitionId partition) {}
 
   private final Broker broker;
@@ -99,9 +102,9 @@ public final class ProducerTraffic {
       return FRAGILE_PAUSE_MS;
     }
     scheduler.after(
-        2 * Shedder.QUIET_MS,
+        2 * QUIET_MS,
         () -> {
-          if (client.quietMs() > Shedder.QUIET_MS) {
+          if (client.quietMs() > QUIET_MS) {
             client.closeIfQuiet();
           }
         });

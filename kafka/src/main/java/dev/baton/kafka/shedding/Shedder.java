@@ -31,9 +31,6 @@ public final class Shedder implements AutoCloseable {
   /** The silence after which even a busy kafka-python has read its last answer. */
   private static final long FRAGILE_QUIET_MS = 1_000;
 
-  /** A shorter silence may be no more than the gap between two requests of a burst. */
-  static final long QUIET_MS = 15;
-
   /** A client that was served this recently is still at work here. */
   private static final long ACTIVE_MS = 1_500;
 
@@ -133,9 +130,10 @@ public final class Shedder implements AutoCloseable {
     if (overdueMs < 0 || !usage.takesAPause) {
       return;
     }
-    if (usage.survivesAClose && overdueMs >= PATIENCE_MS) {
+    // librdkafka ignores a pause. Java takes it, and is closed then: see ProducerTraffic.
+    if (usage.survivesAClose && !usage.isJava && overdueMs >= PATIENCE_MS) {
       client.closeAfterAnswers();
-    } else if (client.quietMs() > (usage.survivesAClose ? QUIET_MS : FRAGILE_QUIET_MS)) {
+    } else if (client.quietMs() > FRAGILE_QUIET_MS) {
       client.closeIfQuiet();
     }
   }
