@@ -110,7 +110,9 @@ changes. One run each, on a busy machine.
 | Java without idempotence stored messages out of order | 6 of 132,000 | By the client's source, two: a direct batch overtakes forwarded ones, and batches that a close leaves unread are queued again in reverse. We did not tell them apart | A connection's first batch to a new leader waits 100 ms. A producer is throttled for 100 ms, and closed in that pause | 0 of 112,000 |
 | kafka-python delivered records twice | 2 times | It can have a fetch waiting at both leaders, and its iterator takes both answers. Only Baton's old leader ever answers with new records | A Fetch below v11 is refused at once, and not served from the shadow | 0 |
 | A drain never ended | At the first upgrade | We guessed that a library names itself on every connection. kafka-python does not, and was taken for kafkajs | Produce v8 and later also shows that a client is not kafkajs | It ends |
-| kafka-python and kafkajs stored messages twice, on two overloaded cores | 5 and 13 | Each met a close. kafka-python discards answers that it reads together with one, and kafkajs was silent only because it was starved | kafka-python is paused for 1.4 s and closed after 1 s. kafkajs is no longer closed while the node leads anything | |
+| kafka-python and kafkajs stored messages twice, on two overloaded cores | 5 and 13 | Each met a close. kafka-python discards answers that it reads together with one, and kafkajs was silent only because it was starved | kafka-python is paused for 1.4 s and closed after 1 s. kafkajs is no longer closed while the node leads anything | 0 in two runs |
+| Java 2.8 stored a message out of order, on the same cores | 1 | It was silent for 15 ms only because it was starved, and had not been told to pause | Java is closed only in its pause, or after 1 s of silence | 0 in one run |
+| librdkafka 2.14 stored a message twice | 1 in 23,000 | Not found. The close came 7 ms after the send, so we suspect an answer that was read together with it | None yet. Waiting between the last answer and the close is the next thing to try | |
 
 A round trip to the old leader would follow the load better than a fixed 100 ms. Neither is a proof, since the last batch may still
 be on its way from the client, and the timer needs no new message.
