@@ -197,7 +197,7 @@ final class FakeNode implements Broker {
 
   @Override
   public NodeInfo node(int id) {
-    throw unused();
+    return brokers().stream().filter(info -> info.getId() == id).findFirst().orElse(null);
   }
 
   @Override
