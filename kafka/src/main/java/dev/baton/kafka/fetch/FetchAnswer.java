@@ -31,6 +31,7 @@ final class FetchAnswer {
 
     Errors error = Errors.NONE;
     @Nullable Redirect redirect;
+    int readReplica = -1;
 
     Share(Cursor cursor) {
       this.cursor = cursor;
@@ -92,6 +93,7 @@ final class FetchAnswer {
     return new PartitionData()
         .setPartitionIndex(share.cursor.key.index())
         .setErrorCode(share.error.code())
+        .setPreferredReadReplica(share.readReplica)
         .setHighWatermark(endOffset)
         .setLastStableOffset(endOffset)
         .setLogStartOffset(served ? share.cursor.startOffset : -1)
