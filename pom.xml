@@ -194,6 +194,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>clients/drivers/*.java</include>
+              <include>scripts/measuring/*.java</include>
             </includes>
             <googleJavaFormat>
               <version>1.36.1</version>

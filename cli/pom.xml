@@ -82,6 +82,7 @@
               <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
               <systemPropertyVariables>
                 <baton.home>${project.build.directory}/baton</baton.home>
+                <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
               </systemPropertyVariables>
             </configuration>
             <executions>

@@ -10,7 +10,9 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.slf4j.LoggerFactory;
 
-/** The steps of scripts/measure that need an admin client. Arguments: BOOTSTRAP VERB [ARGUMENT...] */
+/**
+ * The steps of scripts/measure that need an admin client. Arguments: BOOTSTRAP VERB [ARGUMENT...]
+ */
 static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
 Admin admin;
@@ -34,19 +36,24 @@ List<Integer> ids(String list) {
 }
 
 void cordon(List<Integer> brokers, String folders) throws Exception {
-  var change = new AlterConfigOp(new ConfigEntry("cordoned.log.dirs", folders), AlterConfigOp.OpType.SET);
+  var change =
+      new AlterConfigOp(new ConfigEntry("cordoned.log.dirs", folders), AlterConfigOp.OpType.SET);
   for (int id : brokers) {
     var broker = new ConfigResource(ConfigResource.Type.BROKER, Integer.toString(id));
     admin.incrementalAlterConfigs(Map.of(broker, List.of(change))).all().get();
   }
-  Thread.sleep(Duration.ofSeconds(3)); // The controller hears of it in the brokers' next heartbeats.
+  Thread.sleep(
+      Duration.ofSeconds(3)); // The controller hears of it in the brokers' next heartbeats.
 }
 
 /** Moves every partition, internal ones too. Each batch starts when the last has ended. */
 void reassign(List<Integer> brokers, int batchSize) throws Exception {
   cordon(brokers, "");
   var partitions = partitions();
-  if (partitions.values().stream().flatMap(each -> each.replicas().stream()).map(Node::id).anyMatch(brokers::contains)) {
+  if (partitions.values().stream()
+      .flatMap(each -> each.replicas().stream())
+      .map(Node::id)
+      .anyMatch(brokers::contains)) {
     throw new IllegalStateException("some replicas are on " + brokers + " already");
   }
   long beganNanos = System.nanoTime();
@@ -68,14 +75,17 @@ void reassign(List<Integer> brokers, int batchSize) throws Exception {
 }
 
 boolean isWhole() throws Exception {
-  return partitions().values().stream().allMatch(each -> each.isr().size() == each.replicas().size());
+  return partitions().values().stream()
+      .allMatch(each -> each.isr().size() == each.replicas().size());
 }
 
 Map<TopicPartition, TopicPartitionInfo> partitions() throws Exception {
   var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
   Map<TopicPartition, TopicPartitionInfo> all = new HashMap<>();
   for (var topic : admin.describeTopics(names).allTopicNames().get().values()) {
-    topic.partitions().forEach(each -> all.put(new TopicPartition(topic.name(), each.partition()), each));
+    topic
+        .partitions()
+        .forEach(each -> all.put(new TopicPartition(topic.name(), each.partition()), each));
   }
   return all;
 }

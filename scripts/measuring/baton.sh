@@ -2,24 +2,24 @@
 
 move_options=(--planned)
 
-cluster_up() {
+baton_local() {
   BATON_JAVA_OPTS="${BATON_JAVA_OPTS:-} $NODE_JAVA_OPTS" \
     taskset -c "$SERVER_CORES" "$baton" local "$@" >/dev/null
 }
 
 # servers_up [spare]: starts the old nodes, and with `spare` the new ones too. Sets `bootstrap`.
 servers_up() {
-  cluster_up up "$work/realm" --heap "$HEAP" --cluster old --nodes "$OLD_NODES" --store segments ${SECURE:+--secure}
+  baton_local up "$work/realm" --heap "$HEAP" --base-port "${BASE_PORT:-9092}" --cluster old --nodes "$OLD_NODES" --store segments ${SECURE:+--secure}
   bootstrap=$(sed -n 's/^kafka.listen=//p' "$work"/realm/old/*/node.properties | paste -sd,)
   [[ ${1:-} == spare ]] || return 0
-  cluster_up up "$work/realm" --heap "$HEAP" --cluster new --nodes "$NEW_NODES" --store packs --link old
+  baton_local up "$work/realm" --heap "$HEAP" --base-port "${BASE_PORT:-9092}" --cluster new --nodes "$NEW_NODES" --store packs --link old
 }
 
 servers_down() { "$baton" local down "$work/realm" &>/dev/null || true; }
 
 server_pids() {
   local pid
-  for pid in $(cut -d' ' -f1 "$work"/realm/*/*/process); do [[ ! -e /proc/$pid ]] || echo "$pid"; done
+  cut -d' ' -f1 "$work"/realm/*/*/process | while read -r pid; do [[ ! -e /proc/$pid ]] || echo "$pid"; done
 }
 
 pid_of() { cut -d" " -f1 "$work/realm/$1/process"; }
@@ -43,14 +43,15 @@ kill_node() {
 
 # restart_node [ID]: returns once every partition has all its members again.
 restart_node() {
-  cluster_up start "$work/realm" "${1:-1002}" --no-wait
+  baton_local start "$work/realm" "${1:-1002}" --no-wait
   await_status 'all(.clusters[].nodes[]; .stage == "serving") and .degraded + .unavailable == 0'
 }
 
 # admin PATH [CONFIG]: asks one node, by default the first that answers.
 admin() {
-  local address
-  for address in $(sed -n 's/^admin.listen=//p' ${2:-"$work"/realm/*/*/node.properties}); do
+  local address addresses configs=("$work"/realm/*/*/node.properties)
+  mapfile -t addresses < <(sed -n 's/^admin.listen=//p' "${2:-${configs[@]}}")
+  for address in "${addresses[@]}"; do
     curl -sf -m 10 -H @<(printf 'Authorization: Bearer %s' "$(<"$work/realm/secret")") \
       ${SECURE:+--cacert "$work/realm/ca.pem"} "http${SECURE:+s}://$address$1" && return
   done

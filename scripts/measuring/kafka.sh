@@ -31,7 +31,7 @@ servers_down() { scripts/kafka-local down "$work/kafka"; }
 
 server_pids() {
   local pid
-  for pid in $(cat "$work"/kafka/*/pid); do [[ ! -e /proc/$pid ]] || echo "$pid"; done
+  cat "$work"/kafka/*/pid | while read -r pid; do [[ ! -e /proc/$pid ]] || echo "$pid"; done
 }
 
 move_there() { kafka_admin reassign "$(new_brokers)" "$BATCH"; }

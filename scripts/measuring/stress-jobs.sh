@@ -69,7 +69,7 @@ job_upgrade() {
   servers_up
   start_load load --planned "$@"
   begin load
-  cluster_up upgrade "$work/realm" --cluster old "${options[@]}" || status=1
+  baton_local upgrade "$work/realm" --cluster old "${options[@]}" || status=1
   echo "The upgrade ended after $(seconds_since "$began") s"
   finish load
   report load 'summary, timeline'

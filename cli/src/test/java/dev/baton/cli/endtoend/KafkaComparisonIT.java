@@ -8,7 +8,6 @@ import dev.baton.cli.comparison.Target;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -57,7 +56,7 @@ class KafkaComparisonIT {
   }
 
   private Comparison compare(boolean secured) throws Exception {
-    int port = ThreadLocalRandom.current().nextInt(21_000, 30_000);
+    int port = TestPorts.nextBlock();
     var up = new ArrayList<Object>(List.of(KafkaTools.SCRIPT, "up", kafkaDir, "--brokers", 1));
     up.addAll(List.of("--port", port, "--heap", "512m"));
     KAFKA_CONFIGS.forEach(config -> up.addAll(List.of("--set", config)));

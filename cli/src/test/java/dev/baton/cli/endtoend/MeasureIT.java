@@ -61,6 +61,7 @@ class MeasureIT {
 
   private static String measure(Map<String, String> settings, String arguments) throws Exception {
     Map<String, String> environment = new HashMap<>(SMALL);
+    environment.put("BASE_PORT", String.valueOf(TestPorts.nextBlock()));
     environment.putAll(settings);
     Object[] command = ("../scripts/measure " + arguments).split(" ", -1);
     try (Program program = new Program(environment, command)) {

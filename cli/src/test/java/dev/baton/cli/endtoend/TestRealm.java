@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -24,7 +23,7 @@ final class TestRealm implements BeforeEachCallback, AfterEachCallback {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int LOG_LINES = 30;
 
-  private final int basePort = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+  private final int basePort = TestPorts.nextBlock();
   private Path dir;
 
   @Override

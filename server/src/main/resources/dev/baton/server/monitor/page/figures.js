@@ -3,8 +3,9 @@
 /** Percentiles are taken over this many answers, so that a quiet second does not blank them. */
 const WINDOW = 10;
 
-export const sum = (items, value = item => item) => items.reduce((total, item) => total + value(item), 0);
-export const count = number => Math.round(number).toLocaleString('en');
+export const sum = (items, value = (item) => item) =>
+  items.reduce((total, item) => total + value(item), 0);
+export const count = (number) => Math.round(number).toLocaleString('en');
 
 export function bytes(number) {
   const unit = Math.min(Math.floor(Math.log10(Math.max(number, 1)) / 3), 4);
@@ -29,10 +30,16 @@ export function bound(ms) {
 /** The upper bound of the bucket that holds the share, or null if nothing was counted. */
 export function percentile(buckets, boundsMs, share) {
   let left = Math.ceil(sum(buckets) * share);
-  return left === 0 ? null : boundsMs[buckets.findIndex(inBucket => (left -= inBucket) <= 0)] ?? Infinity;
+  if (left === 0) return null;
+  const bucket = buckets.findIndex((inBucket) => {
+    left -= inBucket;
+    return left <= 0;
+  });
+  return boundsMs[bucket] ?? Infinity;
 }
 
-const added = histograms => (histograms[0] ?? []).map((_, i) => sum(histograms, each => each[i] ?? 0));
+const added = (histograms) =>
+  (histograms[0] ?? []).map((_, i) => sum(histograms, (each) => each[i] ?? 0));
 
 /** What each node has done between its last two answers. */
 export class Rates {
@@ -54,7 +61,7 @@ export class Rates {
       }
     }
     for (const id of this.#steps.keys()) {
-      if (!vitals.some(node => node.id === id)) this.#steps.delete(id);
+      if (!vitals.some((node) => node.id === id)) this.#steps.delete(id);
     }
     this.#recent = [...this.#recent.slice(1 - WINDOW), fresh];
   }
@@ -68,19 +75,24 @@ export class Rates {
   }
 
   total(name) {
-    return sum([...this.#steps.values()], step => step[name]);
+    return sum([...this.#steps.values()], (step) => step[name]);
   }
 
   /** All nodes' histograms of that name, over the latest few answers. */
   histogram(name, answers = WINDOW) {
-    return added(this.#recent.slice(-answers).flat().map(step => step[name]));
+    return added(
+      this.#recent
+        .slice(-answers)
+        .flat()
+        .map((step) => step[name]),
+    );
   }
 }
 
 function difference(before, now) {
   const seconds = (now.uptimeMs - before.uptimeMs) / 1000;
-  const grown = name => Math.max(0, now[name] - before[name]) / seconds;
-  const buckets = name => now[name].map((inBucket, i) => Math.max(0, inBucket - before[name][i]));
+  const grown = (name) => Math.max(0, now[name] - before[name]) / seconds;
+  const buckets = (name) => now[name].map((inBucket, i) => Math.max(0, inBucket - before[name][i]));
   const writeWaits = buckets('writeWaits');
   return {
     writeWaits,

@@ -7,7 +7,8 @@ const WANTED_HEIGHT_PX = 440;
 const LABEL_PX = 16;
 const NAME_ORDER = new Intl.Collator('en', {numeric: true});
 
-export const colour = name => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+export const colour = (name) =>
+  getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 /** Sizes a canvas for the screen's density, and gives a context that counts in CSS pixels. */
 export function prepare(canvas, height) {
@@ -22,12 +23,15 @@ export function prepare(canvas, height) {
 /** Each cell has 3 bits of phase, 2 of health and 11 of leader, as Census.java packs them. */
 function decode(base64) {
   const text = atob(base64);
-  return Uint16Array.from({length: text.length / 2}, (_, i) => text.charCodeAt(2 * i) << 8 | text.charCodeAt(2 * i + 1));
+  return Uint16Array.from(
+    {length: text.length / 2},
+    (_, i) => (text.charCodeAt(2 * i) << 8) | text.charCodeAt(2 * i + 1),
+  );
 }
-const phaseOf = cell => PHASES[(cell >> 13) - 1] ?? 'outside';
-const healthOf = cell => cell >> 11 & 3;
-const leaderOf = cell => cell & 0x7ff;
-const hasMemberDown = cell => HEALTHS[healthOf(cell)] === 'a member is down';
+const phaseOf = (cell) => PHASES[(cell >> 13) - 1] ?? 'outside';
+const healthOf = (cell) => (cell >> 11) & 3;
+const leaderOf = (cell) => cell & 0x7ff;
+const hasMemberDown = (cell) => HEALTHS[healthOf(cell)] === 'a member is down';
 
 /** A sealed partition has no leader by design. */
 function shadeOf(cell) {
@@ -37,7 +41,7 @@ function shadeOf(cell) {
 
 /** Fills bands from left to right. A topic that is wider than a band continues in the next. */
 function layOut(topics, width, size) {
-  const sizes = topics.map(topic => topic.partitions).sort((a, b) => a - b);
+  const sizes = topics.map((topic) => topic.partitions).sort((a, b) => a - b);
   const median = sizes[sizes.length >> 1] ?? 1;
   const rows = Math.min(Math.max(Math.round(Math.sqrt(median / 3)), 1), 16);
   const labelled = topics.length <= 120;
@@ -45,10 +49,14 @@ function layOut(topics, width, size) {
   const top = labelled ? LABEL_PX : 0;
   const band = top + rows * size + (labelled ? 4 : gap);
   const blocks = [];
-  let x = 0, y = top;
+  let x = 0,
+    y = top;
   for (const topic of topics) {
-    for (let index = 0; index < topic.partitions;) {
-      const columns = Math.min(Math.ceil((topic.partitions - index) / rows), Math.floor(width / size) || 1);
+    for (let index = 0; index < topic.partitions; ) {
+      const columns = Math.min(
+        Math.ceil((topic.partitions - index) / rows),
+        Math.floor(width / size) || 1,
+      );
       const span = Math.max(columns * size, labelled ? 84 : 0);
       if (x > 0 && x + span > width) [x, y] = [0, y + band];
       const cells = Math.min(columns * rows, topic.partitions - index);
@@ -70,7 +78,11 @@ function shortened(context, text, width) {
 }
 
 export class PartitionMap {
-  #canvas; #tip; #layout; #shape; #pointer;
+  #canvas;
+  #tip;
+  #layout;
+  #shape;
+  #pointer;
   #cells = new Uint16Array();
   #topics = [];
   #nodes = [];
@@ -79,7 +91,7 @@ export class PartitionMap {
   constructor(canvas, tip) {
     this.#canvas = canvas;
     this.#tip = tip;
-    canvas.addEventListener('pointermove', event => this.#point(event));
+    canvas.addEventListener('pointermove', (event) => this.#point(event));
     canvas.addEventListener('pointerleave', () => this.#point(null));
     addEventListener('resize', () => this.#draw());
     matchMedia('(prefers-color-scheme: dark)').addEventListener('change', () => this.#draw());
@@ -87,21 +99,27 @@ export class PartitionMap {
 
   /** Draws the overview, and gives how many partitions have each shade. */
   update({cells, topics, status}) {
-    const before = this.#cells, shape = JSON.stringify([topics, this.#canvas.clientWidth]);
+    const before = this.#cells,
+      shape = JSON.stringify([topics, this.#canvas.clientWidth]);
     this.#cells = decode(cells);
-    this.#nodes = status.clusters.flatMap(cluster => cluster.nodes.map(node => `${node.id} of ${cluster.name}`));
+    this.#nodes = status.clusters.flatMap((cluster) =>
+      cluster.nodes.map((node) => `${node.id} of ${cluster.name}`),
+    );
     if (shape === this.#shape) {
-      this.#paint(i => this.#cells[i] !== before[i]);
+      this.#paint((i) => this.#cells[i] !== before[i]);
     } else {
-      let first = 0;
+      let end = 0;
       this.#shape = shape;
       this.#topics = topics
-        .map(topic => ({...topic, first: (first += topic.partitions) - topic.partitions}))
+        .map((topic) => {
+          end += topic.partitions;
+          return {...topic, first: end - topic.partitions};
+        })
         .sort((a, b) => a.internal - b.internal || NAME_ORDER.compare(a.name, b.name));
       this.#draw();
     }
     const shades = {'member-down': this.#cells.filter(hasMemberDown).length};
-    this.#cells.forEach(cell => shades[shadeOf(cell)] = (shades[shadeOf(cell)] ?? 0) + 1);
+    for (const cell of this.#cells) shades[shadeOf(cell)] = (shades[shadeOf(cell)] ?? 0) + 1;
     return shades;
   }
 
@@ -111,7 +129,7 @@ export class PartitionMap {
   }
 
   #draw() {
-    const shown = this.#topics.filter(topic => topic.name.toLowerCase().includes(this.#filter));
+    const shown = this.#topics.filter((topic) => topic.name.toLowerCase().includes(this.#filter));
     for (const size of SIZES_PX) {
       this.#layout = layOut(shown, this.#canvas.clientWidth, size);
       if (this.#layout.height <= WANTED_HEIGHT_PX) break;
@@ -129,7 +147,9 @@ export class PartitionMap {
   #paint(isChanged) {
     const {blocks, size, rows} = this.#layout;
     const context = this.#canvas.getContext('2d');
-    const side = size - 1, stripe = Math.ceil(side / 3), colours = {};
+    const side = size - 1,
+      stripe = Math.ceil(side / 3),
+      colours = {};
     let inUse;
     const fill = (shade, ...rectangle) => {
       if (shade !== inUse) context.fillStyle = colours[shade] ??= colour(shade);
@@ -139,9 +159,11 @@ export class PartitionMap {
     for (const {topic, index, cells, x, y} of blocks) {
       for (let i = 0, place = topic.first + index; i < cells; i++, place++) {
         if (isChanged(place)) {
-          const left = x + Math.floor(i / rows) * size, top = y + i % rows * size;
+          const left = x + Math.floor(i / rows) * size,
+            top = y + (i % rows) * size;
           fill(shadeOf(this.#cells[place]), left, top, side, side);
-          if (hasMemberDown(this.#cells[place])) fill('member-down', left, top + side - stripe, side, stripe);
+          if (hasMemberDown(this.#cells[place]))
+            fill('member-down', left, top + side - stripe, side, stripe);
         }
       }
     }
@@ -163,14 +185,18 @@ export class PartitionMap {
     const {left, top} = this.#canvas.getBoundingClientRect();
     const {blocks, size, rows} = this.#layout;
     for (const {topic, index, cells, x, y} of blocks) {
-      const column = Math.floor((clientX - left - x) / size), row = Math.floor((clientY - top - y) / size);
+      const column = Math.floor((clientX - left - x) / size),
+        row = Math.floor((clientY - top - y) / size);
       const i = column * rows + row;
       if (column >= 0 && row >= 0 && row < rows && i < cells) {
         const cell = this.#cells[topic.first + index + i];
-        const name = topic.internal && topic.partitions === 1 ? topic.name : `${topic.name}-${index + i}`;
+        const name =
+          topic.internal && topic.partitions === 1 ? topic.name : `${topic.name}-${index + i}`;
         const phase = phaseOf(cell) === 'outside' ? '' : phaseOf(cell);
         const leader = this.#nodes[leaderOf(cell)];
-        return [name, phase, leader && `led by ${leader}`, HEALTHS[healthOf(cell)]].filter(Boolean).join('\n');
+        return [name, phase, leader && `led by ${leader}`, HEALTHS[healthOf(cell)]]
+          .filter(Boolean)
+          .join('\n');
       }
     }
     return null;

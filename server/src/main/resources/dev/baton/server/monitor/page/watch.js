@@ -1,16 +1,20 @@
 // The page: it polls the node that served it, and shows the answers.
 // Names come from users, so all text enters the document through text nodes.
 
-import {Rates, bound, bytes, count, duration, percentile, sum} from './figures.js';
-import {PHASES, PartitionMap, colour, prepare} from './map.js';
+import {bound, bytes, count, duration, percentile, Rates, sum} from './figures.js';
+import {colour, PartitionMap, PHASES, prepare} from './map.js';
 
 const POLL_MS = 1000;
 const MOVE_POLL_MS = 3000;
 const TIMEOUT_MS = 5000;
 const TREND_POINTS = 120;
-const SHADE_NAMES = {'outside': 'not moving', 'member-down': 'a member down', 'unavailable': 'unavailable'};
+const SHADE_NAMES = {
+  outside: 'not moving',
+  'member-down': 'a member down',
+  unavailable: 'unavailable',
+};
 
-const $ = selector => document.querySelector(selector);
+const $ = (selector) => document.querySelector(selector);
 const map = new PartitionMap($('#map'), $('#tip'));
 const rates = new Rates();
 const tiles = new Map();
@@ -31,8 +35,10 @@ function element(tag, className, ...children) {
 /** Leaves alone what has not changed, so that it can be selected and copied. */
 function fill(parent, children) {
   const draft = element('div', '', ...children);
-  if (![...draft.childNodes].every((child, i) => child.isEqualNode(parent.childNodes[i] ?? null))
-      || draft.childNodes.length !== parent.childNodes.length) {
+  if (
+    ![...draft.childNodes].every((child, i) => child.isEqualNode(parent.childNodes[i] ?? null)) ||
+    draft.childNodes.length !== parent.childNodes.length
+  ) {
     parent.replaceChildren(...children);
   }
 }
@@ -40,54 +46,97 @@ function fill(parent, children) {
 function showHeader({status, move, phases}) {
   const total = sum(Object.values(phases));
   const complete = move?.state === 'running' && phases.released === total;
-  const state = complete ? 'complete' : move?.state === 'running' && details?.gate ? 'held' : move?.state;
+  const state = complete
+    ? 'complete'
+    : move?.state === 'running' && details?.gate
+      ? 'held'
+      : move?.state;
   const secondsLeft = details?.progress.secondsLeft ?? -1;
   moving = Boolean(move) && !complete;
   $('#headline').textContent = move ? `${move.from} → ${move.to}` : 'no move';
   Object.assign($('#state'), {hidden: !move, textContent: state, className: `pill ${state}`});
-  $('#timing').textContent = !move ? '' : [
-    `${count(phases.released)} of ${count(total)} released`,
-    `started ${duration(Date.now() - move.startedMs)} ago`,
-    state === 'running' && secondsLeft >= 0 && `about ${duration(secondsLeft * 1000)} left`,
-  ].filter(Boolean).join(' · ');
+  $('#timing').textContent = !move
+    ? ''
+    : [
+        `${count(phases.released)} of ${count(total)} released`,
+        `started ${duration(Date.now() - move.startedMs)} ago`,
+        state === 'running' && secondsLeft >= 0 && `about ${duration(secondsLeft * 1000)} left`,
+      ]
+        .filter(Boolean)
+        .join(' · ');
   $('#source').className = 'quiet';
   $('#source').textContent = `as node ${status.node} sees it`;
 }
 
 function showTile(title, value, note, point) {
   if (!tiles.has(title)) {
-    const parts = [element('h3', '', title), element('strong', ''), element('p', 'quiet'), element('canvas', '')];
+    const parts = [
+      element('h3', '', title),
+      element('strong', ''),
+      element('p', 'quiet'),
+      element('canvas', ''),
+    ];
     tiles.set(title, {parts, trend: []});
     $('#tiles').append(element('div', 'card', ...parts));
   }
-  const {parts: [, strong, p, canvas], trend} = tiles.get(title);
+  const {
+    parts: [, strong, p, canvas],
+    trend,
+  } = tiles.get(title);
   strong.textContent = value;
   p.textContent = p.title = note;
   if (rates.areKnown && trend.push(point ?? 0) > TREND_POINTS) trend.shift();
   const context = prepare(canvas, 28);
-  const step = canvas.clientWidth / Math.max(trend.length - 1, 30), top = Math.max(...trend, 1);
-  trend.forEach((each, i) => context.lineTo(i * step, 27 - each / top * 25));
+  const step = canvas.clientWidth / Math.max(trend.length - 1, 30),
+    top = Math.max(...trend, 1);
+  for (const [i, each] of trend.entries()) context.lineTo(i * step, 27 - (each / top) * 25);
   context.strokeStyle = colour('draining');
   context.lineWidth = 1.5;
   context.stroke();
 }
 
 function showTiles({vitals, bucketsMs}) {
-  for (const [title, name] of [['Write wait, p99', 'writeWaits'], ['Seal to open, p99', 'sealToOpen']]) {
-    const recent = rates.histogram(name), longest = percentile(recent, bucketsMs, 1);
-    showTile(title, bound(percentile(recent, bucketsMs, 0.99)),
+  for (const [title, name] of [
+    ['Write wait, p99', 'writeWaits'],
+    ['Seal to open, p99', 'sealToOpen'],
+  ]) {
+    const recent = rates.histogram(name),
+      longest = percentile(recent, bucketsMs, 1);
+    showTile(
+      title,
+      bound(percentile(recent, bucketsMs, 0.99)),
       longest === null ? 'none in the last 10 s' : `longest ${bound(longest)}`,
-      Math.min(percentile(rates.histogram(name, 1), bucketsMs, 0.99), bucketsMs.at(-1)));
+      Math.min(percentile(rates.histogram(name, 1), bucketsMs, 0.99), bucketsMs.at(-1)),
+    );
   }
-  const writes = rates.total('writes'), copied = rates.total('copied'), forwarded = rates.total('forwarded');
-  const held = sum(vitals, node => node.heldRequests), lag = sum(vitals, node => node.consumerLag);
-  const left = details?.progress.bytesLeft ?? sum(vitals, node => node.missingBytes);
-  const worst = vitals.map(node => node.worstLag).sort((a, b) => b.records - a.records)[0];
-  showTile('Batches written', `${count(writes)}/s`, `${count(sum(vitals, node => node.connections))} connections`, writes);
-  showTile('Batches forwarded', `${count(forwarded)}/s`, `${count(held)} requests held now`, forwarded);
+  const writes = rates.total('writes'),
+    copied = rates.total('copied'),
+    forwarded = rates.total('forwarded');
+  const held = sum(vitals, (node) => node.heldRequests),
+    lag = sum(vitals, (node) => node.consumerLag);
+  const left = details?.progress.bytesLeft ?? sum(vitals, (node) => node.missingBytes);
+  const worst = vitals.map((node) => node.worstLag).sort((a, b) => b.records - a.records)[0];
+  showTile(
+    'Batches written',
+    `${count(writes)}/s`,
+    `${count(sum(vitals, (node) => node.connections))} connections`,
+    writes,
+  );
+  showTile(
+    'Batches forwarded',
+    `${count(forwarded)}/s`,
+    `${count(held)} requests held now`,
+    forwarded,
+  );
   showTile('History copy', `${bytes(copied)}/s`, `${bytes(left)} left`, copied);
-  showTile('Consumer lag, records', count(lag),
-    worst?.records ? `${count(worst.records)} by ${worst.group} on ${worst.partition}` : 'no group is behind', lag);
+  showTile(
+    'Consumer lag, records',
+    count(lag),
+    worst?.records
+      ? `${count(worst.records)} by ${worst.group} on ${worst.partition}`
+      : 'no group is behind',
+    lag,
+  );
 }
 
 function swatch(shade) {
@@ -98,10 +147,13 @@ function swatch(shade) {
 
 function showMap(overview) {
   const shades = map.update(overview);
-  const entry = (shade, name, number) => element('li', '', swatch(shade), name, element('b', '', count(number)));
+  const entry = (shade, name, number) =>
+    element('li', '', swatch(shade), name, element('b', '', count(number)));
   fill($('#legend'), [
-    ...(overview.move ? PHASES : []).map(phase => entry(phase, phase, overview.phases[phase])),
-    ...Object.entries(SHADE_NAMES).filter(([shade]) => shades[shade]).map(([shade, name]) => entry(shade, name, shades[shade])),
+    ...(overview.move ? PHASES : []).map((phase) => entry(phase, phase, overview.phases[phase])),
+    ...Object.entries(SHADE_NAMES)
+      .filter(([shade]) => shades[shade])
+      .map(([shade, name]) => entry(shade, name, shades[shade])),
   ]);
   $('#progress').hidden = !overview.move;
   PHASES.toReversed().forEach((phase, i) => {
@@ -113,19 +165,32 @@ function showMap(overview) {
 /** Each is what is wrong, then why or where, then what helps. */
 function* blockers({status, move, vitals}) {
   for (const cluster of status.clusters) {
-    const down = cluster.nodes.filter(node => node.stage === 'down' && node.duty !== 'removed').map(node => node.id);
+    const down = cluster.nodes
+      .filter((node) => node.stage === 'down' && node.duty !== 'removed')
+      .map((node) => node.id);
     if (down.length > 0) yield [`Nodes of ${cluster.name} that are down:`, down.join(', '), ''];
   }
   if (details?.gate) yield ['The move is held', details.gate, ''];
   if (moving && move.state === 'paused') yield ['The move is paused', '', 'baton move resume'];
   for (const {count: stuck, phase, partitions, cause, remedy, sinceMs} of details?.stuck ?? []) {
-    yield [`${count(stuck)} ${phase} for ${duration(Date.now() - sinceMs)}`, `${cause} (first: ${partitions[0]})`, remedy];
+    yield [
+      `${count(stuck)} ${phase} for ${duration(Date.now() - sinceMs)}`,
+      `${cause} (first: ${partitions[0]})`,
+      remedy,
+    ];
   }
-  const problems = Map.groupBy(status.problems.filter(problem => problem.remedy), problem => problem.cause);
+  const problems = Map.groupBy(
+    status.problems.filter((problem) => problem.remedy),
+    (problem) => problem.cause,
+  );
   for (const [cause, [first, ...rest]] of problems) {
-    yield [rest.length > 0 ? `${first.partition} and others` : first.partition, cause, first.remedy];
+    yield [
+      rest.length > 0 ? `${first.partition} and others` : first.partition,
+      cause,
+      first.remedy,
+    ];
   }
-  for (const node of moving ? [] : vitals.filter(node => node.dependentClients > 0)) {
+  for (const node of moving ? [] : vitals.filter((node) => node.dependentClients > 0)) {
     const title = `Connections that hold up retiring node ${node.id}: ${count(node.dependentClients)}`;
     yield [title, node.dependentExamples.slice(0, 2).join('; '), ''];
   }
@@ -134,38 +199,83 @@ function* blockers({status, move, vitals}) {
 function showBlockers(overview) {
   const found = [...blockers(overview)];
   $('#blockers').hidden = found.length === 0;
-  fill($('#blockers ul'), found.map(([what, why, remedy]) =>
-    element('li', '', element('b', '', what), element('span', '', why), element('span', 'quiet', remedy && `→ ${remedy}`))));
+  fill(
+    $('#blockers ul'),
+    found.map(([what, why, remedy]) =>
+      element(
+        'li',
+        '',
+        element('b', '', what),
+        element('span', '', why),
+        element('span', 'quiet', remedy && `→ ${remedy}`),
+      ),
+    ),
+  );
 }
 
 function nodeRow(node, vitals, bucketsMs) {
   const rate = rates.of(node.id);
   const cell = (text, className = '') => element('td', className, text);
-  return element('tr', '',
-    cell(node.id), cell(node.zone), cell([node.stage, node.duty].filter(Boolean).join(', '), node.stage === 'down' ? 'bad' : ''),
-    cell(count(node.leads)), cell(count(node.seats)), cell(vitals ? count(vitals.connections) : '–'),
-    cell(rate ? count(rate.writes) : '–'), cell(rate ? bound(percentile(rate.writeWaits, bucketsMs, 0.99)) : '–'),
-    cell(rate?.copied ? `${bytes(rate.copied)}/s` : '–'));
+  return element(
+    'tr',
+    '',
+    cell(node.id),
+    cell(node.zone),
+    cell([node.stage, node.duty].filter(Boolean).join(', '), node.stage === 'down' ? 'bad' : ''),
+    cell(count(node.leads)),
+    cell(count(node.seats)),
+    cell(vitals ? count(vitals.connections) : '–'),
+    cell(rate ? count(rate.writes) : '–'),
+    cell(rate ? bound(percentile(rate.writeWaits, bucketsMs, 0.99)) : '–'),
+    cell(rate?.copied ? `${bytes(rate.copied)}/s` : '–'),
+  );
 }
 
 function showClusters({status, vitals, bucketsMs}) {
-  const vitalsOf = new Map(vitals.map(node => [node.id, node]));
-  const titles = ['Node', 'Zone', 'Stage', 'Leads', 'Replicas', 'Clients', 'Batches/s', 'Wait, p99', 'Copy'];
+  const vitalsOf = new Map(vitals.map((node) => [node.id, node]));
+  const titles = [
+    'Node',
+    'Zone',
+    'Stage',
+    'Leads',
+    'Replicas',
+    'Clients',
+    'Batches/s',
+    'Wait, p99',
+    'Copy',
+  ];
   for (const cluster of status.clusters) {
     if (!clusterCards.has(cluster.name)) {
-      const summary = element('span', 'quiet'), body = element('tbody', '');
-      const head = element('thead', '', element('tr', '', ...titles.map(title => element('th', '', title))));
+      const summary = element('span', 'quiet'),
+        body = element('tbody', '');
+      const head = element(
+        'thead',
+        '',
+        element('tr', '', ...titles.map((title) => element('th', '', title))),
+      );
       const nodes = element('div', 'nodes', element('table', '', head, body));
       clusterCards.set(cluster.name, {summary, body, nodes});
-      $('#clusters').append(element('div', 'card', element('div', 'row', element('h2', '', cluster.name), summary), nodes));
+      $('#clusters').append(
+        element(
+          'div',
+          'card',
+          element('div', 'row', element('h2', '', cluster.name), summary),
+          nodes,
+        ),
+      );
     }
     const {summary, body, nodes} = clusterCards.get(cluster.name);
-    const members = cluster.nodes.filter(node => node.duty !== 'removed');
-    const up = members.filter(node => node.stage !== 'down').length;
+    const members = cluster.nodes.filter((node) => node.duty !== 'removed');
+    const up = members.filter((node) => node.stage !== 'down').length;
     const controller = cluster.controller ? `controller ${cluster.controller}` : 'no controller';
-    summary.textContent = cluster.retired ? 'retired' : `${cluster.store} · ${up} of ${members.length} up · ${controller}`;
+    summary.textContent = cluster.retired
+      ? 'retired'
+      : `${cluster.store} · ${up} of ${members.length} up · ${controller}`;
     nodes.hidden = members.length === 0;
-    fill(body, members.map(node => nodeRow(node, vitalsOf.get(node.id), bucketsMs)));
+    fill(
+      body,
+      members.map((node) => nodeRow(node, vitalsOf.get(node.id), bucketsMs)),
+    );
   }
 }
 
@@ -180,7 +290,11 @@ function askForToken(refusal) {
 
 async function get(path) {
   const headers = {Authorization: `Bearer ${sessionStorage.getItem('token')}`};
-  const response = await fetch(path, {headers, cache: 'no-store', signal: AbortSignal.timeout(TIMEOUT_MS)});
+  const response = await fetch(path, {
+    headers,
+    cache: 'no-store',
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
   if (response.status === 401) askForToken('The node refused that token.');
   if (response.status !== 200) throw new Error(`the node answered ${response.status}`);
   return response.json();
@@ -194,16 +308,17 @@ async function refresh() {
     if (!moving || details?.id !== overview.move?.id) details = null;
     $('main').hidden = false;
     rates.update(overview.vitals);
-    [showHeader, showTiles, showBlockers, showMap, showClusters].forEach(show => show(overview));
+    for (const show of [showHeader, showTiles, showBlockers, showMap, showClusters]) show(overview);
   } else if ($('#sign-in').hidden) {
     $('#source').className = 'bad';
-    $('#source').textContent = `No answer from this node for ${duration(Date.now() - heardAtMs)}. Any other serves this page too.`;
+    $('#source').textContent =
+      `No answer from this node for ${duration(Date.now() - heardAtMs)}. Any other serves this page too.`;
   }
 }
 
 /** A tab that nobody sees asks nothing. */
 async function poll(periodMs, step) {
-  const pause = new Promise(resolve => setTimeout(resolve, periodMs));
+  const pause = new Promise((resolve) => setTimeout(resolve, periodMs));
   try {
     if (!document.hidden && sessionStorage.getItem('token')) await step();
   } finally {
@@ -211,8 +326,8 @@ async function poll(periodMs, step) {
   }
 }
 
-$('#filter').addEventListener('input', event => map.filter(event.target.value));
-$('#sign-in').addEventListener('submit', event => {
+$('#filter').addEventListener('input', (event) => map.filter(event.target.value));
+$('#sign-in').addEventListener('submit', (event) => {
   event.preventDefault();
   const token = $('#token').value.trim();
   $('#sign-in').reset();
@@ -222,4 +337,4 @@ $('#sign-in').addEventListener('submit', event => {
 });
 if (!sessionStorage.getItem('token')) askForToken('');
 poll(POLL_MS, refresh);
-poll(MOVE_POLL_MS, async () => details = moving ? await get('v1/move').catch(() => null) : null);
+poll(MOVE_POLL_MS, async () => (details = moving ? await get('v1/move').catch(() => null) : null));
