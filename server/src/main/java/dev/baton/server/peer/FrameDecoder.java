@@ -1,18 +1,18 @@
 package dev.baton.server.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a connection's bytes into envelopes, or fires a {@link PeerException}.
  *
- * <p>A body that arrives in pieces is gathered in an array of its own size. Netty's length-field
- * decoder would copy a large one again each time its buffer grew. As the length may be damaged, a
- * very large array is made only as the bytes do arrive.
+ * <p>A body that arrives in pieces is gathered in a pooled buffer of its own size. Netty's
+ * length-field decoder would copy a large one again each time its buffer grew. As the length may be
+ * damaged, a very large buffer is made only as the bytes do arrive.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final int TRUSTED_BYTES = 4 << 20;
@@ -20,9 +20,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   private final Frames frames;
   private int checksum;
-  private byte @Nullable [] partial;
-  private int expected;
-  private int gathered;
+  private @Nullable ByteBuf partial;
   private boolean failed;
 
   FrameDecoder(Frames frames) {
@@ -37,7 +35,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
       } else if (partial != null) {
         gather(partial, in, out);
       } else if (in.readableBytes() >= Frames.HEADER_BYTES) {
-        begin(in, out);
+        begin(context.alloc(), in, out);
       }
     } catch (PeerException e) {
       failed = true;
@@ -45,32 +43,42 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
   }
 
-  private void begin(ByteBuf in, List<Object> out) throws PeerException {
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    dropPartial();
+  }
+
+  private void begin(ByteBufAllocator allocator, ByteBuf in, List<Object> out)
+      throws PeerException {
     int length = in.readInt();
     checksum = in.readInt();
     if (length < 0 || length > Frames.MAX_BODY_BYTES) {
       throw new PeerException("a frame is larger than " + Frames.MAX_BODY_BYTES + " bytes");
     }
     if (length <= in.readableBytes()) {
-      byte[] body = frames.arrayFor(length);
-      in.readBytes(body, 0, length);
-      out.add(frames.decode(body, length, checksum));
+      out.add(frames.decode(in, length, checksum));
     } else {
-      partial = new byte[Math.min(length, TRUSTED_BYTES)];
-      expected = length;
-      gathered = 0;
+      partial = allocator.ioBuffer(Math.min(length, TRUSTED_BYTES), length);
     }
   }
 
-  private void gather(byte[] body, ByteBuf in, List<Object> out) throws PeerException {
-    int length = Math.min(in.readableBytes(), body.length - gathered);
-    in.readBytes(body, gathered, length);
-    gathered += length;
-    if (gathered == expected) {
+  private void gather(ByteBuf body, ByteBuf in, List<Object> out) throws PeerException {
+    body.writeBytes(in, Math.min(in.readableBytes(), body.writableBytes()));
+    if (body.maxWritableBytes() == 0) {
+      try {
+        out.add(frames.decode(body, body.readableBytes(), checksum));
+      } finally {
+        dropPartial();
+      }
+    } else if (!body.isWritable()) {
+      body.capacity(Math.min(body.maxCapacity(), GROWTH * body.capacity()));
+    }
+  }
+
+  private void dropPartial() {
+    if (partial != null) {
+      partial.release();
       partial = null;
-      out.add(frames.decode(body, body.length, checksum));
-    } else if (gathered == body.length) {
-      partial = Arrays.copyOf(body, Math.min(expected, GROWTH * gathered));
     }
   }
 }

@@ -19,7 +19,9 @@ final class Frames {
   static final int HEADER_BYTES = 8;
   static final int MAX_BODY_BYTES = 256 << 20;
 
-  private final byte[] scratch = new byte[256 << 10];
+  private static final int MAX_SCRATCH_BYTES = 16 << 20;
+
+  private byte[] scratch = new byte[256 << 10];
   private final CRC32C crc = new CRC32C();
 
   ByteBuf encode(Envelope envelope, ByteBufAllocator allocator) {
@@ -37,8 +39,10 @@ final class Frames {
         .writeBytes(body, 0, length);
   }
 
-  /** The envelope's byte strings are copies, so keeping one pins nothing else. */
-  Envelope decode(byte[] body, int length, int checksum) throws PeerException {
+  /** Consumes a body. The envelope's byte strings are copies, so keeping one pins nothing else. */
+  Envelope decode(ByteBuf in, int length, int checksum) throws PeerException {
+    byte[] body = arrayFor(length);
+    in.readBytes(body, 0, length);
     if (checksum(body, length) != checksum) {
       throw new PeerException("a frame has a wrong checksum");
     }
@@ -50,7 +54,10 @@ final class Frames {
   }
 
   /** An array of at least this length, which is good until the next call on this instance. */
-  byte[] arrayFor(int length) {
+  private byte[] arrayFor(int length) {
+    if (length > scratch.length && length <= MAX_SCRATCH_BYTES) {
+      scratch = new byte[Math.min(2 * length, MAX_SCRATCH_BYTES)];
+    }
     return length <= scratch.length ? scratch : new byte[length];
   }
 

@@ -7,6 +7,12 @@ import java.nio.ByteBuffer;
 public final class ReadAhead {
   private static final int WINDOW_BYTES = 256 << 10;
 
+  /** The first read is of a header, and a large body after it would be read all over again. */
+  private static final int FIRST_WINDOW_BYTES = 4 << 10;
+
+  /** A large body brings the header that follows it along, for the same reason. */
+  private static final int SPARE_BYTES = 64;
+
   private final DiskFile file;
   private final long endPosition;
   private ByteBuffer window = ByteBuffer.allocate(0);
@@ -21,7 +27,9 @@ public final class ReadAhead {
   public ByteBuffer read(long position, int length) throws IOException {
     if (position < windowPosition || position + length > windowPosition + window.limit()) {
       long left = Math.max(0, endPosition - position);
-      window = file.read(position, (int) Math.min(left, Math.max(length, WINDOW_BYTES)));
+      int windowBytes = window.capacity() == 0 ? FIRST_WINDOW_BYTES : WINDOW_BYTES;
+      long wanted = Math.max((long) length + SPARE_BYTES, windowBytes);
+      window = file.read(position, (int) Math.min(left, wanted));
       windowPosition = position;
     }
     int start = (int) (position - windowPosition);

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public record Block(Header header, ByteBuffer body) {
   static final int HEADER_BYTES = 40;
   private static final int BATCH_HEADER_BYTES = 24;
-  private static final int ZSTD_LEVEL = 1;
 
   public record Header(
       long firstOffset,
@@ -40,6 +39,14 @@ public record Block(Header header, ByteBuffer body) {
           in.getLong(), in.getLong(), in.getLong(), in.getInt(), in.getInt(), in.getInt());
     }
 
+    /** Fills the start of the buffer, and leaves its position as it was. */
+    void encode(ByteBuffer out, PartitionId partition) {
+      ByteBuffer fields = out.slice(0, HEADER_BYTES);
+      fields.putLong(firstOffset).putLong(endOffset).putLong(maxTimestamp);
+      fields.putInt(plainBytes).putInt(bodyBytes).putInt(bodyChecksum);
+      Checksums.seal(fields, partition.packed());
+    }
+
     int blockBytes() {
       return HEADER_BYTES + bodyBytes;
     }
@@ -47,39 +54,6 @@ public record Block(Header header, ByteBuffer body) {
 
   static int bytesOf(Batch batch) {
     return BATCH_HEADER_BYTES + batch.getPayload().size();
-  }
-
-  static Block of(List<Batch> batches, int plainBytes, boolean compress) {
-    var body = ByteBuffer.allocate(plainBytes);
-    long maxTimestamp = Long.MIN_VALUE;
-    for (Batch batch : batches) {
-      body.putInt(batch.getCount()).putInt(batch.getLeaderEpoch());
-      body.putLong(batch.getMaxTimestamp())
-          .putInt(batch.getChecksum())
-          .putInt(batch.getPayload().size());
-      batch.getPayload().copyTo(body);
-      maxTimestamp = Math.max(maxTimestamp, batch.getMaxTimestamp());
-    }
-    body.flip();
-    if (compress) {
-      byte[] compressed = Zstd.compress(body.array(), ZSTD_LEVEL);
-      if (compressed.length < plainBytes) {
-        body = ByteBuffer.wrap(compressed);
-      }
-    }
-    long first = batches.getFirst().getBaseOffset();
-    long end = Batches.endOffset(batches.getLast());
-    return new Block(
-        new Header(first, end, maxTimestamp, plainBytes, body.limit(), Checksums.of(body)), body);
-  }
-
-  ByteBuffer encode(PartitionId partition) {
-    var out = ByteBuffer.allocate(header.blockBytes());
-    ByteBuffer fields = out.slice(0, HEADER_BYTES);
-    fields.putLong(header.firstOffset).putLong(header.endOffset).putLong(header.maxTimestamp);
-    fields.putInt(header.plainBytes).putInt(header.bodyBytes).putInt(header.bodyChecksum);
-    Checksums.seal(fields, partition.packed());
-    return out.put(HEADER_BYTES, body, 0, header.bodyBytes);
   }
 
   boolean isIntact() {
@@ -118,8 +92,9 @@ public record Block(Header header, ByteBuffer body) {
     if (header.bodyBytes == header.plainBytes) {
       return body.duplicate();
     }
-    var compressed = new byte[header.bodyBytes];
-    body.get(0, compressed);
-    return ByteBuffer.wrap(Zstd.decompress(compressed, header.plainBytes));
+    var plain = new byte[header.plainBytes];
+    Zstd.decompressByteArray(
+        plain, 0, plain.length, body.array(), body.arrayOffset(), header.bodyBytes);
+    return ByteBuffer.wrap(plain);
   }
 }

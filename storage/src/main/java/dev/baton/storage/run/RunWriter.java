@@ -47,14 +47,14 @@ public final class RunWriter {
   /** Copies a block as it is. */
   public void add(Block block) throws IOException {
     closeBlock();
-    write(block);
+    write(BlockEncoder.ofThisThread().encode(start.partition(), block));
   }
 
   /** Takes in the whole blocks that already follow the run in its file, up to the first bad one. */
   public void adoptWrittenBlocks() throws IOException {
     var blocks = new BlockCursor(file, start.partition(), end, file.size());
     for (Block block = blocks.next(); block != null && block.isIntact(); block = blocks.next()) {
-      advanceOver(block);
+      advanceOver(block.header());
     }
   }
 
@@ -82,21 +82,23 @@ public final class RunWriter {
 
   private void closeBlock() throws IOException {
     if (!openBlock.isEmpty()) {
-      write(Block.of(openBlock, openBlockBytes, compress));
+      write(
+          BlockEncoder.ofThisThread()
+              .encode(start.partition(), openBlock, openBlockBytes, compress));
       openBlock.clear();
       openBlockBytes = 0;
     }
   }
 
-  private void write(Block block) throws IOException {
+  private void write(BlockEncoder.Encoded block) throws IOException {
     Invariants.check(block.header().firstOffset() == end.offset(), "a run has no gaps", start);
-    file.write(end.position(), block.encode(start.partition()));
-    advanceOver(block);
+    file.write(end.position(), block.bytes());
+    advanceOver(block.header());
   }
 
-  private void advanceOver(Block block) {
+  private void advanceOver(Block.Header header) {
     long intervalBefore = (end.position() - start.firstPosition()) / blockBytes;
-    end = end.after(block.header());
+    end = end.after(header);
     if ((end.position() - start.firstPosition()) / blockBytes > intervalBefore) {
       newEntries.add(end);
     }

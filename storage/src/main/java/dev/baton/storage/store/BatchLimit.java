@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Gathers a read's answer: one batch, and then as many as fit. */
 final class BatchLimit {
+  private static final int LARGE_BATCH_BYTES = 64 << 10;
+
   final List<Batch> batches = new ArrayList<>();
   private long bytesLeft;
 
@@ -20,5 +22,11 @@ final class BatchLimit {
       batches.add(batch);
     }
     return bytesLeft > 0;
+  }
+
+  /** Whether the next batch is likely to be too large, and costly to read just to find that out. */
+  boolean isNearlyFull() {
+    int lastBytes = batches.getLast().getPayload().size();
+    return lastBytes >= LARGE_BATCH_BYTES && lastBytes > bytesLeft;
   }
 }

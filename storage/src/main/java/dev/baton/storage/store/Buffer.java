@@ -16,6 +16,9 @@ final class Buffer {
   /** About what a stretch's own objects take on the heap. */
   private static final int STRETCH_OVERHEAD_BYTES = 160;
 
+  /** A young collection copies cached batches one by one, so their number sets its pause. */
+  private static final int MAX_CACHED_BATCHES = 8192;
+
   private final long maxCachedBytes;
   private final Deque<Stretch> cached = new ArrayDeque<>();
   private List<Stretch> open = new ArrayList<>();
@@ -23,6 +26,7 @@ final class Buffer {
   private long openBytes;
 
   private long cachedBytes;
+  private int cachedBatches;
 
   Buffer(long maxCachedBytes) {
     this.maxCachedBytes = maxCachedBytes;
@@ -79,6 +83,7 @@ final class Buffer {
     for (Stretch stretch : writing) {
       stretch.state = Stretch.State.WRITTEN;
       cachedBytes += stretch.bytes + STRETCH_OVERHEAD_BYTES;
+      cachedBatches += stretch.batchCount();
       if (isBehindAHole(stretch)) {
         cached.addFirst(stretch); // Copied history must not push out what consumers are reading.
       } else {
@@ -87,7 +92,7 @@ final class Buffer {
     }
     writing = List.of();
 
-    while (cachedBytes > maxCachedBytes) {
+    while (cachedBytes > maxCachedBytes || cachedBatches > MAX_CACHED_BATCHES) {
       evict(cached.removeFirst());
     }
   }
@@ -99,6 +104,7 @@ final class Buffer {
 
   private void evict(Stretch stretch) {
     cachedBytes -= stretch.bytes + STRETCH_OVERHEAD_BYTES;
+    cachedBatches -= stretch.batchCount();
     stretch.partition.evict(stretch);
   }
 }

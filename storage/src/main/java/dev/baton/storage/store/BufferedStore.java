@@ -115,7 +115,8 @@ public final class BufferedStore implements RecordStore {
     query(
         state,
         () -> {
-          files.read(partition, offset, end, answer::offer);
+          files.read(
+              partition, offset, end, batch -> answer.offer(batch) && !answer.isNearlyFull());
           return answer.batches;
         },
         done,

@@ -34,6 +34,10 @@ final class Stretch {
     return BATCH_OVERHEAD_BYTES + batch.getPayload().size();
   }
 
+  int batchCount() {
+    return batches.size();
+  }
+
   void add(Batch batch) {
     batches.add(batch);
     endOffset = Batches.endOffset(batch);
