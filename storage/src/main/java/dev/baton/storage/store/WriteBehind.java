@@ -186,6 +186,7 @@ final class WriteBehind {
     if (beganFlush) {
       workers.inBackground(this::sync);
     }
+    flushes.request(() -> {}); // Checkpoints are now rare, and the one write must be synced.
     passing = false;
     changedSinceTidy = true;
     finishWriting();
