@@ -89,9 +89,8 @@ public final class FileJournal implements Journal, Closeable {
     Invariants.check(writer != null, "the journal is replayed before any append");
     Invariants.check(
         record.getSerializedSize() <= MAX_RECORD_BYTES, "a journal record is at most 512 MiB");
-    JournalRecord slim = withoutLargePayloads(record);
-    lingering.add(slim);
-    position += Frame.bytesOf(slim);
+    lingering.add(record);
+    position += Frame.bytesOf(record);
     if (position - submittedPosition >= LINGER_BYTES) {
       scheduleTurn();
     } else if (!lingerScheduled) {
@@ -144,20 +143,6 @@ public final class FileJournal implements Journal, Closeable {
     if (writer != null) {
       writer.close();
     }
-  }
-
-  /** An experiment that loses data in a crash: the most that writing once could save. */
-  private static JournalRecord withoutLargePayloads(JournalRecord record) {
-    if (!record.hasEntries() || record.getSerializedSize() < 64 << 10) {
-      return record;
-    }
-    JournalRecord.Builder slim = record.toBuilder();
-    for (var entry : slim.getEntriesBuilder().getEntriesBuilderList()) {
-      if (entry.hasRecords()) {
-        entry.getRecordsBuilder().clearPayload();
-      }
-    }
-    return slim.build();
   }
 
   private void scheduleTurn() {

@@ -186,7 +186,6 @@ final class WriteBehind {
     if (beganFlush) {
       workers.inBackground(this::sync);
     }
-    flushes.request(() -> {}); // Checkpoints are now rare, and the one write must be synced.
     passing = false;
     changedSinceTidy = true;
     finishWriting();
