@@ -59,3 +59,8 @@ thread would end that. It is not built.
 A hundred clients that each asked for 32 MiB and read nothing were closed, and no other client failed. But others'
 writes waited up to 1.5 s and their fetches 2.8 s, in one run with ten times more runnable threads than cores. A fetch
 counts against the node only once its answer exists. Reserving its room when it starts is not built.
+
+Weighing every string as a name was wrong too. A commit has an empty string for each partition, so a consumer of more than
+17,800 partitions lost its coordinator's connection at every commit, for ever. The bench found it: its lagging group, one member
+on 24,000 partitions, failed `AcknowledgedIsRead`. The limit now depends on the API, and a test sends each of a consumer's
+requests at the documented size.

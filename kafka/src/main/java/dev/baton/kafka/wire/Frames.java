@@ -50,9 +50,9 @@ final class Frames {
       var token = new SaslAuthenticateRequestData().setAuthBytes(Utils.toArray(frame));
       return new Parsed(BARE_TOKEN, token, requireNonNull(apis.get(ApiKeys.SASL_AUTHENTICATE)), 1);
     }
-    var reader = new CountingReader(frame);
-    RequestHeader header = readHeader(reader);
-    ApiKeys key = header.apiKey();
+    ApiKeys key = ApiKeys.forId(frame.getShort(frame.position()));
+    var reader = new CountingReader(frame, key);
+    RequestHeader header = readHeader(reader, key);
     if (phase == Phase.LOGGING_IN && !Phase.LOGIN_APIS.contains(key)) {
       throw new InvalidRequestException(key.name + " came before a SASL login");
     }
@@ -70,9 +70,8 @@ final class Frames {
   }
 
   /** As {@link RequestHeader#parse}, but a header's tagged fields count against the limit too. */
-  private static RequestHeader readHeader(CountingReader reader) {
+  private static RequestHeader readHeader(CountingReader reader, ApiKeys key) {
     ByteBuffer frame = reader.buffer();
-    ApiKeys key = ApiKeys.forId(frame.getShort(frame.position()));
     short version = key.requestHeaderVersion(frame.getShort(frame.position() + Short.BYTES));
     var header = new RequestHeaderData(reader, version);
     return new RequestHeader(

@@ -18,6 +18,9 @@ public final class Limits {
   public static final int REQUEST_BYTES = 32 << 20;
   public static final int REQUEST_FIELDS = 250_000;
 
+  /** A consumer's requests may have more fields, so that they can name this many partitions. */
+  public static final int CONSUMER_PARTITIONS = 100_000;
+
   /** A connection rests for 1 ms after each so many fields, in requests that have many. */
   public static final int FIELDS_PER_REST_MS = 2_000;
 
