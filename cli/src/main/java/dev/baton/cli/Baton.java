@@ -5,6 +5,7 @@ import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Quantities;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -21,31 +22,34 @@ import picocli.CommandLine.TypeConversionException;
     name = "baton",
     description = "A Kafka-protocol broker that moves live partitions between clusters.",
     versionProvider = Baton.Version.class,
-    synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
-      LocalCommand.class,
-      FleetCommand.class,
-      NodeCommand.class,
-      InitCommand.class,
-      StatusCommand.class,
-      MoveCommand.class,
-      InspectionCommand.Verify.class,
-      RetireCommand.class,
-      AbandonCommand.class,
-      SignpostCommand.class,
-      AuditCommand.class,
-      UserCommand.class,
-      OperatorCommand.class,
-      UpgradeCommand.class,
-      NodeDutyCommand.Drain.class,
-      NodeDutyCommand.Undrain.class,
-      NodeDutyCommand.SafeToStop.class,
-      NodeDutyCommand.Decommission.class,
-      VersionCommand.class,
-      LocalBenchCommand.class
-    })
+    synopsisSubcommandLabel = "COMMAND")
 public final class Baton {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          LocalCommand.class,
+          FleetCommand.class,
+          NodeCommand.class,
+          InitCommand.class,
+          StatusCommand.class,
+          MoveCommand.class,
+          InspectionCommand.Verify.class,
+          RetireCommand.class,
+          AbandonCommand.class,
+          SignpostCommand.class,
+          AuditCommand.class,
+          UserCommand.class,
+          OperatorCommand.class,
+          UpgradeCommand.class,
+          NodeDutyCommand.Drain.class,
+          NodeDutyCommand.Undrain.class,
+          NodeDutyCommand.SafeToStop.class,
+          NodeDutyCommand.Decommission.class,
+          TrainCommand.class,
+          TrainCommand.Cohost.class,
+          VersionCommand.class,
+          LocalBenchCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -59,12 +63,21 @@ public final class Baton {
   private Baton() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(args).execute(args));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Baton())
-        .registerConverter(Duration.class, converter(Quantities::parseTime))
+  /** Picocli takes long to inspect a command, so it gets only the one that is asked for, if any. */
+  static CommandLine commandLine(String... args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    var root = new CommandLine(new Baton());
+    if (!List.of(args).equals(List.of("--version"))) {
+      (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+    }
+    return root.registerConverter(Duration.class, converter(Quantities::parseTime))
         .registerConverter(Size.class, converter(text -> new Size(Quantities.parseBytes(text))))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

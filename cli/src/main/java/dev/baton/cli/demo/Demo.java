@@ -9,6 +9,7 @@ import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.local.ClusterSpec;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
+import dev.baton.cli.local.ScratchRealm;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.operate.Phase;
 import dev.baton.core.api.Operator.MoveRequest;
@@ -70,7 +71,7 @@ public final class Demo {
   /** Tells the story on {@code out}, and leaves nothing running however it ends. */
   public static Report run(Load load, boolean keepsFolder, PrintWriter out)
       throws IOException, InterruptedException, AdminException {
-    try (ScratchRealm scratch = new ScratchRealm(keepsFolder)) {
+    try (ScratchRealm scratch = new ScratchRealm("baton-demo-", keepsFolder)) {
       return new Demo(load, scratch.realm(), out).play();
     }
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Creates, starts and stops the nodes of a local realm. Closing it leaves them running. */
@@ -74,6 +75,44 @@ public final class LocalRealm implements AutoCloseable {
     }
   }
 
+  /** Starts stopped nodes in one JVM, which runs in the realm's folder, and waits for them. */
+  public void startInOneProcess(List<LocalNode> nodes, String jvmOptions, Deadline deadline)
+      throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(List.of("cohost"));
+    nodes.forEach(node -> arguments.add(node.folder().resolve(LocalNode.CONFIG).toString()));
+    synchronized (this) {
+      NodeProcess host = launchInFolder(jvmOptions, nodes.getFirst().log(), arguments);
+      for (LocalNode node : nodes) {
+        node.process().runsIn(host);
+      }
+    }
+    new Readiness(folder, nodes, deadline).awaitAvailable();
+  }
+
+  /** Runs a baton command in the realm's folder, to its end. */
+  public void runCommand(String jvmOptions, Deadline deadline, String... arguments)
+      throws IOException, InterruptedException {
+    NodeProcess command =
+        launchInFolder(jvmOptions, folder.path().resolve("command.log"), List.of(arguments));
+    while (!command.isGone()) {
+      deadline.pauseOrFail("baton " + arguments[0] + " has not ended");
+    }
+  }
+
+  private synchronized NodeProcess launchInFolder(
+      String jvmOptions, Path log, List<String> arguments) throws IOException {
+    requireNotAbandoned();
+    var process = new NodeProcess(arguments.getFirst(), folder.path(), log);
+    process.launch(batonCommand(), jvmOptions, arguments.toArray(String[]::new));
+    return process;
+  }
+
+  /** Asks the nodes to stop, and gives them until the deadline. */
+  public void awaitStop(List<LocalNode> nodes, Deadline deadline) throws InterruptedException {
+    nodes.forEach(node -> node.process().terminate());
+    awaitGone(nodes, deadline);
+  }
+
   /** Asks the nodes to stop, and kills those that have not after a while. */
   public void stop(List<LocalNode> nodes) throws InterruptedException {
     nodes.forEach(node -> node.process().terminate());
@@ -116,7 +155,11 @@ public final class LocalRealm implements AutoCloseable {
   }
 
   private static void awaitGone(List<LocalNode> nodes) throws InterruptedException {
-    Deadline deadline = Deadline.after(KILL_TIMEOUT);
+    awaitGone(nodes, Deadline.after(KILL_TIMEOUT));
+  }
+
+  private static void awaitGone(List<LocalNode> nodes, Deadline deadline)
+      throws InterruptedException {
     for (LocalNode node : nodes) {
       while (!node.process().isGone()) {
         deadline.pauseOrFail("node " + node.id() + " has not exited");

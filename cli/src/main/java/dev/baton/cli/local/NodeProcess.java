@@ -91,6 +91,11 @@ public final class NodeProcess {
     }
   }
 
+  /** Notes that the node runs inside that process. */
+  void runsIn(NodeProcess host) throws IOException {
+    Files.writeString(identityFile, Files.readString(host.identityFile));
+  }
+
   /** Asks the node to stop. A frozen one would never hear that, so it is killed. */
   void terminate() {
     if (isAwake()) {

@@ -15,6 +15,7 @@ class MeasureIT {
       Map.of(
           "BATON", Program.BATON.toString(),
           "BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1",
+          "TRAIN", "no",
           "HEAP", "256m",
           "OLD_NODES", "1",
           "NEW_NODES", "1",

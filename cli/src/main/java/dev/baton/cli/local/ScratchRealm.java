@@ -1,8 +1,6 @@
-package dev.baton.cli.demo;
+package dev.baton.cli.local;
 
 import dev.baton.cli.console.Failure;
-import dev.baton.cli.local.LocalRealm;
-import dev.baton.cli.local.RealmFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,24 +9,24 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** A local realm in a temporary folder, removed when it is closed, or on Ctrl-C or SIGTERM. */
-final class ScratchRealm implements AutoCloseable {
+public final class ScratchRealm implements AutoCloseable {
   private final LocalRealm realm;
   private final boolean keepsFolder;
-  private final Thread onSignal = new Thread(this::removeOnSignal, "demo-cleanup");
+  private final Thread onSignal = new Thread(this::removeOnSignal, "cleanup");
   private volatile boolean signalled;
   private boolean removed;
 
-  ScratchRealm(boolean keepsFolder) throws IOException {
-    this.realm = new LocalRealm(new RealmFolder(Files.createTempDirectory("baton-demo-")));
+  public ScratchRealm(String prefix, boolean keepsFolder) throws IOException {
+    this.realm = new LocalRealm(new RealmFolder(Files.createTempDirectory(prefix)));
     this.keepsFolder = keepsFolder;
     Runtime.getRuntime().addShutdownHook(onSignal);
   }
 
-  LocalRealm realm() {
+  public LocalRealm realm() {
     return realm;
   }
 
-  static void deleteTree(Path root) throws IOException {
+  public static void deleteTree(Path root) throws IOException {
     try (Stream<Path> tree = Files.walk(root)) {
       for (Path path : tree.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);
