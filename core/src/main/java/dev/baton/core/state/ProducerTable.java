@@ -8,6 +8,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,11 @@ final class ProducerTable {
   private static final int SHRINK_AFTER_WEEKS = 2;
   private static final int FORGET_AFTER_WEEKS = 26;
 
-  private final Long2ObjectHashMap<Sequences> producers = new Long2ObjectHashMap<>();
+  private static final byte[] UNKNOWN = {};
+
+  /** Each producer's {@link Sequences}, compressed. */
+  private final Long2ObjectHashMap<byte[]> producers = new Long2ObjectHashMap<>();
+
   private int week;
   private long weekStartMs;
 
@@ -37,13 +42,13 @@ final class ProducerTable {
     weekStartMs = state.getWeekStartMs();
     state
         .getProducersList()
-        .forEach(stored -> producers.put(stored.getId(), new Sequences(stored)));
+        .forEach(stored -> producers.put(stored.getId(), new Sequences(stored).compress(UNKNOWN)));
   }
 
   /** Returns the answer for a batch that must not be stored, or null after noting its offset. */
   @Nullable Reply admit(Records batch, long offset) {
-    Sequences stored = producers.get(batch.getProducerId());
-    Sequences known = stored;
+    byte[] stored = producers.getOrDefault(batch.getProducerId(), UNKNOWN);
+    Sequences known = stored.length == 0 ? null : new Sequences(stored);
     if (known != null && batch.getProducerEpoch() < known.epoch) {
       return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch);
     }
@@ -58,13 +63,13 @@ final class ProducerTable {
     Reply verdict = known.judge(batch);
     if (verdict == null) {
       known.add(batch, offset);
-      if (!known.equals(stored)) {
-        producers.put(batch.getProducerId(), known);
-      }
-      // It must not age with the others.
-      known.week = week + 1;
-      age(batch.getAppendTimeMs());
+      boolean aged = age(batch.getAppendTimeMs());
       known.week = week;
+      byte[] compressed = known.compress(stored);
+      // Aging may have shrunk or dropped its old entry.
+      if (aged || compressed != stored) {
+        producers.put(batch.getProducerId(), compressed);
+      }
       if (producers.size() > MAX_PRODUCERS) {
         evictIdlest();
       }
@@ -83,25 +88,36 @@ final class ProducerTable {
   }
 
   private Sequences of(long id) {
-    return requireNonNull(producers.get(id));
+    return new Sequences(requireNonNull(producers.get(id)));
   }
 
   private void evictIdlest() {
+    record Idle(long id, long lastActive) {}
     ids()
-        .sorted(Comparator.comparing(this::of, Sequences.IDLEST_FIRST))
+        .map(id -> new Idle(id, of(id).lastActive()))
+        .sorted(Comparator.comparingLong(Idle::lastActive))
         .limit(EVICTED_AT_ONCE)
+        .map(Idle::id)
         .toList()
         .forEach(producers::remove);
   }
 
-  private void age(long nowMs) {
-    if (Math.abs(nowMs - weekStartMs) >= WEEK_MS) {
-      week++;
-      weekStartMs = nowMs;
-      producers.values().removeIf(idle -> week - idle.week > FORGET_AFTER_WEEKS);
-      producers.values().stream()
-          .filter(idle -> week - idle.week > SHRINK_AFTER_WEEKS)
-          .forEach(Sequences::shrinkToLastBatch);
+  /** Returns whether a new week began. */
+  private boolean age(long nowMs) {
+    if (Math.abs(nowMs - weekStartMs) < WEEK_MS) {
+      return false;
     }
+    week++;
+    weekStartMs = nowMs;
+    for (long id : List.copyOf(producers.keySet())) {
+      Sequences idle = of(id);
+      if (week - idle.week > FORGET_AFTER_WEEKS) {
+        producers.remove(id);
+      } else if (week - idle.week > SHRINK_AFTER_WEEKS) {
+        idle.shrinkToLastBatch();
+        producers.put(id, idle.compress(UNKNOWN));
+      }
+    }
+    return true;
   }
 }

@@ -6,7 +6,6 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.Arrays;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,17 +29,14 @@ final class Sequences {
   // Each batch takes three slots, oldest first: its offset, its sequences, and its node and time.
   private static final int SLOTS = 3;
 
-  static final Comparator<Sequences> IDLEST_FIRST =
-      Comparator.<Sequences>comparingInt(it -> it.week)
-          .thenComparingInt(it -> it.second(it.size() - 1));
-
   final int epoch;
   int week;
   private int next;
-  private long[] batches = {};
+  private long[] batches;
 
   Sequences(int epoch) {
     this.epoch = epoch;
+    batches = new long[0];
   }
 
   Sequences(Producer stored) {
@@ -48,6 +44,57 @@ final class Sequences {
     week = stored.getWeek();
     next = stored.getNextSequence();
     batches = stored.getBatchesList().stream().mapToLong(Long::longValue).toArray();
+  }
+
+  /** Reads what {@link #compress} wrote. */
+  Sequences(byte[] compressed) {
+    var in = new Varints(compressed);
+    epoch = in.readInt();
+    week = in.readInt();
+    next = in.readInt();
+    batches = new long[in.readInt() * SLOTS];
+    long offset = 0;
+    int first = next;
+    int node = 0;
+    int second = 0;
+    for (int at = batches.length - SLOTS; at >= 0; at -= SLOTS) {
+      int count = in.readInt();
+      offset += in.read();
+      first += in.readInt() - count;
+      node += in.readInt();
+      second += in.readInt();
+      batches[at] = offset;
+      batches[at + 1] = pack(first, count);
+      batches[at + 2] = pack(node, second);
+    }
+  }
+
+  /**
+   * The form in which a table keeps it, written over {@code old} if that fits. Each batch is given
+   * by how it differs from the one after it, which mostly takes a byte for each number.
+   */
+  byte[] compress(byte[] old) {
+    var out = new Varints(old);
+    out.write(epoch);
+    out.write(week);
+    out.write(next);
+    out.write(size());
+    long offset = 0;
+    int first = next;
+    int node = 0;
+    int second = 0;
+    for (int i = size() - 1; i >= 0; i--) {
+      out.write(count(i));
+      out.write(batches[i * SLOTS] - offset);
+      out.write(firstSequence(i) + count(i) - (long) first);
+      out.write(node(i) - (long) node);
+      out.write(second(i) - (long) second);
+      offset = batches[i * SLOTS];
+      first = firstSequence(i);
+      node = node(i);
+      second = second(i);
+    }
+    return out.written();
   }
 
   Producer.Builder stored() {
@@ -82,6 +129,11 @@ final class Sequences {
     batches[at + 1] = pack(next, batch.getCount());
     batches[at + 2] = pack(batch.getReceivedBy(), second);
     next = wrap(next + batch.getCount());
+  }
+
+  /** Orders producers by the week, and then the second, of their last batches. */
+  long lastActive() {
+    return ((long) week << 32) + second(size() - 1);
   }
 
   void shrinkToLastBatch() {
