@@ -21,7 +21,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description = "Run Kafka clients, check every answer, and report the worst wait.",
-    subcommands = MergeCommand.class,
     sortOptions = false,
     abbreviateSynopsis = true)
 public class BenchCommand implements Callable<Integer> {

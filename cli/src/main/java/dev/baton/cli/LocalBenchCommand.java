@@ -2,6 +2,7 @@ package dev.baton.cli;
 
 import dev.baton.bench.BenchCommand;
 import dev.baton.bench.Load;
+import dev.baton.bench.MergeCommand;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
 import dev.baton.cli.local.RealmSecurity;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code baton bench}, which can also find its brokers in a local realm. */
-@Command(name = "bench")
+@Command(name = "bench", subcommands = MergeCommand.class)
 final class LocalBenchCommand extends BenchCommand {
   @Option(
       names = "--local",
