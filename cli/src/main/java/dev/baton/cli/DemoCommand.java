@@ -3,8 +3,10 @@ package dev.baton.cli;
 import dev.baton.bench.Limits;
 import dev.baton.bench.Load;
 import dev.baton.bench.Report;
+import dev.baton.bench.timing.Latencies;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.demo.Demo;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,15 +32,21 @@ final class DemoCommand implements Callable<Integer> {
   @Option(names = "--keep", description = "Leave the folder, with the nodes' logs, afterwards.")
   boolean keep;
 
+  @Option(
+      names = "--max-wait",
+      paramLabel = "TIME",
+      description = "Fail on a longer worst wait. Default: 3s.")
+  Duration maxWait = Latencies.PROMISED;
+
   @Mixin final Output output = new Output();
 
   @Override
   public Integer call() throws Exception {
     Load load = preset == Preset.DEPOT ? Load.depot() : Demo.smallLoad();
     Report report = Demo.run(load, keep, output.commentary());
-    output.printEither(
-        report.toJson(Limits.PLANNED), "\n" + report.toText(Limits.PLANNED).stripTrailing());
-    List<String> failures = report.failures(Limits.PLANNED);
+    var limits = new Limits(true, maxWait);
+    output.printEither(report.toJson(limits), "\n" + report.toText(limits).stripTrailing());
+    List<String> failures = report.failures(limits);
     if (!failures.isEmpty()) {
       throw new Failure("the demo failed: " + String.join("; ", failures));
     }

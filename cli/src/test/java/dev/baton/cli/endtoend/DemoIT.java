@@ -27,6 +27,7 @@ class DemoIT {
   void movesEverythingAndLosesNothing() throws Exception {
     try (Program demo = startDemo()) {
       assertThat(demo.awaitSuccess()).contains("[7/7", "0 draining");
+      demo.out().lines().filter(line -> line.contains("Worst wait")).forEach(System.out::println);
     }
   }
 
@@ -55,14 +56,18 @@ class DemoIT {
     }
   }
 
-  /** A background job of a shell ignores SIGINT, and so would the demo if a test ran in one. */
+  /**
+   * A background job of a shell ignores SIGINT, and so would the demo if a test ran in one. Waits
+   * depend on what else the machine is doing, so only a hang fails on them.
+   */
   private Program startDemo() throws IOException {
     return new Program(
         Map.of("BATON_JAVA_OPTS", "-Djava.io.tmpdir=" + scratch),
         "env",
         "--default-signal=INT",
         Program.BATON,
-        "demo");
+        "demo",
+        "--max-wait=" + Program.PATIENCE.toSeconds() + "s");
   }
 
   /** The nodes of this test's demo, which are the processes with a config in its folder. */
