@@ -186,6 +186,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public List<NodeInfo> sheddingBrokers() {
+    throw unused();
+  }
+
+  @Override
   public boolean isDraining() {
     return false;
   }

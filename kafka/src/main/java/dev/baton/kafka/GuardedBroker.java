@@ -144,6 +144,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public List<NodeInfo> sheddingBrokers() {
+    return core.sheddingBrokers();
+  }
+
+  @Override
   public @Nullable NodeInfo node(int id) {
     return core.node(id);
   }

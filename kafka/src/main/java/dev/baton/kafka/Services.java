@@ -16,6 +16,7 @@ import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.GroupTraffic;
+import dev.baton.kafka.shedding.GroupWatchers;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Shedder;
 import dev.baton.kafka.wire.Api;
@@ -50,6 +51,7 @@ final class Services implements AutoCloseable {
   private final Clients clients;
   private final Directory directory;
   private final Leaders leaders;
+  private final GroupWatchers watchers;
   private final Shedder shedder;
   private final AccessServices access;
 
@@ -58,7 +60,8 @@ final class Services implements AutoCloseable {
     this.clients = new Clients(broker, sasl.isPresent() ? Phase.LOGGING_IN : Phase.OPEN);
     this.directory = new Directory(broker);
     this.leaders = new Leaders(broker);
-    this.shedder = new Shedder(broker, clients, leaders);
+    this.watchers = new GroupWatchers(broker.scheduler());
+    this.shedder = new Shedder(broker, clients, leaders, watchers);
     addMetadataApis();
     addDataApis();
     addAdminApis();
@@ -93,7 +96,7 @@ final class Services implements AutoCloseable {
   }
 
   private void addMetadataApis() {
-    var versions = new ApiVersionsApi(broker, directory, apis());
+    var versions = new ApiVersionsApi(broker, directory, apis(), watchers);
     var metadata = new MetadataApi(broker, directory, leaders);
     apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
     apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));

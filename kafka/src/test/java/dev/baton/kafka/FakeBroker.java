@@ -29,6 +29,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   private NodeInfo self;
   volatile InetSocketAddress address;
   boolean serving = true;
+  boolean shedding;
   boolean vacating;
   boolean cutOff;
   boolean hasReplicas = true;
@@ -83,6 +84,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public List<NodeInfo> brokers() {
     return Stream.of(realm.old, realm.fresh).filter(b -> b.serving).map(b -> b.self).toList();
+  }
+
+  @Override
+  public List<NodeInfo> sheddingBrokers() {
+    return Stream.of(realm.old, realm.fresh).filter(b -> b.shedding).map(b -> b.self).toList();
   }
 
   @Override

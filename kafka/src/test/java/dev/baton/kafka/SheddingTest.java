@@ -31,8 +31,11 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -232,6 +235,55 @@ class SheddingTest extends OnFakeRealm {
 
     assertThat(found.nodeId()).isEqualTo(2);
     realm.await(() -> realm.old.dependentClients == 0);
+  }
+
+  @Test
+  void listsADrainedNodeUntilItHasShedItsClients() throws IOException {
+    client.call(HELLO, 3, ApiVersionsResponseData.class);
+    realm.move(TOPIC, 0);
+    realm.move(TOPIC, 1);
+    realm.run(
+        () -> {
+          realm.old.serving = false;
+          realm.old.shedding = true;
+        });
+    assertThat(listedBrokers()).containsExactlyInAnyOrder(1, 2);
+
+    realm.run(() -> realm.old.shedding = false);
+    assertThat(listedBrokers()).containsExactly(2);
+  }
+
+  private List<Integer> listedBrokers() throws IOException {
+    var response = client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    return response.brokers().stream().map(MetadataResponseBroker::nodeId).toList();
+  }
+
+  @Test
+  void turnsAwayADismissedWatcherOfGroupsForAWhileAndNobodyElse() throws Exception {
+    client.call(HELLO, 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+    realm.run(() -> realm.old.vacating = true);
+    realm.move(TOPIC, 0);
+    realm.move(TOPIC, 1);
+    realm.moveGroups();
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    client.call(new OffsetFetchRequestData(), 7, OffsetFetchResponseData.class);
+    client.call(new OffsetFetchRequestData(), 7, OffsetFetchResponseData.class);
+    assertThat(client.isClosedByBroker()).isTrue();
+    client.close();
+
+    try (var again = new RawClient(realm.old);
+        var other = new RawClient(realm.old)) {
+      again.send(HELLO, 3);
+      assertThat(again.isClosedByBroker()).isTrue();
+      other.call(
+          HELLO.duplicate().setClientSoftwareName("other"), 3, ApiVersionsResponseData.class);
+    }
+
+    realm.await(() -> realm.old.dependentClients == 0);
+    try (var later = new RawClient(realm.old)) {
+      assertThat(later.call(HELLO, 3, ApiVersionsResponseData.class).apiKeys()).isNotEmpty();
+    }
   }
 
   @Test

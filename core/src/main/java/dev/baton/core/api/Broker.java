@@ -64,6 +64,11 @@ public interface Broker {
    */
   List<NodeInfo> brokers();
 
+  /**
+   * Drained nodes that lead nothing any more, but still serve the clients that have yet to leave.
+   */
+  List<NodeInfo> sheddingBrokers();
+
   /** Any known node of a cluster that is not retired, alive or not. */
   @Nullable NodeInfo node(int id);
 

@@ -25,8 +25,8 @@ import java.util.Set;
  *
  * <pre>
  * UNDRAINED     --its duty, or a signal-->        HANDING_OVER
- * HANDING_OVER  --it leads nothing-->             SHEDDING      clients no longer see it as a broker
- * SHEDDING      --no client depends on it-->      EMPTY
+ * HANDING_OVER  --it leads nothing-->             SHEDDING      no client is sent to it
+ * SHEDDING      --no client depends on it-->      EMPTY         no client sees it as a broker
  * any           --it wins an election-->          HANDING_OVER
  * any           --it is back in service-->        UNDRAINED
  * </pre>

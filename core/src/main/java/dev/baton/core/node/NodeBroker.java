@@ -22,6 +22,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ record NodeBroker(
     Watches watches,
     Lifecycle lifecycle)
     implements Broker {
+  private static final Set<Standing.Drain> IN_SERVICE =
+      Set.of(Standing.Drain.UNDRAINED, Standing.Drain.HANDING_OVER);
+  private static final Set<Standing.Drain> SHEDDING = Set.of(Standing.Drain.SHEDDING);
 
   @Override
   public NodeInfo self() {
@@ -50,7 +54,12 @@ record NodeBroker(
 
   @Override
   public List<NodeInfo> brokers() {
-    return host.directory().nodes().stream().filter(this::serves).toList();
+    return host.directory().nodes().stream().filter(node -> serves(node, IN_SERVICE)).toList();
+  }
+
+  @Override
+  public List<NodeInfo> sheddingBrokers() {
+    return host.directory().nodes().stream().filter(node -> serves(node, SHEDDING)).toList();
   }
 
   @Override
@@ -136,12 +145,11 @@ record NodeBroker(
         .setStanding(host.directory().standing().toBuilder().setDependentClients(connections));
   }
 
-  private boolean serves(NodeInfo node) {
+  private boolean serves(NodeInfo node, Set<Standing.Drain> drains) {
     Standing standing = host.directory().standing(node.getId());
     return standing != null
         && standing.getStage() == Standing.Stage.SERVING
-        && standing.getDrain() != Standing.Drain.SHEDDING
-        && standing.getDrain() != Standing.Drain.EMPTY
+        && drains.contains(standing.getDrain())
         && node(node.getId()) != null;
   }
 }

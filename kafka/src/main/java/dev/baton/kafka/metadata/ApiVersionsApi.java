@@ -2,9 +2,11 @@ package dev.baton.kafka.metadata;
 
 import dev.baton.core.api.Broker;
 import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.shedding.GroupWatchers;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.ClientKinds;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Usage;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -18,11 +20,14 @@ public final class ApiVersionsApi {
   private final Broker broker;
   private final Directory directory;
   private final Map<ApiKeys, Api> apis;
+  private final GroupWatchers watchers;
 
-  public ApiVersionsApi(Broker broker, Directory directory, Map<ApiKeys, Api> apis) {
+  public ApiVersionsApi(
+      Broker broker, Directory directory, Map<ApiKeys, Api> apis, GroupWatchers watchers) {
     this.broker = broker;
     this.directory = directory;
     this.apis = apis;
+    this.watchers = watchers;
   }
 
   public void serve(Exchange exchange, ApiVersionsRequestData request) {
@@ -35,11 +40,17 @@ public final class ApiVersionsApi {
       exchange.answer(response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
       return;
     }
-    exchange.client().usage().survivesAClose = !request.clientSoftwareName().isEmpty();
-    exchange.client().usage().software = ClientKinds.printable(request.clientSoftwareName());
-    exchange.client().usage().softwareVersion =
-        ClientKinds.printable(request.clientSoftwareVersion());
-    exchange.client().usage().isJava = request.clientSoftwareName().equals("apache-kafka-java");
+    Usage usage = exchange.client().usage();
+    usage.survivesAClose = !request.clientSoftwareName().isEmpty();
+    usage.software = ClientKinds.printable(request.clientSoftwareName());
+    usage.softwareVersion = ClientKinds.printable(request.clientSoftwareVersion());
+    usage.isJava = request.clientSoftwareName().equals("apache-kafka-java");
+    usage.clientId = ClientKinds.printable(exchange.header().clientId());
+    if (watchers.turnsAway(exchange.client())) {
+      exchange.client().bar();
+      exchange.finish();
+      return;
+    }
     apis.forEach((key, api) -> response.apiKeys().add(advertise(key, api)));
     exchange.answer(response);
   }

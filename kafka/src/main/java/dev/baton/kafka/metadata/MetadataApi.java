@@ -59,6 +59,9 @@ public final class MetadataApi {
     exchange.client().usage().toldOfNewBrokers |= directory.successor() != null;
     Map<Integer, Endpoint> serving = directory.serving();
     serving.values().forEach(node -> addBroker(response, node));
+    if (!exchange.client().usage().isJava) {
+      addSheddingBrokers(response);
+    }
     if (wantsAll) {
       broker.catalog().topics().forEach(topic -> addTopic(response, topic, serving));
     }
@@ -99,6 +102,18 @@ public final class MetadataApi {
       Operations.allowAll(request, response);
     }
     exchange.answer(response);
+  }
+
+  /**
+   * librdkafka, from 2.10, drops its connection to a broker that is no longer listed, and sends
+   * again what it had in flight there. Java keeps such a connection, and is better off not knowing.
+   */
+  private void addSheddingBrokers(MetadataResponseData response) {
+    for (Endpoint node : directory.shedding()) {
+      if (response.brokers().find(node.id()) == null) {
+        addBroker(response, node);
+      }
+    }
   }
 
   private @Nullable Topic find(MetadataRequestTopic asked) {

@@ -90,6 +90,11 @@ public final class Directory {
     return servingVersion;
   }
 
+  /** The nodes that are sending their last clients away. */
+  public List<Endpoint> shedding() {
+    return broker.sheddingBrokers().stream().map(Endpoint::of).toList();
+  }
+
   /** A node that may be down. */
   public @Nullable Endpoint known(int id) {
     NodeInfo node = broker.node(id);

@@ -58,12 +58,28 @@ public final class GroupTraffic {
       case FIND_COORDINATOR -> {
         return;
       }
-      case OFFSET_COMMIT -> usage.commits.committed(nowMs);
-      case JOIN_GROUP, SYNC_GROUP, HEARTBEAT -> usage.isClassicMember = true;
+      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE -> recordRead(usage, nowMs);
+      case OFFSET_COMMIT -> {
+        usage.commits.committed(nowMs);
+        usage.changesGroups = true;
+      }
+      case JOIN_GROUP, SYNC_GROUP, HEARTBEAT -> {
+        usage.isClassicMember = true;
+        usage.changesGroups = true;
+      }
+      case CONSUMER_GROUP_HEARTBEAT -> usage.changesGroups = true;
       default -> {}
     }
     usage.runsGroups = true;
     usage.servedAtMs = nowMs;
+  }
+
+  private static void recordRead(Usage usage, long nowMs) {
+    if (usage.readGroupAtMs != Usage.NEVER) {
+      usage.longestGroupReadGapMs =
+          Math.max(usage.longestGroupReadGapMs, nowMs - usage.readGroupAtMs);
+    }
+    usage.readGroupAtMs = nowMs;
   }
 
   private static boolean isClassicJavaMember(Usage usage) {

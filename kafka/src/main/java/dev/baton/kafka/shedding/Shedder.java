@@ -55,6 +55,7 @@ public final class Shedder implements AutoCloseable {
   private final Broker broker;
   private final Clients clients;
   private final Leaders leaders;
+  private final GroupWatchers watchers;
   private Scheduler.Timer timer = () -> {};
   private boolean vacating;
   private boolean draining;
@@ -62,10 +63,11 @@ public final class Shedder implements AutoCloseable {
   private long lastDismissalMs = Usage.NEVER;
   private long lastReportMs = Usage.NEVER;
 
-  public Shedder(Broker broker, Clients clients, Leaders leaders) {
+  public Shedder(Broker broker, Clients clients, Leaders leaders, GroupWatchers watchers) {
     this.broker = broker;
     this.clients = clients;
     this.leaders = leaders;
+    this.watchers = watchers;
   }
 
   public void start() {
@@ -92,6 +94,7 @@ public final class Shedder implements AutoCloseable {
     timer = broker.scheduler().after(SWEEP_MS, this::sweep);
     long nowMs = broker.scheduler().nowMs();
     leaders.followCatalog();
+    watchers.forgetExpired();
     boolean cutOff = broker.isCutOff();
     for (Client client : clients.all()) {
       clients.barIfUnprotected(client);
@@ -148,7 +151,7 @@ public final class Shedder implements AutoCloseable {
       dependents.forEach(client -> dismissIfDue(client, nowMs));
       report(dependents, nowMs);
     }
-    boolean refreshing = nowMs - lastDismissalMs < REFRESH_MS;
+    boolean refreshing = nowMs - lastDismissalMs < REFRESH_MS || watchers.isAwaitingAny();
     broker.setDependentClients(Math.max(dependents.size(), refreshing ? 1 : 0));
   }
 
@@ -168,7 +171,9 @@ public final class Shedder implements AutoCloseable {
   }
 
   private static boolean isDependent(Usage usage, long nowMs) {
-    return (usage.pastHandshake && !usage.toldOfNewBrokers) || nowMs - usage.servedAtMs < ACTIVE_MS;
+    return (usage.pastHandshake && !usage.toldOfNewBrokers)
+        || nowMs - usage.servedAtMs < ACTIVE_MS
+        || GroupWatchers.isWatcher(usage);
   }
 
   /** Some never fall idle, yet get no answer that sends them on: a polling admin client is one. */
@@ -178,6 +183,9 @@ public final class Shedder implements AutoCloseable {
     long idleMs = (usage.runsGroups ? GROUP_STAY_MS : STAY_MS) + jitterMs;
     long allowedMs = usage.isClassicMember ? CLASSIC_MEMBER_STAY_MS + jitterMs : idleMs;
     long overdueMs = Math.min(nowMs - lastLedAtMs, client.ageMs()) - allowedMs;
+    if (GroupWatchers.shouldWait(client, overdueMs)) {
+      return;
+    }
     if (usage.survivesAClose && overdueMs >= PATIENCE_MS) {
       client.closeAfterAnswers();
     } else if (client.quietMs() >= idleMs || (usage.survivesAClose && overdueMs >= 0)) {
@@ -186,6 +194,7 @@ public final class Shedder implements AutoCloseable {
       return;
     }
     lastDismissalMs = nowMs;
+    watchers.dismissed(client);
   }
 
   private void report(List<Client> dependents, long nowMs) {

@@ -18,6 +18,10 @@ public final class Usage {
   public String software = "";
 
   public String softwareVersion = "";
+
+  /** The id that it gave in ApiVersions, cut short and printable. */
+  public String clientId = "";
+
   public boolean producedWithoutIdempotence;
 
   /** It has produced at a version whose answer cannot name a new leader. */
@@ -30,6 +34,16 @@ public final class Usage {
 
   public boolean runsGroups;
   public boolean isClassicMember;
+
+  /** It is a member of a group, or has committed to one. */
+  public boolean changesGroups;
+
+  /** When it last asked for a group's offsets or description. */
+  public long readGroupAtMs = NEVER;
+
+  /** Negative until it has asked twice. */
+  public long longestGroupReadGapMs = -1;
+
   public final CommitRhythm commits = new CommitRhythm();
 
   /**
