@@ -54,6 +54,20 @@ class FetchTest extends OnFakeRealm {
   }
 
   @Test
+  void showsNoEpochAboveTheOneThatTheConsumerKnows() throws IOException {
+    write(producer, 0, batch(1));
+    realm.reroute(TOPIC, 0, route -> route.setLeaderEpoch(3));
+    write(producer, 0, batch(1));
+    FetchRequestData request = fetch(0);
+    request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(2);
+
+    var records = (MemoryRecords) partitions(ask(request)).getFirst().records();
+
+    assertThat(records.batches()).extracting(b -> b.partitionLeaderEpoch()).containsExactly(0, 2);
+    assertThat(records.batches()).allMatch(b -> b.isValid());
+  }
+
+  @Test
   void waitsUntilItHasTheMinimumBytes() throws IOException {
     client.send(fetch(0, 0).setMinBytes(2_500), BY_NAME);
     write(producer, 0, batch(1_000));

@@ -62,10 +62,20 @@ final class FetchAnswer {
   }
 
   void add(Share share, Batch batch) {
-    share.batches.add(batch);
+    share.batches.add(inKnownEpoch(batch, share.cursor.leaderEpoch));
     share.bytes += batch.getPayload().size();
     share.nextOffset = batch.getBaseOffset() + batch.getCount();
     bytes += batch.getPayload().size();
+  }
+
+  /**
+   * An old leader serves batches of the next epoch. Java would note that epoch at its next commit,
+   * take the hint that follows for old news, and keep asking the old leader until its next refresh.
+   */
+  private static Batch inKnownEpoch(Batch batch, int knownEpoch) {
+    return knownEpoch < 0 || batch.getLeaderEpoch() <= knownEpoch
+        ? batch
+        : batch.toBuilder().setLeaderEpoch(knownEpoch).build();
   }
 
   FetchResponseData toResponse(int sessionId, short version) {
