@@ -112,7 +112,7 @@ changes. One run each, on a busy machine.
 | A drain never ended | At the first upgrade | We guessed that a library names itself on every connection. kafka-python does not, and was taken for kafkajs | Produce v8 and later also shows that a client is not kafkajs | It ends |
 | kafka-python and kafkajs stored messages twice, on two overloaded cores | 5 and 13 | Each met a close. kafka-python discards answers that it reads together with one, and kafkajs was silent only because it was starved | kafka-python is paused for 1.4 s and closed after 1 s. kafkajs is no longer closed while the node leads anything | 0 in two runs |
 | Java 2.8 stored a message out of order, on the same cores | 1 | It was silent for 15 ms only because it was starved, and had not been told to pause | Java is closed only in its pause, or after 1 s of silence | 0 in one run |
-| librdkafka 2.14 stored a message twice | 1 in 23,000 | Not found. The close came 7 ms after the send, so we suspect an answer that was read together with it | None yet. Waiting between the last answer and the close is the next thing to try | |
+| librdkafka 2.14 stored a message twice | 1 in 23,000 | A draining node left Metadata too early: see below | It stays listed until it is empty | 0 |
 
 A round trip to the old leader would follow the load better than a fixed 100 ms. Neither is a proof, since the last batch may still
 be on its way from the client, and the timer needs no new message.
@@ -129,5 +129,56 @@ its source for a failure that is safe, and found none.
 | Throttle it, and close in the pause | It queues the request, and the close fails that too |
 | Close between two calls | It connects again with no refresh |
 
-So it is forwarded until its own refresh. Likewise, Java with `assign` forgets a close after its reconnect backoff of 50 ms, so
-only a failed commit moves it.
+So it is forwarded until its own refresh.
+
+## The duplicate that came with a close
+
+The duplicate came 7 ms before a close in a drain, so we guessed that librdkafka discards an answer that it reads together with
+one, as kafka-python does. Its source shows that it does not. Its debug log gave the cause:
+
+1. The close makes it refresh its metadata, and also connect again, since it has a batch queued.
+2. It sends that batch on the new connection, and the old node forwards it.
+3. The metadata arrives, without the old node. From 2.10, it destroys such a broker, and sends again what was in flight there.
+
+So a node now stays in Metadata until no client depends on it. Java is still told at once, as it keeps its connections.
+
+| 24 producers through two rolling upgrades of 3 nodes, one run each | Sent | Brokers destroyed while up, with a request in flight | Stored twice |
+|---|---|---|---|
+| Unlisted once it leads nothing | 139,872 | 2 | 2, at those moments |
+| Listed until it is empty | 165,768 | 0 | 0 |
+
+The price is time: an upgrade took 37 and 39 s, against 29 and 31 s, on a busy machine.
+
+## librdkafka's admin client
+
+It caches each group's coordinator, and renews the entry with every use.
+
+| Option | Verdict |
+|---|---|
+| `NOT_COORDINATOR` | The call fails, and the entry stays |
+| Close the connection | It connects to the same node again |
+| Leave the node out of Metadata | The entry then points to a destroyed broker, and calls time out |
+| Fail its next attempt to connect | Chosen. With a call waiting, that makes it look the coordinator up, and the call succeeds |
+
+Three such clients of 2.14 polled every 0.2, 1 and 5 s, one run each:
+
+| | Before | After |
+|---|---|---|
+| Move and `retire` | Still waiting after 70 s | Retired in 15 s. 0 of 493 calls failed, with the old nodes off for the last 12 s |
+| Rolling upgrade | 21 of 279 calls failed, and all did from then on | 0 of 1,105 failed. It took 65 s, against 38 s |
+
+## No way to move Java's `assign` without an error
+
+In the source of 4.4, a classic consumer forgets its coordinator in three cases: an error in an answer, a request that meets a
+disconnection, or a commit that is made within the reconnect backoff, 50 ms, of noticing a close. The first two fail the commit.
+
+| Option | Verdict |
+|---|---|
+| Answer with success, and then close | It works only if the next commit falls in those 50 ms. One that comes a little sooner crosses the close and fails, and a later one connects again |
+| Leave the node out of Metadata | The coordinator's address is kept apart from Metadata |
+| Throttle it, and close in the pause | The close fails the commit that is queued |
+| Fail its next attempt to connect | That fails the queued commit too |
+| Refuse only commits that it will retry | `commitSync` and `commitAsync` send the same bytes |
+| Forward for ever | The commit fails when the node stops |
+
+So one commit is refused, after it has been stored.
