@@ -62,7 +62,11 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   }
 
   @Override
-  public RealmStatus status() {
+  public void status(Consumer<RealmStatus> done) {
+    done.accept(status());
+  }
+
+  RealmStatus status() {
     var node = new NodeStatus(port, "a", "k:1", "a:2", "serving", 3, 4, "", "0.1.0+1", 1);
     var cluster = new ClusterStatus("old", "packs", false, port, List.of(node));
     var problem = new Problem("commandé-0", "a \"cause\"", "");
@@ -70,8 +74,8 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   }
 
   @Override
-  public PartitionStatus.All partitions() {
-    return new PartitionStatus.All(List.of());
+  public void partitions(Consumer<PartitionStatus.All> done) {
+    done.accept(new PartitionStatus.All(List.of()));
   }
 
   @Override

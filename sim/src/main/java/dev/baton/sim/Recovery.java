@@ -70,7 +70,7 @@ final class Recovery {
         "every node is in service or removed",
         () -> {
           Incarnation server = scenario.anyServer();
-          for (RealmStatus.ClusterStatus cluster : server.operator().status().clusters()) {
+          for (RealmStatus.ClusterStatus cluster : server.status().clusters()) {
             for (RealmStatus.NodeStatus node : cluster.nodes()) {
               if (!cluster.retired() && !node.duty().isEmpty()) {
                 return node + " after " + endDuty(admin, server, node);
@@ -158,7 +158,7 @@ final class Recovery {
   /** Believes a clean status only if every node's routes bear it out. */
   private @Nullable Object problem() {
     for (Incarnation server : realm.serving()) {
-      RealmStatus status = server.operator().status();
+      RealmStatus status = server.status();
       if (status.unavailable() > 0 || status.degraded() > 0) {
         return "%s has %d unavailable and %d degraded, such as %s"
             .formatted(server, status.unavailable(), status.degraded(), firstOf(status.problems()));

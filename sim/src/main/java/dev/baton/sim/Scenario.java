@@ -67,7 +67,11 @@ public final class Scenario {
 
   /** A realm that is up and serving. With no new nodes it has one cluster. */
   public static Scenario start(long seed, int oldNodes, int newNodes) {
-    var scenario = new Scenario(Layout.of(oldNodes, newNodes), new Dice(seed), null);
+    return start(seed, Layout.of(oldNodes, newNodes));
+  }
+
+  public static Scenario start(long seed, Layout layout) {
+    var scenario = new Scenario(layout, new Dice(seed), null);
     scenario.realm.boot();
     return scenario;
   }

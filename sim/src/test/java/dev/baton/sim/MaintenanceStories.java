@@ -52,7 +52,7 @@ abstract class MaintenanceStories extends Stories {
   }
 
   List<PartitionStatus> partitions() {
-    return realm.serving().getLast().operator().partitions().partitions();
+    return realm.serving().getLast().partitions();
   }
 
   long leadsOf(Machine machine) {

@@ -107,14 +107,14 @@ class RepairStoriesTest extends Stories {
   }
 
   private RealmStatus.Problem problemAsSeenBy(Machine machine) {
-    return machine.process().operator().status().problems().stream()
+    return machine.process().status().problems().stream()
         .filter(problem -> problem.partition().equals("orders-0"))
         .findFirst()
         .orElseThrow();
   }
 
   private int seatsOf(Machine machine) {
-    return leader().process().operator().status().clusters().getFirst().nodes().stream()
+    return leader().process().status().clusters().getFirst().nodes().stream()
         .filter(node -> node.id() == machine.id())
         .mapToInt(RealmStatus.NodeStatus::seats)
         .sum();

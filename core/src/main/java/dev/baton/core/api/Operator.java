@@ -52,10 +52,10 @@ public interface Operator {
   void init(Consumer<Reply> done);
 
   /** This node's present view. It asks nobody, so it answers even when much is down. */
-  RealmStatus status();
+  void status(Consumer<RealmStatus> done);
 
   /** Every partition's route, also from this node's present view. */
-  PartitionStatus.All partitions();
+  void partitions(Consumer<PartitionStatus.All> done);
 
   /** Checks and estimates a move, and changes nothing. */
   void planMove(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed);

@@ -35,6 +35,9 @@ final class Balancer {
 
   private final Host host;
   private final Steering steering;
+  private List<Integer> lightestNodes = List.of();
+  private int copies;
+  private int steps;
 
   Balancer(Host host, Steering steering) {
     this.host = host;
@@ -56,34 +59,34 @@ final class Balancer {
         host.directory().duties().backForMs(node));
   }
 
-  /** The items are this cluster's partitions that may be steered now. */
-  void balance(List<Survey.Item> items, Placer placer) {
-    List<Integer> lightest = placer.lightestOfEachZone(this::isFit);
-    long copies = items.stream().map(Survey.Item::route).filter(Balancer::isCopying).count();
-    int steps = 0;
-    for (Survey.Item item : items) {
-      Route route = item.route();
-      if (steps == MAX_STEPS_PER_ROUND) {
-        return;
-      }
-      if (route.hasPlanned()
-          || steering.awaits(item)
-          || item.id().topic() < PartitionId.GROUPS_TOPIC) {
-        continue;
-      }
-      List<Integer> members = Routes.nodes(route.getLeg());
-      if (!members.stream().allMatch(this::isUp)) {
-        continue;
-      }
-      if (route.getUnreleased()) {
-        steps += swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
-      } else if (copies < MAX_COPIES
-          && swapSeat(item, members, lightest, TOLERANCE_PERCENT, placer)) {
-        copies++;
-        steps++;
-      } else if (swapLeader(item, members, placer)) {
-        steps++;
-      }
+  /** Begins a round, in which that many partitions are being copied already. */
+  void begin(int copiesUnderWay, Placer placer) {
+    lightestNodes = placer.lightestOfEachZone(this::isFit);
+    copies = copiesUnderWay;
+    steps = 0;
+  }
+
+  /** Takes each of this cluster's partitions that may be steered now. */
+  void consider(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    if (steps == MAX_STEPS_PER_ROUND
+        || route.hasPlanned()
+        || steering.awaits(item)
+        || item.id().topic() < PartitionId.GROUPS_TOPIC) {
+      return;
+    }
+    List<Integer> members = Routes.nodes(route.getLeg());
+    if (!members.stream().allMatch(this::isUp)) {
+      return;
+    }
+    if (route.getUnreleased()) {
+      steps += swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
+    } else if (copies < MAX_COPIES
+        && swapSeat(item, members, lightestNodes, TOLERANCE_PERCENT, placer)) {
+      copies++;
+      steps++;
+    } else if (swapLeader(item, members, placer)) {
+      steps++;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.baton.core.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -8,17 +10,15 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
-import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +45,10 @@ public final class Controller {
   private final Repairer repairer;
   private final Balancer balancer;
   private final Reseater reseater;
-  private final Set<Integer> purging = new HashSet<>();
-  private Scheduler.@Nullable Timer round;
-  private boolean roundIsLate;
+  private final Purger purger;
+  private @Nullable Round round;
+  private Scheduler.@Nullable Timer nextRound;
+  private boolean nextRoundIsLate;
   private Scheduler.@Nullable Timer nodeCheck;
 
   public Controller(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
@@ -59,25 +60,29 @@ public final class Controller {
     this.repairer = new Repairer(host, steering);
     this.balancer = new Balancer(host, steering);
     this.reseater = new Reseater(host, steering);
+    this.purger = new Purger(host, catalog, calls, this::lookAgain);
     host.routes().onChange(_ -> lookAgain());
   }
 
   /** Call this when the catalog, a link or the control leader has changed. */
   public void wake() {
     mover.halt();
-    if (round != null && roundIsLate) {
-      round.cancel();
-      round = null;
+    if (round != null) {
+      round.woken = true;
+    } else if (nextRound != null && nextRoundIsLate) {
+      nextRound.cancel();
+      nextRound = null;
     }
     lookAgain();
   }
 
   private void lookAgain() {
-    if (round == null && isInCharge()) {
-      roundIsLate = mover.isStepping() && !steering.isFull();
-      round =
-          host.scheduler()
-              .after(intervalMs() * (roundIsLate ? INTERVALS_IN_A_MOVE : 1), this::reconcile);
+    if (round != null) {
+      round.anotherIsDue = true;
+    } else if (nextRound == null && isInCharge()) {
+      nextRoundIsLate = mover.isStepping() && !steering.isFull();
+      long delayMs = intervalMs() * (nextRoundIsLate ? INTERVALS_IN_A_MOVE : 1);
+      nextRound = host.scheduler().after(delayMs, this::reconcile);
     }
   }
 
@@ -93,27 +98,83 @@ public final class Controller {
   }
 
   private void reconcile() {
-    round = null;
-    if (!isInCharge()) {
+    nextRound = null;
+    if (isInCharge()) {
+      round = new Round();
+      round.start();
+    } else {
       mover.halt();
-      return;
     }
-    var scope = new MoveScope(catalog.content().move());
-    var items = new ArrayList<>(Survey.control(host.cluster(), host.routes()));
-    items.addAll(Survey.of(catalog.content(), host.routes()));
-    var placer = new Placer(host.cluster(), host.directory());
-    items.forEach(item -> placer.count(steering.expected(item)));
-    List<Survey.Item> ours = items.stream().filter(this::isOursToSteer).toList();
-    ours.stream().takeWhile(_ -> !steering.isFull()).forEach(item -> tend(item, scope, placer));
-    purgeDeletedTopics();
-    reseater.reseat(ours, placer);
-    if (mover.advance(scope, items, placer) || steering.isFull()) {
-      lookAgain();
-    } else if (!MoveScope.takesEverythingFrom(scope.move(), host.cluster())
-        || scope.move().getState() == Move.State.PAUSED) {
-      balancer.balance(ours, placer);
+  }
+
+  /**
+   * One look at every partition. It takes many turns of the loop, so that traffic passes it. What
+   * it has seen may be old by its end, which is harmless: see {@link Steering}.
+   */
+  private final class Round {
+    private final MoveScope scope = new MoveScope(catalog.content().move());
+    private final Placer placer = new Placer(host.cluster(), host.directory());
+    private final Mover.Backlog backlog = mover.new Backlog(scope);
+    private final List<Survey.Item> ours = new ArrayList<>();
+    private int copies;
+    private boolean anotherIsDue;
+    private boolean woken;
+
+    void start() {
+      Survey.control(host.cluster(), host.routes()).forEach(this::survey);
+      Iterator<Survey.Item> items = Survey.lazily(catalog.content(), host.routes());
+      Slices.run(host.scheduler(), items, this::survey, this::tendAll);
     }
-    watchUnsettledNodes();
+
+    private void survey(Survey.Item item) {
+      placer.count(steering.expected(item));
+      backlog.add(item);
+      if (isOursToSteer(item)) {
+        ours.add(item);
+        copies += Balancer.isCopying(item.route()) ? 1 : 0;
+      }
+    }
+
+    private void tendAll() {
+      forOurs(item -> tend(item, scope, placer), this::reseatAll);
+    }
+
+    private void reseatAll() {
+      purger.advance(requireNonNull(replicas.control()).floors());
+      reseater.begin(copies);
+      forOurs(item -> reseater.consider(item, placer), this::moveOrBalance);
+    }
+
+    private void moveOrBalance() {
+      Move move = scope.move();
+      // A move that was paused during the round must not be taken up again.
+      boolean current = isInCharge() && move.equals(catalog.content().move());
+      if (!current || mover.advance(backlog, placer) || steering.isFull()) {
+        anotherIsDue = true;
+        end();
+      } else if (MoveScope.takesEverythingFrom(move, host.cluster())
+          && move.getState() != Move.State.PAUSED) {
+        end();
+      } else {
+        balancer.begin(copies, placer);
+        forOurs(item -> balancer.consider(item, placer), this::end);
+      }
+    }
+
+    private void forOurs(Consumer<Survey.Item> work, Runnable next) {
+      Slices.run(host.scheduler(), ours.iterator(), work, next);
+    }
+
+    private void end() {
+      round = null;
+      if (woken || !isInCharge()) {
+        mover.halt();
+      }
+      if (anotherIsDue) {
+        lookAgain();
+      }
+      watchUnsettledNodes();
+    }
   }
 
   private boolean isOursToSteer(Survey.Item item) {
@@ -135,32 +196,14 @@ public final class Controller {
             : !scope.isKnownTo(route);
     if (item.topic().getDeleting()) {
       steering.delete(item);
+    } else if (steering.isFull()) {
+      lookAgain();
     } else if (outdatedPlan || (unaware && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
       steering.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else {
       repairer.repair(item, placer);
     }
-  }
-
-  private void purgeDeletedTopics() {
-    for (Topic topic : catalog.content().topics().all()) {
-      int number = topic.getNumber();
-      if (topic.getDeleting() && isAllSealed(topic) && purging.add(number)) {
-        catalog.change(
-            CatalogChange.newBuilder().setPurgeTopic(number),
-            _ -> {
-              purging.remove(number);
-              wake();
-            });
-      }
-    }
-  }
-
-  private boolean isAllSealed(Topic topic) {
-    return IntStream.range(0, topic.getFirstLegsCount())
-        .mapToObj(index -> host.routes().get(new PartitionId(topic.getNumber(), index)))
-        .allMatch(route -> route != null && route.getDeleted());
   }
 
   /** No event marks the moment when a node has been down, or up, for long enough to act on. */

@@ -13,6 +13,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
+import dev.baton.core.state.TopicTable;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,15 @@ import org.jspecify.annotations.Nullable;
  * that it implies is a fact like any other, and each member starts from it unasked.
  */
 public final class FirstLegs {
+  /** A sweep looks at every route, so topics that are deleted together share one. */
+  private static final long SWEEP_DELAY_MS = 250;
+
   private final Host host;
   private final Replicas replicas;
   private final Map<Integer, Integer> partitionsSeen = new HashMap<>();
   private @Nullable CatalogContent lastCopy;
+  private int purgesSwept;
+  private boolean sweepDue;
 
   public FirstLegs(Host host, Replicas replicas) {
     this.host = host;
@@ -41,11 +47,22 @@ public final class FirstLegs {
       }
     }
     // A snapshot replaces the whole copy, and may skip a topic's entire life.
-    if (partitionsSeen.keySet().removeIf(catalog.topics()::isPurged) || !catalog.equals(lastCopy)) {
+    if (!catalog.equals(lastCopy)) {
       lastCopy = catalog;
-      host.routes().forget(catalog.topics()::isPurged);
-      replicas.dropPurged();
+      sweep();
+    } else if (catalog.topics().purges() != purgesSwept && !sweepDue) {
+      sweepDue = true;
+      host.scheduler().after(SWEEP_DELAY_MS, this::sweep);
     }
+  }
+
+  private void sweep() {
+    TopicTable topics = requireNonNull(lastCopy).topics();
+    sweepDue = false;
+    purgesSwept = topics.purges();
+    partitionsSeen.keySet().removeIf(topics::isPurged);
+    host.routes().forget(topics::isPurged);
+    replicas.dropPurged();
   }
 
   private void start(PartitionId partition, Leg leg) {

@@ -50,6 +50,7 @@ public final class Lifecycle {
   private final ProducerIds producerIds = new ProducerIds();
   private final CatalogNews news;
   private boolean registering;
+  private long registrationsSeen;
 
   public Lifecycle(
       Host host, Replicas replicas, SharedState shared, CatalogCopy catalog, Runnable onServing) {
@@ -81,7 +82,10 @@ public final class Lifecycle {
 
   public void onControlChanged() {
     ControlContent control = requireNonNull(replicas.control());
-    control.nodes().forEach(host.peers()::introduce);
+    if (registrationsSeen != control.registrations()) {
+      registrationsSeen = control.registrations();
+      control.nodes().forEach(host.peers()::introduce);
+    }
     if (host.directory().standing().getRealmId() == 0) {
       host.directory()
           .setStanding(host.directory().standing().toBuilder().setRealmId(control.realmId()));

@@ -63,30 +63,55 @@ public final class Mover {
     return seconds;
   }
 
-  /** Returns whether partitions are left that could not be planned yet. */
-  boolean advance(MoveScope scope, List<Survey.Item> items, Placer placer) {
-    halt();
-    Move move = scope.move();
-    if (move.getState() != Move.State.RUNNING || !move.getTo().equals(host.cluster())) {
-      return false;
+  /** What a survey finds left of a move. */
+  final class Backlog {
+    private final MoveScope scope;
+    private final Queue<Survey.Item> waiting = new ArrayDeque<>();
+    private final List<Survey.Item> shadowing = new ArrayList<>();
+    private final List<Survey.Item> withoutQuorum = new ArrayList<>();
+    private boolean allReleased = true;
+
+    Backlog(MoveScope scope) {
+      this.scope = scope;
     }
-    var waiting = new ArrayDeque<Survey.Item>();
-    var shadowing = new ArrayList<Survey.Item>();
-    for (Survey.Item item : items) {
-      if (scope.isOnSource(item) && scope.selects(item)) {
-        if (!steering.awaits(item) && !isUnderWay(item, move)) {
+
+    void add(Survey.Item item) {
+      if (!isOursToRun(scope.move())) {
+        return;
+      }
+      if (HealthGate.lacksQuorumOn(host.cluster(), item.route(), host.directory())) {
+        withoutQuorum.add(item);
+      }
+      if (!scope.selects(item)) {
+        return;
+      }
+      allReleased &= scope.phase(item.route()) == MoveScope.Phase.RELEASED;
+      if (scope.isOnSource(item)) {
+        if (!isUnderWay(item, scope.move())) {
           waiting.add(item);
         } else if (isLed(item)) {
           shadowing.add(item);
         }
       }
     }
-    if (waiting.isEmpty() && shadowing.isEmpty()) {
-      logIfComplete(scope, items);
+  }
+
+  /** Returns whether partitions are left that could not be planned yet. */
+  boolean advance(Backlog left, Placer placer) {
+    halt();
+    Move move = left.scope.move();
+    if (!isOursToRun(move)) {
       return false;
     }
-    if (!waiting.isEmpty() && !isGated(move, items)) {
-      step(scope, waiting, shadowing, placer);
+    if (left.waiting.isEmpty() && left.shadowing.isEmpty()) {
+      if (left.allReleased && completeMoveId != move.getFirstId()) {
+        completeMoveId = move.getFirstId();
+        host.observer().log("the move from " + move.getFrom() + " has released all its partitions");
+      }
+      return false;
+    }
+    if (!left.waiting.isEmpty() && !isGated(move, left.withoutQuorum)) {
+      step(left, placer);
     }
     return true;
   }
@@ -104,21 +129,29 @@ public final class Mover {
     }
   }
 
-  private void step(
-      MoveScope scope, Queue<Survey.Item> waiting, List<Survey.Item> shadowing, Placer placer) {
-    shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
+  private boolean isOursToRun(Move move) {
+    return move.getState() == Move.State.RUNNING && move.getTo().equals(host.cluster());
+  }
+
+  private void step(Backlog left, Placer placer) {
+    MoveScope scope = left.scope;
+    left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
     refillAllowance(scope.move());
-    while (!waiting.isEmpty() && allowance >= 1 && shadowing.size() < MAX_SHADOWING) {
-      Survey.Item item = afresh(waiting.remove());
-      if (scope.isOnSource(item) && isLed(item) && plan(item, scope.move(), placer)) {
+    while (!left.waiting.isEmpty() && allowance >= 1 && left.shadowing.size() < MAX_SHADOWING) {
+      Survey.Item item = afresh(left.waiting.remove());
+      if (!scope.isOnSource(item) || !isLed(item)) {
+        continue;
+      }
+      // The steps of the survey before went on while this one was taken.
+      if (isUnderWay(item, scope.move())) {
+        left.shadowing.add(item);
+      } else if (plan(item, scope.move(), placer)) {
         allowance--;
-        shadowing.add(item);
+        left.shadowing.add(item);
       }
     }
     nextStep =
-        waiting.isEmpty()
-            ? null
-            : host.scheduler().after(STEP_MS, () -> step(scope, waiting, shadowing, placer));
+        left.waiting.isEmpty() ? null : host.scheduler().after(STEP_MS, () -> step(left, placer));
   }
 
   private Survey.Item afresh(Survey.Item item) {
@@ -126,17 +159,6 @@ public final class Mover {
         item.id(),
         item.topic(),
         Objects.requireNonNullElse(host.routes().get(item.id()), item.route()));
-  }
-
-  private void logIfComplete(MoveScope scope, List<Survey.Item> items) {
-    Move move = scope.move();
-    if (completeMoveId != move.getFirstId()
-        && items.stream()
-            .filter(scope::selects)
-            .allMatch(item -> scope.phase(item.route()) == MoveScope.Phase.RELEASED)) {
-      completeMoveId = move.getFirstId();
-      host.observer().log("the move from " + move.getFrom() + " has released all its partitions");
-    }
   }
 
   private boolean isGated(Move move, List<Survey.Item> items) {
@@ -154,10 +176,11 @@ public final class Mover {
 
   private boolean isUnderWay(Survey.Item item, Move move) {
     Route route = item.route();
-    return route.getMoveId() >= move.getId()
-        && Routes.isPlannedOn(route, host.cluster())
-        && route.getPlanned().getNodesList().stream()
-            .noneMatch(node -> Repairer.isDead(host, node));
+    return steering.awaits(item)
+        || (route.getMoveId() >= move.getId()
+            && Routes.isPlannedOn(route, host.cluster())
+            && route.getPlanned().getNodesList().stream()
+                .noneMatch(node -> Repairer.isDead(host, node)));
   }
 
   private boolean isLed(Survey.Item item) {

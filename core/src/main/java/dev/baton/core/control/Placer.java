@@ -16,12 +16,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +39,20 @@ public final class Placer {
 
   private static final int NEIGHBOURS_EACH_WAY = 4;
 
+  // What speaks against a node, beyond its seats. Each outweighs all that are below it.
+  private static final long COST_OF_SHARED_ZONE = 1L << 48;
+  private static final long COST_OF_SHARED_HOST = 1L << 36;
+  private static final long COST_OF_BEING_DOWN = 1L << 34;
+  private static final long COST_OF_COPYING = 1L << 33;
+  private static final long COST_OF_DISTANCE = 1L << 32;
+
   private final String cluster;
   private final Directory directory;
   private final List<NodeInfo> nodes;
   private final Map<String, Integer> zoneSizes = new HashMap<>();
-  private final Map<Integer, Integer> ringPlaces = new HashMap<>();
-  private final Map<Integer, Integer> seats = new HashMap<>();
-  private final Map<Integer, Integer> leads = new HashMap<>();
+  private final Int2IntHashMap ringPlaces = new Int2IntHashMap(-1);
+  private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
+  private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
 
   public Placer(String cluster, Directory directory) {
     this.cluster = cluster;
@@ -97,23 +106,12 @@ public final class Placer {
     var ids = new ArrayList<>(kept);
     int perZone = membersPerZone(count);
     while (ids.size() < count) {
-      Optional<NodeInfo> best =
-          nodes.stream()
-              .filter(node -> !ids.contains(node.getId()) && fit.test(node.getId()))
-              .filter(node -> sharing(chosen, node, NodeInfo::getZone) < perZone)
-              .min(
-                  Comparator.comparingInt(
-                          (NodeInfo node) -> sharing(chosen, node, NodeInfo::getZone))
-                      .thenComparingInt(node -> sharing(chosen, node, NodeInfo::getHost))
-                      .thenComparing(node -> !directory.isUp(node.getId()))
-                      .thenComparing(node -> !preferred.contains(node.getId()))
-                      .thenComparing(node -> !isNeighbour(ids, node.getId()))
-                      .thenComparingInt(node -> seats(node.getId())));
-      if (best.isEmpty()) {
+      NodeInfo best = best(chosen, ids, perZone, preferred, fit);
+      if (best == null) {
         break;
       }
-      chosen.add(best.get());
-      ids.add(best.get().getId());
+      chosen.add(best);
+      ids.add(best.getId());
     }
     return ids;
   }
@@ -160,17 +158,17 @@ public final class Placer {
   /** Seats a partition that was counted on its present members. */
   Seats reseat(Route route, List<Integer> chosen, int leader) {
     count(Routes.nodes(route.getLeg()), route.getLeader(), -1, Routes.weight(route));
-    leads.merge(leader, Routes.weight(route) - 1, Integer::sum);
+    leads.addAndGet(leader, Routes.weight(route) - 1);
     return seat(chosen, leader);
   }
 
   int seats(int node) {
-    return seats.getOrDefault(node, 0);
+    return seats.get(node);
   }
 
   /** The weight of all that the node leads. */
   int leads(int node) {
-    return leads.getOrDefault(node, 0);
+    return leads.get(node);
   }
 
   List<Integer> lightestOfEachZone(IntPredicate fit) {
@@ -222,9 +220,43 @@ public final class Placer {
     return perZone;
   }
 
-  private boolean isNeighbour(List<Integer> members, int node) {
-    for (int member : members) {
-      int steps = Math.abs(ringPlaces.getOrDefault(member, 0) - ringPlaces.getOrDefault(node, 0));
+  /** This runs for every seat of every partition, so it rules most nodes out by load alone. */
+  private @Nullable NodeInfo best(
+      List<NodeInfo> chosen,
+      List<Integer> ids,
+      int perZone,
+      Collection<Integer> preferred,
+      IntPredicate fit) {
+    int[] places = ids.stream().mapToInt(id -> ringPlaces.get((int) id)).toArray();
+    IntHashSet holders = new IntHashSet();
+    holders.addAll(preferred);
+    NodeInfo best = null;
+    long bestCost = Long.MAX_VALUE;
+    for (NodeInfo node : nodes) {
+      int id = node.getId();
+      long cost =
+          seats.get(id)
+              + (isNeighbour(places, id) ? 0 : COST_OF_DISTANCE)
+              + (holders.contains(id) ? 0 : COST_OF_COPYING);
+      if (cost >= bestCost) {
+        continue;
+      }
+      int inZone = sharing(chosen, node, NodeInfo::getZone);
+      cost +=
+          inZone * COST_OF_SHARED_ZONE
+              + sharing(chosen, node, NodeInfo::getHost) * COST_OF_SHARED_HOST
+              + (directory.isUp(id) ? 0 : COST_OF_BEING_DOWN);
+      if (cost < bestCost && inZone < perZone && !ids.contains(id) && fit.test(id)) {
+        best = node;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  private boolean isNeighbour(int[] places, int node) {
+    for (int place : places) {
+      int steps = Math.abs(place - ringPlaces.get(node));
       if (Math.min(steps, nodes.size() - steps) > NEIGHBOURS_EACH_WAY) {
         return false;
       }
@@ -246,7 +278,7 @@ public final class Placer {
   }
 
   private void count(Collection<Integer> members, int leader, int change, int weight) {
-    members.forEach(node -> seats.merge(node, change, Integer::sum));
-    leads.merge(leader, change * weight, Integer::sum);
+    members.forEach(node -> seats.addAndGet(node, change));
+    leads.addAndGet(leader, change * weight);
   }
 }

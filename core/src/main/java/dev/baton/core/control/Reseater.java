@@ -13,22 +13,25 @@ import java.util.List;
 final class Reseater {
   private final Host host;
   private final Steering steering;
+  private int copies;
 
   Reseater(Host host, Steering steering) {
     this.host = host;
     this.steering = steering;
   }
 
-  /** The items are this cluster's partitions that may be steered now. */
-  void reseat(List<Survey.Item> items, Placer placer) {
-    long copies = items.stream().filter(item -> Balancer.isCopying(item.route())).count();
-    for (Survey.Item item : items) {
-      if (copies >= Balancer.MAX_COPIES) {
-        return;
-      }
-      if (!item.route().hasPlanned() && !steering.awaits(item) && reseat(item, placer)) {
-        copies++;
-      }
+  /** Begins a round, in which that many partitions are being copied already. */
+  void begin(int copiesUnderWay) {
+    copies = copiesUnderWay;
+  }
+
+  /** Takes each of this cluster's partitions that may be steered now. */
+  void consider(Survey.Item item, Placer placer) {
+    if (copies < Balancer.MAX_COPIES
+        && !item.route().hasPlanned()
+        && !steering.awaits(item)
+        && reseat(item, placer)) {
+      copies++;
     }
   }
 

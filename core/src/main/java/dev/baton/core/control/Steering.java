@@ -11,8 +11,10 @@ import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Seats;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,11 @@ final class Steering {
   private final Calls calls;
   private final Runnable lookAgain;
   private final Map<PartitionId, Sent> sent = new HashMap<>();
+
+  /** At most one for each partition. */
+  private final Queue<Runnable> deletions = new ArrayDeque<>();
+
+  private boolean sendingDeletions;
   private int inFlight;
 
   Steering(Calls calls, Runnable lookAgain) {
@@ -63,23 +70,44 @@ final class Steering {
     send(item, target, Entry.newBuilder().setPlan(target == null ? plan : plan.setTarget(target)));
   }
 
+  /** A deletion cannot go out of date, so it waits here for room, and not for another round. */
   void delete(Survey.Item item) {
-    send(item, null, Entry.newBuilder().setSeal(Seal.getDefaultInstance()));
+    var wish = new Sent(item.route().getVersion(), null);
+    sent.put(item.id(), wish);
+    deletions.add(
+        () -> call(item.id(), wish, Entry.newBuilder().setSeal(Seal.getDefaultInstance())));
+    sendDeletions();
+  }
+
+  /** An answer may come at once, and must not start a loop inside this one. */
+  private void sendDeletions() {
+    if (!sendingDeletions) {
+      sendingDeletions = true;
+      while (!isFull() && !deletions.isEmpty()) {
+        deletions.remove().run();
+      }
+      sendingDeletions = false;
+    }
   }
 
   private void send(Survey.Item item, @Nullable Seats target, Entry.Builder entry) {
     var wish = new Sent(item.route().getVersion(), target);
     sent.put(item.id(), wish);
+    call(item.id(), wish, entry);
+  }
+
+  private void call(PartitionId partition, Sent wish, Entry.Builder entry) {
     inFlight++;
     calls.call(
-        item.id(),
+        partition,
         Requests.write(entry),
         reply -> {
           inFlight--;
           if (!Replies.isOk(reply) || entry.hasSeal()) {
-            sent.remove(item.id(), wish);
+            sent.remove(partition, wish);
             lookAgain.run();
           }
+          sendDeletions();
         });
   }
 }

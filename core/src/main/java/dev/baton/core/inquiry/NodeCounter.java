@@ -10,6 +10,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Inquiry;

@@ -5,6 +5,7 @@ import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Topic;

@@ -181,7 +181,7 @@ public final class Replicas {
     ControlContent state = control();
     return state != null
         && host.directory().participant(host.node(), partition) != null
-        && leg >= state.floor(partition);
+        && leg >= state.floors().of(partition);
   }
 
   Neighbours neighbours() {

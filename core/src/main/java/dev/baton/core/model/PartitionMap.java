@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,14 @@ public final class PartitionMap<V> {
 
   public void remove(PartitionId partition) {
     byPackedId.remove(partition.packed());
+  }
+
+  public void removeIf(Predicate<PartitionId> doomed) {
+    for (var keys = byPackedId.keySet().iterator(); keys.hasNext(); ) {
+      if (doomed.test(PartitionId.unpack(keys.nextLong()))) {
+        keys.remove();
+      }
+    }
   }
 
   /** A copy, in order. */

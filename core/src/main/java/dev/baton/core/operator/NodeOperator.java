@@ -49,13 +49,13 @@ public final class NodeOperator implements Operator {
   }
 
   @Override
-  public RealmStatus status() {
-    return new StatusReport(host, catalog).build();
+  public void status(Consumer<RealmStatus> done) {
+    new StatusReport(host, catalog).build(done);
   }
 
   @Override
-  public PartitionStatus.All partitions() {
-    return new StatusReport(host, catalog).partitions();
+  public void partitions(Consumer<PartitionStatus.All> done) {
+    new StatusReport(host, catalog).partitions(done);
   }
 
   @Override

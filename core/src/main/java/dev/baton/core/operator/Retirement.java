@@ -6,6 +6,7 @@ import dev.baton.core.control.Survey;
 import dev.baton.core.inquiry.Inquiries;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
@@ -15,6 +16,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableInteger;
 
 /**
  * Decides whether a cluster may be switched off for good.
@@ -51,22 +53,23 @@ final class Retirement {
     }
     catalog.confirm(
         confirmed -> {
-          Reply verdict = Replies.isOk(confirmed) ? checkData(cluster) : confirmed;
+          Reply verdict = Replies.isOk(confirmed) ? checkMove(cluster) : confirmed;
           if (Replies.isOk(verdict)) {
+            // Taken before the checks, so that a change while they run voids them.
             var retire =
                 CatalogChange.Retire.newBuilder()
                     .setCluster(cluster)
                     .setCheckedVersion(catalog.version());
             Runnable record =
                 () -> catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
-            checkClients(cluster, record, done);
+            checkData(cluster, () -> checkClients(cluster, record, done), done);
           } else {
             done.accept(verdict);
           }
         });
   }
 
-  private Reply checkData(String cluster) {
+  private Reply checkMove(String cluster) {
     CatalogContent content = catalog.content();
     if (content.clusters().stream().noneMatch(known -> known.getName().equals(cluster))) {
       return Replies.refused("no cluster is named " + cluster);
@@ -75,19 +78,32 @@ final class Retirement {
       return Replies.refused(
           "first move everything away: baton move start --from " + cluster + " --to OTHER");
     }
-    var scope = new MoveScope(content.move());
-    long partitions =
-        Survey.of(content, host.routes()).stream()
-            .map(Survey.Item::route)
-            .filter(route -> !route.getDeleted() && scope.phase(route) != MoveScope.Phase.RELEASED)
-            .count();
-    if (partitions > 0) {
-      return content.move().getState() == Move.State.PAUSED
-          ? Replies.refused("the move is paused with " + partitions + " partitions not released")
-          : Replies.of(
-              Status.NOT_YET, partitions + " partitions are not yet released from " + cluster);
-    }
     return Replies.OK;
+  }
+
+  private void checkData(String cluster, Runnable passed, Consumer<Reply> failed) {
+    var scope = new MoveScope(catalog.content().move());
+    var left = new MutableInteger();
+    Slices.run(
+        host.scheduler(),
+        Survey.lazily(catalog.content(), host.routes()),
+        item -> {
+          if (!item.route().getDeleted() && scope.phase(item.route()) != MoveScope.Phase.RELEASED) {
+            left.increment();
+          }
+        },
+        () -> {
+          if (left.get() == 0) {
+            passed.run();
+          } else if (scope.move().getState() == Move.State.PAUSED) {
+            failed.accept(
+                Replies.refused("the move is paused with " + left + " partitions not released"));
+          } else {
+            failed.accept(
+                Replies.of(
+                    Status.NOT_YET, left + " partitions are not yet released from " + cluster));
+          }
+        });
   }
 
   /** The nodes are asked now, since a quick move can end before their heartbeats count anyone. */

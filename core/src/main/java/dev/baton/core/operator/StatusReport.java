@@ -10,6 +10,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Puts together a {@link RealmStatus} from one node's routes and links. */
@@ -41,8 +43,15 @@ public final class StatusReport {
     this.catalog = catalog;
   }
 
+  void build(Consumer<RealmStatus> done) {
+    forEachItem(this::examine, () -> done.accept(summary()));
+  }
+
+  /** The same in one turn of the loop. */
   RealmStatus build() {
-    items().forEach(this::examine);
+    Stream.concat(Survey.of(catalog.content(), host.routes()).stream(), controls())
+        .filter(item -> !item.route().getDeleted())
+        .forEach(this::examine);
     return summary();
   }
 
@@ -73,9 +82,11 @@ public final class StatusReport {
         Stream.concat(unavailable.stream(), degraded.stream()).limit(MAX_PROBLEMS).toList());
   }
 
-  PartitionStatus.All partitions() {
+  void partitions(Consumer<PartitionStatus.All> done) {
     var scope = new MoveScope(catalog.content().move());
-    return new PartitionStatus.All(items().map(item -> partition(item, scope)).toList());
+    var all = new ArrayList<PartitionStatus>();
+    forEachItem(
+        item -> all.add(partition(item, scope)), () -> done.accept(new PartitionStatus.All(all)));
   }
 
   private static PartitionStatus partition(Survey.Item item, MoveScope scope) {
@@ -93,15 +104,27 @@ public final class StatusReport {
         Routes.weight(route));
   }
 
-  private Stream<Survey.Item> items() {
-    Stream<Survey.Item> controls =
-        host.directory().nodes().stream()
-            .map(NodeInfo::getCluster)
-            .distinct()
-            .filter(cluster -> !catalog.content().isRetired(cluster))
-            .flatMap(cluster -> Survey.control(cluster, host.routes()).stream());
-    return Stream.concat(Survey.of(catalog.content(), host.routes()).stream(), controls)
-        .filter(item -> !item.route().getDeleted());
+  private void forEachItem(Consumer<Survey.Item> work, Runnable done) {
+    Slices.run(
+        host.scheduler(),
+        Survey.lazily(catalog.content(), host.routes()),
+        item -> {
+          if (!item.route().getDeleted()) {
+            work.accept(item);
+          }
+        },
+        () -> {
+          controls().forEach(work);
+          done.run();
+        });
+  }
+
+  private Stream<Survey.Item> controls() {
+    return host.directory().nodes().stream()
+        .map(NodeInfo::getCluster)
+        .distinct()
+        .filter(cluster -> !catalog.content().isRetired(cluster))
+        .flatMap(cluster -> Survey.control(cluster, host.routes()).stream());
   }
 
   public Health examine(Survey.Item item) {

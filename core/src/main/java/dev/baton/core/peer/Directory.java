@@ -9,17 +9,22 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Standing;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one knows of, itself included, and how each of them stands. */
 public final class Directory {
+  private static final Comparator<NodeInfo> BY_ID = Comparator.comparingInt(NodeInfo::getId);
+
   private final Member self;
   private final NodeInfo selfInfo;
   private final Scheduler scheduler;
@@ -30,6 +35,7 @@ public final class Directory {
   private final Set<String> retiredClusters = new HashSet<>();
   private Standing standing = Standing.getDefaultInstance();
   private @Nullable List<NodeInfo> sortedNodes;
+  private @Nullable Set<String> addresses;
   private int linksUp;
   private long lastStranger;
 
@@ -69,8 +75,9 @@ public final class Directory {
 
   /** Takes the duties of all nodes that are not in service. */
   public void setDuties(Map<Integer, Duty> latest) {
-    duties.set(latest);
-    sortedNodes = null;
+    if (duties.set(latest)) {
+      nodesChanged();
+    }
   }
 
   public Duties duties() {
@@ -91,7 +98,7 @@ public final class Directory {
       sortedNodes =
           Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info))
               .filter(node -> duties.of(node.getId()) != Duty.REMOVED || isUp(node.getId()))
-              .sorted(Comparator.comparingInt(NodeInfo::getId))
+              .sorted(BY_ID)
               .toList();
     }
     return sortedNodes;
@@ -177,12 +184,15 @@ public final class Directory {
       return links.get(from.getNode());
     }
     NodeInfo hello = envelope.getHello();
+    boolean isNew = !links.containsKey(from.getNode());
     Link link = links.computeIfAbsent(from.getNode(), _ -> new Link(hello, scheduler.nowMs()));
     if (!link.info.getCluster().equals(hello.getCluster())) {
       return ignore(from, "its id belongs to cluster " + link.info.getCluster());
     }
-    link.info = hello;
-    sortedNodes = null;
+    if (isNew || !link.info.equals(hello)) {
+      link.info = hello;
+      nodesChanged();
+    }
     return link;
   }
 
@@ -192,7 +202,7 @@ public final class Directory {
     if (link == null && node.getId() != self.getNode()) {
       link = new Link(node, scheduler.nowMs());
       links.put(node.getId(), link);
-      sortedNodes = null;
+      nodesChanged();
       return link;
     }
     if (link == null
@@ -202,14 +212,14 @@ public final class Directory {
       return null;
     }
     link.info = node;
-    sortedNodes = null;
+    nodesChanged();
     return link;
   }
 
   void setUp(Link link, boolean up) {
     link.up = up;
     if (duties.of(link.info.getId()) == Duty.REMOVED) {
-      sortedNodes = null;
+      nodesChanged();
     }
     linksUp += up ? 1 : -1;
     link.changedAtMs = scheduler.nowMs();
@@ -227,6 +237,18 @@ public final class Directory {
     return linksUp;
   }
 
+  /** The nodes of this cluster whose ids follow this node's, going round from last to first. */
+  List<Integer> nextInOwnCluster(int count) {
+    List<NodeInfo> all = nodes();
+    int place = Collections.binarySearch(all, selfInfo, BY_ID);
+    return IntStream.range(1, all.size())
+        .mapToObj(step -> all.get(Math.floorMod(place + step, all.size())))
+        .filter(node -> node.getCluster().equals(selfInfo.getCluster()))
+        .limit(count)
+        .map(NodeInfo::getId)
+        .toList();
+  }
+
   boolean isInOwnCluster(Link link) {
     return link.info.getCluster().equals(selfInfo.getCluster());
   }
@@ -237,8 +259,18 @@ public final class Directory {
   }
 
   boolean knowsAddress(String address) {
-    return selfInfo.getPeerAddress().equals(address)
-        || links.values().stream().anyMatch(link -> link.info.getPeerAddress().equals(address));
+    if (addresses == null) {
+      addresses =
+          Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info))
+              .map(NodeInfo::getPeerAddress)
+              .collect(Collectors.toSet());
+    }
+    return addresses.contains(address);
+  }
+
+  private void nodesChanged() {
+    sortedNodes = null;
+    addresses = null;
   }
 
   private @Nullable Link ignore(Member stranger, String reason) {

@@ -15,11 +15,16 @@ public final class Duties {
     this.scheduler = scheduler;
   }
 
-  void set(Map<Integer, Duty> latest) {
+  /** Returns whether anything has changed. */
+  boolean set(Map<Integer, Duty> latest) {
+    if (offDuty.equals(latest)) {
+      return false;
+    }
     offDuty.keySet().stream()
         .filter(node -> !latest.containsKey(node))
         .forEach(node -> returnedAtMs.put(node, scheduler.nowMs()));
     offDuty = new HashMap<>(latest);
+    return true;
   }
 
   public Duty of(int node) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's conversation with one other node. */
 final class Link {
+  final int node;
   NodeInfo info;
 
   /** The incarnation last heard from, if any. */
@@ -36,6 +37,7 @@ final class Link {
   boolean flushDue;
 
   Link(NodeInfo info, long nowMs) {
+    this.node = info.getId();
     this.info = info;
     this.changedAtMs = nowMs;
   }

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Turns a network that loses and reorders into ordered links that say when they have failed.
@@ -43,6 +44,12 @@ public final class Peers {
    */
   private static final int LINKS_OF_A_NEWCOMER = 8;
 
+  /**
+   * A node always watches this many others of its cluster. Otherwise all that have no partitions
+   * would feel alone when their controller fails, and would all watch each other.
+   */
+  private static final int SENTINELS = 2;
+
   private final Member self;
   private final Network network;
   private final Scheduler scheduler;
@@ -53,6 +60,7 @@ public final class Peers {
   private IntPredicate needed = _ -> true;
   private long beats;
   private long beatDueMs;
+  private long behindMs;
   private double lagMs;
   private boolean aside;
 
@@ -217,7 +225,7 @@ public final class Peers {
       } else if (link.wantsIntroductions) {
         introduceOthersTo(link);
       }
-      listener.onReset(link.info.getId());
+      listener.onReset(link.node);
     }
   }
 
@@ -227,25 +235,27 @@ public final class Peers {
             .filter(other -> other.isHeard() && !other.equals(link))
             .map(other -> PeerMessage.newBuilder().setIntroduction(other.info).build())
             .toList();
-    tell(link.info.getId(), introductions, true);
+    tell(link.node, introductions, true);
   }
 
   private void beat() {
+    int missedBeats = countMissedBeats();
     measureLag();
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     // A node that has lost all its neighbours must find out quickly whether it is cut off.
+    var sentinels = new IntHashSet();
+    sentinels.addAll(directory.nextInOwnCluster(SENTINELS));
     boolean alone =
         directory.links().stream()
             .noneMatch(
-                link ->
-                    link.up && directory.isInOwnCluster(link) && needed.test(link.info.getId()));
+                link -> link.up && isNeeded(link, sentinels) && directory.isInOwnCluster(link));
     for (Link link : List.copyOf(directory.links())) {
       boolean gapUnanswered = link.gapsInBeat > 1;
       link.gapsInBeat = 0;
       boolean wasHeard = link.isHeard();
+      link.pulse.skip(missedBeats);
       boolean due =
-          link.pulse.beat(
-              needed.test(link.info.getId()) || (alone && directory.isInOwnCluster(link)));
+          link.pulse.beat(isNeeded(link, sentinels) || (alone && directory.isInOwnCluster(link)));
       if (wasHeard) {
         update(link, gapUnanswered, false);
       }
@@ -261,6 +271,18 @@ public final class Peers {
       }
     }
     scheduler.after(HEARTBEAT_MS, this::beat);
+  }
+
+  private boolean isNeeded(Link link, IntHashSet sentinels) {
+    return needed.test(link.node) || sentinels.contains(link.node);
+  }
+
+  /** Lateness adds up, and a rest that it stretched would be taken for silence. */
+  private int countMissedBeats() {
+    behindMs += Math.max(0, scheduler.nowMs() - beatDueMs);
+    int missed = (int) Math.min(behindMs / HEARTBEAT_MS, MAX_REST_BEATS);
+    behindMs %= HEARTBEAT_MS;
+    return missed;
   }
 
   /** A moving average, in which one pause of the collector or the process counts for little. */
@@ -303,10 +325,22 @@ public final class Peers {
             .setResets(link.resets)
             .setConfirmsSequence(link.receivedSequence)
             .setHearsYou(link.isHeard() && !aside)
-            .setWantsIntroductions(directory.linksUp() < LINKS_OF_A_NEWCOMER);
-    int restBeats = Math.min(directory.links().size() / UNWATCHED_LINKS_PER_BEAT, MAX_REST_BEATS);
-    link.pulse.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats);
+            .setWantsIntroductions(wantsIntroductionsFrom(link));
+    link.pulse.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats(link));
     return link.up ? envelope : envelope.setHello(directory.selfInfo());
+  }
+
+  /** A node that knows many asks only its seeds, or each that it greets would name all others. */
+  private boolean wantsIntroductionsFrom(Link link) {
+    return directory.linksUp() < LINKS_OF_A_NEWCOMER
+        && (directory.links().size() < LINKS_OF_A_NEWCOMER
+            || seedAddresses.contains(link.info.getPeerAddress()));
+  }
+
+  /** Rests differ by up to a quarter, so that links which carried the same news drift apart. */
+  private int restBeats(Link link) {
+    int most = Math.min(directory.links().size() / UNWATCHED_LINKS_PER_BEAT, MAX_REST_BEATS);
+    return most - Math.floorMod(link.node, most / 4 + 1);
   }
 
   private Envelope.Builder header() {

@@ -62,6 +62,11 @@ final class Pulse {
     envelope.setWatching(watches()).setRestBeats(ownRestBeats);
   }
 
+  /** Beats that this node was too slow to make count towards its own rest, as its peer counts. */
+  void skip(int missedBeats) {
+    ownRestBeats = Math.max(ownRestBeats - missedBeats, 0);
+  }
+
   /** Returns whether a heartbeat is due. */
   boolean beat(boolean needsPeer) {
     needed = needsPeer;

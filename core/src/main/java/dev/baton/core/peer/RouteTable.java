@@ -92,12 +92,8 @@ public final class RouteTable {
   /** The catalog remembers which topics are gone for good, so nothing else needs to. */
   public void forget(IntPredicate purged) {
     purgedTopics = purged;
-    for (PartitionId partition : routes.keys()) {
-      if (isPurged(partition)) {
-        routes.remove(partition);
-        spokenFor.remove(partition);
-      }
-    }
+    routes.removeIf(this::isPurged);
+    spokenFor.removeIf(this::isPurged);
   }
 
   public boolean isPurged(PartitionId partition) {
@@ -130,9 +126,11 @@ public final class RouteTable {
 
   private void flush() {
     announceDue = false;
-    List<PeerMessage> news = messages(unannounced.values());
-    directory.nodes().forEach(node -> peers.tell(node.getId(), news, urgent));
-    unannounced.clear();
+    if (!unannounced.isEmpty()) {
+      List<PeerMessage> news = messages(unannounced.values());
+      directory.nodes().forEach(node -> peers.tell(node.getId(), news, urgent));
+      unannounced.clear();
+    }
     urgent = false;
     if (!uninformed.isEmpty()) {
       List<PeerMessage> all = messages(spokenFor.values());

@@ -9,7 +9,6 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -18,16 +17,14 @@ public final class ControlContent implements Content {
   private final long realmId;
   private final int clusterNumber;
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
-  private final Map<PartitionId, Long> floors = new HashMap<>();
+  private final Floors floors;
   private long nextProducerBlock;
 
   ControlContent(ControlState state) {
     realmId = state.getRealmId();
     clusterNumber = state.getClusterNumber();
     state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
-    state
-        .getFloorsMap()
-        .forEach((partition, leg) -> floors.put(PartitionId.unpack(partition), leg));
+    floors = new Floors(state);
     nextProducerBlock = state.getNextProducerBlock();
   }
 
@@ -43,9 +40,13 @@ public final class ControlContent implements Content {
     return Collections.unmodifiableCollection(nodes.values());
   }
 
-  /** The lowest leg of a partition in which this cluster's nodes may take part. */
-  public long floor(PartitionId partition) {
-    return floors.getOrDefault(partition, 0L);
+  /** Rises whenever {@link #nodes} may have changed. */
+  public long registrations() {
+    return nextProducerBlock;
+  }
+
+  public Floors floors() {
+    return floors;
   }
 
   Reply apply(ControlChange change) {
@@ -56,7 +57,11 @@ public final class ControlContent implements Content {
       }
       case RAISE_FLOOR -> {
         ControlChange.Floor floor = change.getRaiseFloor();
-        floors.merge(PartitionId.unpack(floor.getPartition()), floor.getLeg(), Math::max);
+        floors.raise(PartitionId.unpack(floor.getPartition()), floor.getLeg());
+        yield Replies.OK;
+      }
+      case BAR_TOPIC -> {
+        floors.bar(change.getBarTopic());
         yield Replies.OK;
       }
       case CHANGE_NOT_SET -> throw new IllegalStateException("a control change of an unknown kind");
@@ -71,7 +76,7 @@ public final class ControlContent implements Content {
             .setClusterNumber(clusterNumber)
             .addAllNodes(nodes.values())
             .setNextProducerBlock(nextProducerBlock);
-    floors.forEach((partition, leg) -> state.putFloors(partition.packed(), leg));
+    floors.writeTo(state);
     snapshot.setControl(state);
   }
 }

@@ -51,6 +51,11 @@ public final class TopicTable {
         && !byNumber.containsKey(number);
   }
 
+  /** Rises with each topic that is purged. */
+  public int purges() {
+    return nextNumber - byNumber.size();
+  }
+
   Reply create(Topic topic) {
     Topic existing = byName.get(topic.getName());
     if (existing != null && existing.getNonce() != topic.getNonce()) {

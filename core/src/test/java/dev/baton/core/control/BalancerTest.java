@@ -62,8 +62,10 @@ class BalancerTest {
                   route ->
                       new Survey.Item(Routes.partition(route), Topic.getDefaultInstance(), route))
               .toList();
-      new Balancer(controller.host, new Steering(controller.calls, () -> {}))
-          .balance(items, placer());
+      var balancer = new Balancer(controller.host, new Steering(controller.calls, () -> {}));
+      Placer placer = placer();
+      balancer.begin((int) routes.values().stream().filter(Balancer::isCopying).count(), placer);
+      items.forEach(item -> balancer.consider(item, placer));
       realm.scheduler.runFor(10);
       List<PeerMessage> plans = nodes.stream().flatMap(node -> node.received.stream()).toList();
       nodes.forEach(node -> node.received.clear());

@@ -82,8 +82,8 @@ public final class AdminApi {
     return switch (route) {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
       case READY -> done -> done.accept(ifReady(Answer.of(Replies.OK)));
-      case STATUS -> done -> done.accept(new Answer(OK, operator.status()));
-      case PARTITIONS -> done -> done.accept(new Answer(OK, operator.partitions()));
+      case STATUS -> done -> operator.status(status -> done.accept(new Answer(OK, status)));
+      case PARTITIONS -> done -> operator.partitions(all -> done.accept(new Answer(OK, all)));
       case MOVE_STATUS -> done -> operator.moveStatus(move -> done.accept(report(move)));
       case AUDIT -> throw new IllegalStateException("the gate answers for its own record");
       case INIT -> change(operator::init);

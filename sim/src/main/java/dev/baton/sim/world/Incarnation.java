@@ -4,6 +4,8 @@ import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Operator;
+import dev.baton.core.api.PartitionStatus;
+import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.node.Node;
 import dev.baton.core.port.Observer;
@@ -19,12 +21,17 @@ import dev.baton.storage.StoreFormat;
 import dev.baton.storage.host.StorageHost;
 import dev.baton.storage.host.StorageSettings;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node: the production core, storage and coordinators, wired to the simulation. */
 public final class Incarnation {
+  private static final long ANSWER_LIMIT_MS = 1_000;
+
   private final Realm realm;
   private final Machine machine;
   private final Loop loop;
@@ -123,6 +130,11 @@ public final class Incarnation {
     loop.run(action);
   }
 
+  /** Passes each later task of the loop to the wrapper, which must run it at once. */
+  public void wrapTasks(Executor wrapper) {
+    loop.wrapTasks(wrapper);
+  }
+
   public Broker broker() {
     return node.broker();
   }
@@ -133,6 +145,15 @@ public final class Incarnation {
 
   public Operator operator() {
     return node.operator();
+  }
+
+  /** Asks the node directly, with no client in between. */
+  public RealmStatus status() {
+    return await(operator()::status);
+  }
+
+  public List<PartitionStatus> partitions() {
+    return this.<PartitionStatus.All>await(operator()::partitions).partitions();
   }
 
   public Audit audit() {
@@ -167,6 +188,7 @@ public final class Incarnation {
     loop.run(
         () -> {
           realm.trace().envelope(id(), envelope, "");
+          realm.witnesses().forEach(witness -> witness.received(id(), envelope));
           node.receive(envelope);
         });
   }
@@ -177,6 +199,15 @@ public final class Incarnation {
           realm.trace().note(id(), null, () -> "lost its connection from n" + peer.getNode());
           node.connectionLost(peer);
         });
+  }
+
+  private <T> T await(Consumer<Consumer<T>> question) {
+    List<T> answer = new ArrayList<>();
+    question.accept(answer::add);
+    if (!realm.timeline().runUntil(() -> !answer.isEmpty(), ANSWER_LIMIT_MS)) {
+      throw new Violation("Progress (status)", machine + " gave no answer");
+    }
+    return answer.getFirst();
   }
 
   private void send(String address, Envelope envelope) {

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * What a realm is built from. The cluster "old" has nodes 1, 2 and so on, and the cluster "new" has
- * nodes 11, 12 and so on.
+ * nodes 11, 12 and so on, or starts after the next multiple of ten.
  *
  * @param newNodes zero for a realm of one cluster
  * @param zones how many zones each cluster's nodes are dealt over
@@ -30,6 +30,15 @@ public record Layout(
 
   public static Layout of(int oldNodes, int newNodes) {
     return new Layout(oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 16 << 10);
+  }
+
+  /** With as much journal between checkpoints as a real node has, as its states are large. */
+  public static Layout wide(int oldNodes, int newNodes) {
+    return new Layout(oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 128 << 20);
+  }
+
+  int firstNewNode() {
+    return Math.ceilDiv(oldNodes, 10) * 10 + 1;
   }
 
   public static Layout random(Dice dice) {

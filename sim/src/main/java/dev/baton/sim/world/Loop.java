@@ -3,6 +3,7 @@ package dev.baton.sim.world;
 import dev.baton.core.port.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /** The protocol loop of one process. It can be frozen, and once stopped it runs nothing more. */
@@ -36,6 +37,7 @@ final class Loop implements Scheduler {
   private final LongSupplier wallClockMs;
   private final List<Runnable> backlog = new ArrayList<>();
   private final long originMicros;
+  private Executor wrapper = Runnable::run;
   private boolean paused;
   private boolean stopped;
 
@@ -80,10 +82,14 @@ final class Loop implements Scheduler {
       return;
     }
     try {
-      action.run();
+      wrapper.execute(action);
     } catch (RuntimeException | StackOverflowError e) {
       throw new Violation("NoException", "node " + node + " threw " + e, e);
     }
+  }
+
+  void wrapTasks(Executor wrapper) {
+    this.wrapper = wrapper;
   }
 
   boolean isPaused() {

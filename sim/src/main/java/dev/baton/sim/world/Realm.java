@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** Two clusters of simulated machines, the wires between them, and the time that they share. */
 public final class Realm {
   private static final int FIRST_OLD_NODE = 1;
-  private static final int FIRST_NEW_NODE = 11;
   private static final long EPOCH_MS = 1_800_000_000_000L;
   private static final int MAX_SEEDS = 3;
   private static final long POLL_MS = 100;
@@ -32,7 +31,7 @@ public final class Realm {
 
   private final Layout layout;
   private final Dice dice;
-  private final Timeline timeline = new Timeline();
+  private final Timeline timeline;
   private final Trace trace;
   private final Wires wires;
   private final Map<String, Machine> byAddress = new LinkedHashMap<>();
@@ -43,6 +42,7 @@ public final class Realm {
   public Realm(Layout layout, Dice dice, Trace.@Nullable Log log) {
     this.layout = layout;
     this.dice = dice;
+    timeline = new Timeline(layout.oldNodes() + layout.newNodes());
     trace = new Trace(timeline, log);
     wires = new Wires(timeline, trace, dice.fork(), layout);
   }
@@ -78,7 +78,7 @@ public final class Realm {
     List<String> oldSeeds = seeds(FIRST_OLD_NODE, layout.oldNodes());
     bootCluster(OLD, layout.oldStore(), FIRST_OLD_NODE, layout.oldNodes(), List.of());
     if (layout.newNodes() > 0) {
-      bootCluster(NEW, layout.newStore(), FIRST_NEW_NODE, layout.newNodes(), oldSeeds);
+      bootCluster(NEW, layout.newStore(), layout.firstNewNode(), layout.newNodes(), oldSeeds);
     }
   }
 

@@ -7,9 +7,8 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The network between nodes. Left alone, each wire delivers everything, in order. */
 public final class Wires {
@@ -39,7 +38,7 @@ public final class Wires {
   private final Trace trace;
   private final Dice dice;
   private final Layout layout;
-  private final Map<Integer, Wire> wires = new HashMap<>();
+  private final Long2ObjectHashMap<Wire> wires = new Long2ObjectHashMap<>();
   private final List<Filter> filters = new ArrayList<>();
   private Weather weather = Weather.CLEAR;
 
@@ -171,6 +170,6 @@ public final class Wires {
   }
 
   private Wire wire(Machine from, Machine to) {
-    return wires.computeIfAbsent(from.id() * 257 + to.id(), _ -> new Wire());
+    return wires.computeIfAbsent((long) from.id() << 20 | to.id(), (long _) -> new Wire());
   }
 }

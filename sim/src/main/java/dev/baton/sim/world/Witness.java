@@ -25,5 +25,7 @@ public interface Witness {
 
   default void sent(Envelope envelope) {}
 
+  default void received(int node, Envelope envelope) {}
+
   default void on(Member at, Observer.Event event, PartitionId partition) {}
 }

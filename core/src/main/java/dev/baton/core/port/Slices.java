@@ -1,6 +1,5 @@
-package dev.baton.core.inquiry;
+package dev.baton.core.port;
 
-import dev.baton.core.port.Scheduler;
 import java.util.Iterator;
 import java.util.function.Consumer;
 

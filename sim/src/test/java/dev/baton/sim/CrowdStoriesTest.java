@@ -1,0 +1,109 @@
+package dev.baton.sim;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Witness;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What only happens with many nodes, or with more partitions than one turn of the loop takes. */
+class CrowdStoriesTest {
+  @Test
+  void aCrowdOfShadowsGetsEveryChangeInFarFewerMessages() {
+    Scenario scenario = Scenario.start(1, Layout.wide(30, 0));
+    int topicNumber = scenario.createTopic("orders", 1).topic();
+    Incarnation leader = requireNonNull(scenario.leader(PartitionId.CATALOG).process());
+    Topic topic = requireNonNull(leader.broker().catalog().topic(topicNumber));
+    List<Integer> appendSizes = new ArrayList<>();
+    scenario.runFor(100);
+    scenario
+        .realm()
+        .addWitness(
+            new Witness() {
+              @Override
+              public void received(int node, Envelope envelope) {
+                envelope.getMessagesList().stream()
+                    .filter(it -> node == 20 && it.getPartition() == PartitionId.CATALOG.packed())
+                    .forEach(it -> appendSizes.add(it.getAppend().getEntriesCount()));
+              }
+            });
+
+    for (int change = 0; change < 100; change++) {
+      Map<String, String> set = Map.of("retention.ms", Integer.toString(100_000 + change));
+      leader.run(() -> leader.broker().topics().configure(topic, set, List.of(), _ -> {}));
+      scenario.runFor(3);
+    }
+    scenario.runFor(100);
+
+    assertThat(appendSizes.stream().mapToInt(size -> size).sum()).isEqualTo(100);
+    assertThat(appendSizes).hasSizeLessThan(25);
+  }
+
+  @Test
+  void aMoveKeepsItsPaceBetweenSurveysAndAPauseStopsIt() {
+    Scenario scenario = Scenario.start(1, Layout.wide(3, 3));
+    scenario.createTopic("orders", 600);
+    var request = new MoveRequest("old", "new", List.of(), 100, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(2_000);
+    assertThat(moved(scenario)).isBetween(170L, 215L);
+
+    scenario.order("pause move", (operator, done) -> operator.pauseMove(done));
+    scenario.runFor(200);
+    long paused = moved(scenario);
+    scenario.runFor(2_000);
+    assertThat(moved(scenario)).isEqualTo(paused).isLessThan(260);
+  }
+
+  @Test
+  void aLargeTopicIsDeletedInMidMoveAndItsFloorsGoToo() {
+    Scenario scenario = Scenario.start(1, Layout.wide(3, 3));
+    PartitionId first = scenario.createTopic("orders", 1_200);
+    scenario.startMove("old", "new");
+    scenario.runUntil("a floor", () -> scenario.route(first).getLeg().getNumber() > 1);
+    scenario.runFor(500);
+    Set<Integer> barring = new HashSet<>();
+    scenario
+        .realm()
+        .addWitness(
+            new Witness() {
+              @Override
+              public void applied(Member by, PartitionId partition, long index, Entry entry) {
+                if (entry.getControlChange().getBarTopic() == first.topic()) {
+                  barring.add(by.getNode());
+                }
+              }
+            });
+
+    Incarnation server = scenario.anyServer();
+    Topic topic = requireNonNull(server.broker().catalog().topic(first.topic()));
+    List<Reply> replies = new ArrayList<>();
+    server.run(() -> server.broker().topics().delete(topic, replies::add));
+    scenario.runFor(1_500);
+
+    assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.OK);
+    assertThat(barring).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(server.broker().route(first)).isNull();
+  }
+
+  private static long moved(Scenario scenario) {
+    return scenario.anyServer().partitions().stream()
+        .filter(partition -> partition.cluster().equals("new"))
+        .count();
+  }
+}

@@ -1,0 +1,25 @@
+package dev.baton.sim.wide;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class WideRunTest {
+  /**
+   * More partitions than fit in one slice of the controller's round, and more nodes than a crowd.
+   */
+  @Test
+  void anOrdinaryNodeWatchesFewOthersAndEverythingMovesAndFailsOver() {
+    var run = new WideRun(1, 24, 36, _ -> {});
+    run.create(720);
+
+    WideRun.Loads idle = run.idle();
+    assertThat(idle.ordinary().linksAwake()).isBetween(1.0, 8.0);
+    assertThat(idle.controller().linksAwake()).isEqualTo(59);
+    assertThat(idle.ordinary().envelopes()).isLessThan(idle.controller().envelopes() / 4);
+
+    assertThat(run.move(400).ordinary().linksAwake()).isLessThan(30);
+    assertThat(run.failNodes()).as("simulated ms without a leader").isBetween(1L, 1_000L);
+    run.check();
+  }
+}
