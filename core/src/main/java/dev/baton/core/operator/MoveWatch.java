@@ -11,6 +11,7 @@ import dev.baton.core.inquiry.Inquiries;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Slices;
@@ -20,7 +21,6 @@ import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,7 +46,7 @@ final class MoveWatch {
   private final Host host;
   private final CatalogCopy catalog;
   private final Inquiries inquiries;
-  private final Map<PartitionId, Change> changes = new HashMap<>();
+  private final PartitionMap<Change> changes = new PartitionMap<>();
   private final Meter handoffs = new Meter();
   private Collection<NodeCount> counts = List.of();
   private long countedMoveId;
@@ -99,10 +99,13 @@ final class MoveWatch {
     var _ = termsAgeMs();
     long nowMs = host.scheduler().nowMs();
     String cluster = route.getLeg().getCluster();
-    Change last =
-        route.getDeleted()
-            ? changes.remove(Routes.partition(route))
-            : changes.put(Routes.partition(route), new Change(cluster.intern(), nowMs));
+    PartitionId partition = Routes.partition(route);
+    Change last = changes.get(partition);
+    if (route.getDeleted()) {
+      changes.remove(partition);
+    } else {
+      changes.put(partition, new Change(cluster.intern(), nowMs));
+    }
     if (last != null && !last.cluster().equals(cluster)) {
       handoffs.add(1, nowMs);
     }

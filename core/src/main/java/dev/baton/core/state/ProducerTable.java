@@ -46,6 +46,7 @@ final class ProducerTable {
   }
 
   /** Returns the answer for a batch that must not be stored, or null after noting its offset. */
+  @SuppressWarnings("ReferenceEquality") // The same array means that it was changed in place.
   @Nullable Reply admit(Records batch, long offset) {
     byte[] stored = producers.getOrDefault(batch.getProducerId(), UNKNOWN);
     Sequences known = stored.length == 0 ? null : new Sequences(stored);
