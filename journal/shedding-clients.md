@@ -18,7 +18,8 @@ refusal: a retry skips each broker that has already answered part of the send. W
 lost none.
 
 So the old leader holds and forwards. But a forwarded client learns of the move only at its periodic
-refresh, after 5 to 10 minutes, and the old cluster should be free to stop in seconds.
+refresh, after 5 to 10 minutes, and the old cluster should be free to stop in seconds. The sides were later
+[compared on real nodes](forward-or-redirect.md).
 
 ## Sending clients on
 
