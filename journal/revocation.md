@@ -58,7 +58,16 @@ thread would end that. It is not built.
 
 A hundred clients that each asked for 32 MiB and read nothing were closed, and no other client failed. But others'
 writes waited up to 1.5 s and their fetches 2.8 s, in one run with ten times more runnable threads than cores. A fetch
-counts against the node only once its answer exists. Reserving its room when it starts is not built.
+counted against the node only once its answer was written, and by then all had been built.
+
+Reserving 8 MiB when a fetch starts was not built, as 32 idle long polls would fill the node. Records now count as they are
+gathered, and a crowded node gives small answers instead of making fetches wait. With 100 clients that each asked four times for
+8 MiB of 15 kB batches and read nothing, on one node and a loaded machine, in two alternating runs each:
+
+| Answers count once | Another client's worst fetch | The node's peak resident memory |
+|---|---|---|
+| Written | 1,669 and 1,293 ms | 1.3 and 1.5 GB |
+| Gathered | 41 and 45 ms | 354 and 351 MB |
 
 Weighing every string as a name was wrong too. A commit has an empty string for each partition, so a consumer of more than
 17,800 partitions lost its coordinator's connection at every commit, for ever. The bench found it: its lagging group, one member

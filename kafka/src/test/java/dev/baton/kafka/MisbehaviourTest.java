@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -74,6 +75,25 @@ class MisbehaviourTest extends OnFakeRealm {
   }
 
   @Test
+  void whileAnswersCrowdTheNodeAFetchGetsLessAndDoesNotWait() throws Exception {
+    int batches = 7;
+    int batchBytes = 1_000_000;
+    for (int i = 0; i < batches; i++) {
+      write(client, 0, batch(batchBytes));
+    }
+    awaitBatchesInAFetch(batches);
+
+    // These gather all that there is, and hold it while they wait for more.
+    for (int i = 0; i <= Limits.CROWDED_ANSWER_BYTES / (batches * batchBytes); i++) {
+      offender().send(fetchAll().setMinBytes(Limits.FETCH_BYTES).setMaxWaitMs(30_000), BY_NAME);
+    }
+    awaitBatchesInAFetch(1);
+
+    disconnect();
+    awaitBatchesInAFetch(batches);
+  }
+
+  @Test
   void aRequestOfTooManyFieldsIsNotParsed() throws IOException {
     String[] names = new String[Limits.REQUEST_FIELDS / 10];
     Arrays.fill(names, "");
@@ -100,6 +120,21 @@ class MisbehaviourTest extends OnFakeRealm {
     assertThat(only(offender.receive(ProduceResponseData.class)).errorCode()).isZero();
     assertThat(realm.nowMs() - sentAtMs)
         .isGreaterThan(Limits.DECOMPRESSED_BYTES / Limits.EXPANDED_BYTES_PER_REST_MS * 9 / 10);
+  }
+
+  private static FetchRequestData fetchAll() {
+    FetchRequestData request = fetch(0).setMaxBytes(Limits.FETCH_BYTES);
+    request.topics().getFirst().partitions().getFirst().setPartitionMaxBytes(Limits.FETCH_BYTES);
+    return request;
+  }
+
+  private void awaitBatchesInAFetch(int expected) throws Exception {
+    int got = -1;
+    for (int tries = 0; tries < 200 && got != expected; tries++) {
+      Thread.sleep(20);
+      got = records(client.call(fetchAll(), BY_NAME, FetchResponseData.class)).size();
+    }
+    assertThat(got).isEqualTo(expected);
   }
 
   private RawClient offender() throws IOException {

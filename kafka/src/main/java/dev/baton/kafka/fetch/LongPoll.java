@@ -41,10 +41,10 @@ final class LongPoll {
   private final FetchSession session;
   private final Consumer<LongPoll> whenAnswered;
   private final FetchAnswer answer = new FetchAnswer();
-  private final int minBytes;
-  private final int maxBytes;
   private final int maxWaitMs;
   private final long startedAtMs;
+  private int minBytes;
+  private int maxBytes;
   private Scheduler.@Nullable Timer deadline;
   private int readsInProgress;
   private long bytesBeingRead;
@@ -278,6 +278,10 @@ final class LongPoll {
       session.revisit(cursor, RETRY_MS);
       return;
     }
+    if (exchange.isNodeCrowdedWithAnswers()) {
+      maxBytes = Math.min(maxBytes, Limits.CROWDED_FETCH_BYTES);
+      minBytes = Math.min(minBytes, maxBytes);
+    }
     cursor.startOffset = reading.startOffset();
     cursor.endOffset = Math.max(cursor.endOffset, reading.endOffset());
     for (Batch batch : reading.batches()) {
@@ -288,6 +292,7 @@ final class LongPoll {
       }
       answer.add(share, batch);
     }
+    exchange.setGatheredBytes(answer.bytes());
     if (share.nextOffset < Math.max(cursor.endOffset, broker.endOffset(partition))) {
       share.complete = true;
       due = true;

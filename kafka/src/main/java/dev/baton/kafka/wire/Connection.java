@@ -49,6 +49,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Channel socket;
   private final Map<ApiKeys, Api> apis;
+  private final NodeRoom room;
   private final Allowance allowance;
   private final Stragglers stragglers;
   private final Clients clients;
@@ -73,6 +74,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Acceptor.Lanes lanes) {
     this.socket = socket;
     this.apis = apis;
+    this.room = room;
     this.allowance = new Allowance(room);
     this.stragglers = new Stragglers(socket, room, this::drop);
     this.clients = clients;
@@ -123,14 +125,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (inFlight.isEmpty() || !inFlight.peek().isFinished()) {
       return;
     }
+    long gatheredBytes = 0;
     while (!inFlight.isEmpty() && inFlight.peek().isFinished()) {
       Exchange exchange = inFlight.remove();
       allowance.answered(exchange.header().apiKey());
       allowance.release(exchange.requestBytes);
+      gatheredBytes += exchange.gatheredBytes;
       write(exchange);
     }
     socket.flush();
     stragglers.countUnsent();
+    if (gatheredBytes > 0) {
+      room.gatheredBytes.addAndGet(-gatheredBytes);
+    }
     if (state == State.FINISHING && inFlight.isEmpty()) {
       shutOutput();
     }
@@ -255,7 +262,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         allowance.release(size);
         return;
       }
-      exchange = new Exchange(client, request.header(), size);
+      exchange = new Exchange(client, request.header(), size, room);
       exchange.work = request.api().handler().prepare(exchange, request.body());
       int restMs = allowance.restMsAfter(size, request.fields(), exchange.expandedBytes);
       if (restMs > 0) {

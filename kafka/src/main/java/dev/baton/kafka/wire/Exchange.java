@@ -22,8 +22,10 @@ public final class Exchange {
 
   private final Client client;
   private final RequestHeader header;
+  private final NodeRoom room;
   int requestBytes;
   long expandedBytes;
+  int gatheredBytes;
   Runnable work = () -> {};
   private CatalogCheck catalogCheck = CatalogCheck.NOT_ASKED;
   private @Nullable Censor censor;
@@ -32,7 +34,8 @@ public final class Exchange {
   /** Publishes the response to the client's loop. */
   private volatile boolean finished;
 
-  Exchange(Client client, RequestHeader header, int requestBytes) {
+  Exchange(Client client, RequestHeader header, int requestBytes, NodeRoom room) {
+    this.room = room;
     this.client = client;
     this.header = header;
     this.requestBytes = requestBytes;
@@ -58,6 +61,18 @@ public final class Exchange {
   /** Says what the request's records came to, decompressed. Only while it is prepared. */
   public void setExpandedBytes(long bytes) {
     expandedBytes = bytes;
+  }
+
+  /** Counts the answer so far against the node, until it is written. Small ones are free. */
+  public void setGatheredBytes(int bytes) {
+    if (bytes > Limits.CROWDED_FETCH_BYTES) {
+      room.gatheredBytes.addAndGet(bytes - gatheredBytes);
+      gatheredBytes = bytes;
+    }
+  }
+
+  public boolean isNodeCrowdedWithAnswers() {
+    return room.isCrowdedWithAnswers();
   }
 
   public void setCensor(Censor censor) {

@@ -42,6 +42,12 @@ public final class Limits {
   /** Answers that clients have yet to read. Past it, fetches wait. */
   public static final int NODE_UNSENT_BYTES = 256 << 20;
 
+  /** The same, with those being gathered. Past it, fetches get small answers, and need not wait. */
+  public static final int CROWDED_ANSWER_BYTES = NODE_UNSENT_BYTES / 2;
+
+  /** The records in such an answer. A first batch that is larger still goes out whole. */
+  public static final int CROWDED_FETCH_BYTES = 256 << 10;
+
   /** While others wait for its room, a transfer must be on course to end within this time. */
   public static final int CROWDED_TRANSFER_MS = 5_000;
 

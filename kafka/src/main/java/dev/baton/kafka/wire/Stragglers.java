@@ -84,7 +84,7 @@ final class Stragglers {
   private void checkUnsent() {
     long before = countedUnsentBytes;
     countUnsent();
-    if (room.isFullOfAnswers() && isTooSlow(before, countedUnsentBytes)) {
+    if (room.isCrowdedWithAnswers() && isTooSlow(before, countedUnsentBytes)) {
       drop.accept("it reads its answers too slowly, and others wait for their room");
     }
   }
