@@ -67,8 +67,8 @@ final class ProducerTable {
       boolean aged = age(batch.getAppendTimeMs());
       known.week = week;
       byte[] compressed = known.compress(stored);
-      // Aging may have shrunk or dropped its old entry.
-      if (aged || compressed != stored) {
+      // At the same length it was written in place, but aging may have replaced or dropped that.
+      if (aged || compressed.length != stored.length) {
         producers.put(batch.getProducerId(), compressed);
       }
       if (producers.size() > MAX_PRODUCERS) {

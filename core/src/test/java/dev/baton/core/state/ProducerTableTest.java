@@ -65,6 +65,20 @@ class ProducerTableTest {
     assertThat(send(0, 95, 1)).isEqualTo("already at 95");
   }
 
+  @Property
+  void compressionLosesNothing(
+      @ForAll int epoch,
+      @ForAll int next,
+      @ForAll @Size(15) List<Long> numbers,
+      @ForAll @Size(max = 200) byte[] old) {
+    Producer stored =
+        Producer.newBuilder().setEpoch(epoch).setNextSequence(next).addAllBatches(numbers).build();
+
+    byte[] compressed = new Sequences(stored).compress(old);
+
+    assertThat(new Sequences(compressed).stored().build()).isEqualTo(stored);
+  }
+
   @Test
   void aBatchOfAnotherSizeIsNotARetry() {
     send(0, 0, 2);
