@@ -177,16 +177,8 @@ public record Load(
     return Share.resize(this, count -> Math.round(count * factor));
   }
 
-  public Load withWarmUp(Duration warmUp) {
-    return edited(draft -> draft.warmUp = warmUp);
-  }
-
   public Load withSeed(long seed) {
     return edited(draft -> draft.seed = seed);
-  }
-
-  public Load withClientProperties(Map<String, String> clientProperties) {
-    return edited(draft -> draft.clientProperties = clientProperties);
   }
 
   private Load edited(Consumer<Draft> edit) {
@@ -201,9 +193,7 @@ public record Load(
     Keys keys = keys();
     Producers producers = producers();
     Groups groups = groups();
-    Duration warmUp = warmUp();
     long seed = seed();
-    Map<String, String> clientProperties = clientProperties();
     Scheduling scheduling = scheduling();
     Backlog backlog = backlog();
     @Nullable Light light = light();

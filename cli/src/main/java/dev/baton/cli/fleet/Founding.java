@@ -1,7 +1,7 @@
 package dev.baton.cli.fleet;
 
 import dev.baton.cli.console.Deadline;
-import dev.baton.cli.console.Failure;
+import dev.baton.cli.operate.Polling;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
 import dev.baton.server.AdminClient;
@@ -17,21 +17,7 @@ public record Founding(AdminClient firstSeed, List<Integer> nodes, Deadline dead
 
   /** Returns once every node serves. Repeating it is harmless. */
   public void run() throws AdminException, InterruptedException {
-    while (true) {
-      String obstacle;
-      try {
-        obstacle = advance();
-      } catch (AdminException failure) {
-        if (failure.kind() == AdminException.Kind.REFUSED) {
-          throw failure;
-        }
-        obstacle = Failure.describe(failure);
-      }
-      if (obstacle.isEmpty()) {
-        return;
-      }
-      deadline.pauseOrFail(obstacle);
-    }
+    Polling.await(this::advance, deadline, _ -> {});
   }
 
   /** Returns what is still in the way, if anything. */

@@ -68,7 +68,7 @@ public record Admin(AdminClient client) {
         }
         obstacle = phase.obstacleIn(move);
       } catch (AdminException failure) {
-        obstacle = passingObstacle(failure);
+        obstacle = Polling.passingObstacle(failure);
         onProgress.accept("Waiting: " + obstacle);
       }
       deadline.pauseOrFail(obstacle);
@@ -89,7 +89,7 @@ public record Admin(AdminClient client) {
         }
         obstacle = move.unsettled() + " partitions have yet to stop; see baton move status";
       } catch (AdminException failure) {
-        obstacle = passingObstacle(failure);
+        obstacle = Polling.passingObstacle(failure);
       }
       deadline.pauseOrFail("the request is recorded, but " + obstacle);
     }
@@ -98,23 +98,12 @@ public record Admin(AdminClient client) {
   /** Retires the cluster as soon as nothing depends on it. */
   public void awaitRetired(String cluster, Deadline deadline, Consumer<String> onProgress)
       throws AdminException, InterruptedException {
-    while (true) {
-      try {
-        client.retire(cluster);
-        return;
-      } catch (AdminException failure) {
-        String obstacle = passingObstacle(failure);
-        onProgress.accept("Waiting: " + obstacle);
-        deadline.pauseOrFail(obstacle);
-      }
-    }
-  }
-
-  /** Returns the cause of a failure that may pass by itself, and throws any other. */
-  private static String passingObstacle(AdminException failure) throws AdminException {
-    if (failure.kind() == Kind.REFUSED) {
-      throw failure;
-    }
-    return Failure.describe(failure);
+    Polling.await(
+        () -> {
+          client.retire(cluster);
+          return "";
+        },
+        deadline,
+        onProgress);
   }
 }

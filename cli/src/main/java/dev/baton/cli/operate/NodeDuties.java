@@ -1,7 +1,6 @@
 package dev.baton.cli.operate;
 
 import dev.baton.cli.console.Deadline;
-import dev.baton.cli.console.Failure;
 import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
 import java.util.List;
@@ -26,21 +25,7 @@ public record NodeDuties(Admin admin, Deadline deadline, Consumer<String> onProg
   }
 
   private void await(Check check) throws AdminException, InterruptedException {
-    while (true) {
-      String obstacle;
-      try {
-        obstacle = String.join("; ", check.obstacles(new MaintenanceClient(admin.client())));
-      } catch (AdminException failure) {
-        if (failure.kind() == AdminException.Kind.REFUSED) {
-          throw failure;
-        }
-        obstacle = Failure.describe(failure);
-      }
-      if (obstacle.isEmpty()) {
-        return;
-      }
-      onProgress.accept("Waiting: " + obstacle);
-      deadline.pauseOrFail(obstacle);
-    }
+    var realm = new MaintenanceClient(admin.client());
+    Polling.await(() -> String.join("; ", check.obstacles(realm)), deadline, onProgress);
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.cli.upgrade;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.operate.Admin;
+import dev.baton.cli.operate.Polling;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.server.AdminException;
@@ -70,10 +71,7 @@ public final class UpgradeDriver {
         }
         silence = patience();
       } catch (AdminException failure) {
-        if (failure.kind() == AdminException.Kind.REFUSED) {
-          throw failure;
-        }
-        obstacle = Failure.describe(failure);
+        obstacle = Polling.passingObstacle(failure);
         onProgress.accept("Waiting: " + obstacle);
       }
       silence.pauseOrFail(obstacle);

@@ -5,7 +5,6 @@ import dev.baton.server.net.Encryption;
 import dev.baton.server.net.Sockets;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpMessage;
@@ -35,14 +34,7 @@ public final class AdminListener {
 
   /** The port stays open until the loop ends. */
   public ChannelFuture bind(InetSocketAddress address) {
-    var initializer =
-        new ChannelInitializer<SocketChannel>() {
-          @Override
-          protected void initChannel(SocketChannel channel) {
-            accept(channel);
-          }
-        };
-    return Sockets.listener(loop).childHandler(initializer).bind(address);
+    return Sockets.listen(loop, address, this::accept);
   }
 
   private void accept(SocketChannel channel) {

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -18,11 +20,14 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
 /** The one place that knows which of Netty's transports is in use: epoll, or else NIO. */
 public final class Sockets {
@@ -49,8 +54,20 @@ public final class Sockets {
     return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
+  public static ChannelFuture listen(
+      EventLoopGroup loops, InetSocketAddress address, Consumer<SocketChannel> accept) {
+    var initializer =
+        new ChannelInitializer<SocketChannel>() {
+          @Override
+          protected void initChannel(SocketChannel channel) {
+            accept.accept(channel);
+          }
+        };
+    return listener(loops).childHandler(initializer).bind(address);
+  }
+
   /** Its connections probe a silent sender, so that those abandoned during a cut are closed. */
-  public static ServerBootstrap listener(EventLoopGroup loops) {
+  private static ServerBootstrap listener(EventLoopGroup loops) {
     var bootstrap =
         new ServerBootstrap()
             .group(loops)

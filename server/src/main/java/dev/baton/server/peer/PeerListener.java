@@ -12,7 +12,6 @@ import dev.baton.server.peer.Handshake.Versions;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -55,14 +54,7 @@ public final class PeerListener {
 
   /** The port stays open until the loop ends. */
   public ChannelFuture bind(InetSocketAddress address) {
-    var initializer =
-        new ChannelInitializer<SocketChannel>() {
-          @Override
-          protected void initChannel(SocketChannel channel) {
-            accept(channel);
-          }
-        };
-    return Sockets.listener(loop).childHandler(initializer).bind(address);
+    return Sockets.listen(loop, address, this::accept);
   }
 
   private void accept(SocketChannel channel) {

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What happened in a run: always as a hash and as counts, and on request as a readable log. */
 public final class Trace {
-  /** Stands for the node in a line that is about no single one. */
-  public static final int NO_NODE = 0;
-
   private static final Pattern PADDING = Pattern.compile("\\.{4,}");
 
   /**
