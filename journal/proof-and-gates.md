@@ -38,3 +38,12 @@ have kept the source from replacing a dead member, so such a plan yields to a re
 `abandon` makes up the seal that the lost members never wrote, from the best shadow. Rather than have survivors ignore the lost nodes,
 it raises the index, leg and epoch past anything that those can have reached. The ordinary rule that a later leg wins then retires them
 if they return. It insists on hearing every survivor, so that two operators pick the same copy.
+
+Two first guesses were wrong:
+
+- The asked node's own routes seemed enough. But routes are soft state, and only leaders announce them. After a restart that node knew
+  only the first leg of a partition that had left for the lost cluster, listed no loss, and left it without a leader. Survivors now also
+  give their tombstones, and the node that takes the partition over uses its own route if that is later.
+- Each copy said from where it was whole up to its end. Copies that filled each other's holes then lost history that they had between
+  them, and a follower with a hole, if it answered a moment after its leader, made acknowledged new writes look lost. Each now lists
+  what it holds, and nothing written after the crossing is given up while its leg survives.

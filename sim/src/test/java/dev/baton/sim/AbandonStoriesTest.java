@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Inspection;
@@ -80,16 +81,44 @@ class AbandonStoriesTest extends Stories {
     assertThat(report.startOffset()).isEqualTo(sealOffset);
   }
 
+  @Test
+  void aSurvivorThatHasRestartedStillSalvagesWhatHadLeftForTheLostCluster() {
+    start(5, 3, 2);
+    Machine asked = realm.cluster(OLD).stream().filter(not(members()::contains)).toList().getLast();
+    scenario.write(partition, 10);
+    var onlyOrders = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(onlyOrders, done));
+    awaitOpenOn(NEW);
+    awaitRelease();
+    scenario.runFor(2_000);
+    // The other survivors now know a later route than any tombstone has.
+    depose(Machine::kill);
+    scenario.runFor(1_000);
+    realm.cluster(NEW).forEach(Machine::powerOff);
+    asked.kill();
+    asked.start();
+
+    List<Losses.Loss> losses = abandonThrough(List.of(asked), NEW);
+
+    assertThat(losses)
+        .map(loss -> loss.partition() + " " + loss.kind())
+        .containsExactly("orders-0 EVERYTHING", "orders-1 EVERYTHING");
+  }
+
   /** Every survivor is told at once, as if by several operators. Gives the first list of losses. */
   private List<Losses.Loss> loseAndAbandon(String lost, String heir) {
     scenario.runFor(500);
     realm.cluster(lost).forEach(Machine::powerOff);
     wires.heal();
+    return abandonThrough(realm.cluster(heir), lost);
+  }
+
+  private List<Losses.Loss> abandonThrough(List<Machine> asked, String lost) {
     var rounds = new ArrayList<Losses>();
     for (int ms = 0; rounds.isEmpty() || !rounds.getLast().abandoned(); ms += 200) {
       assertThat(ms).as("simulated ms, with %s", rounds).isLessThan(20_000);
       assertThat(ms >= 10_000 || rounds.isEmpty()).as("a short silence is not a loss").isTrue();
-      for (Machine machine : realm.cluster(heir)) {
+      for (Machine machine : asked) {
         Incarnation server = machine.process();
         var request = new AbandonRequest(lost, true);
         server.run(() -> server.operator().abandon(request, rounds::add, _ -> {}));

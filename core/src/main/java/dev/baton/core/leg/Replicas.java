@@ -55,6 +55,11 @@ public final class Replicas {
     return List.copyOf(replicas.values());
   }
 
+  /** For each partition that has left this node, the route by which it did. */
+  public List<Route> departed() {
+    return List.copyOf(tombstones.values());
+  }
+
   /** This node's copy of its cluster's control state, once it has one. */
   public @Nullable ControlContent control() {
     Replica replica = replicas.get(control);

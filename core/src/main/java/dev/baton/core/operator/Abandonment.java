@@ -108,6 +108,7 @@ final class Abandonment {
   private Losses giveUp(List<Holdings> holdings) {
     var copies = new HashMap<PartitionId, List<Copy>>();
     for (Holdings held : holdings) {
+      held.getDepartedList().forEach(host.routes()::offer);
       for (Copy copy : held.getCopiesList()) {
         host.routes().offer(copy.getRoute());
         copies.computeIfAbsent(Routes.partition(copy.getRoute()), _ -> new ArrayList<>()).add(copy);
@@ -121,7 +122,7 @@ final class Abandonment {
         salvage(item, held);
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        closeGaps(item, held, acts && !stranded);
+        closeGaps(item, held, stranded);
       }
     }
     boolean retired = catalog.content().isRetired(lost);
@@ -181,15 +182,15 @@ final class Abandonment {
     return Placer.firstLeg(placer.seat(nodes, keeper), host.directory()::incarnation);
   }
 
-  private void closeGaps(Survey.Item item, List<Copy> copies, boolean now) {
-    Trim.Builder trim = Gaps.trimFor(item.id(), copies);
+  private void closeGaps(Survey.Item item, List<Copy> copies, boolean stranded) {
+    Trim.Builder trim = Gaps.trimFor(item.id(), copies, stranded);
     if (trim.getBeforeOffset() > 0) {
       note(item, Kind.HISTORY, "loses the records before offset " + trim.getBeforeOffset());
     }
     if (trim.getLanesBeforeCount() > 0) {
       note(item, Kind.HISTORY, "loses some of its pending scheduled messages");
     }
-    if (now && (trim.getBeforeOffset() > 0 || trim.getLanesBeforeCount() > 0)) {
+    if (acts && !stranded && (trim.getBeforeOffset() > 0 || trim.getLanesBeforeCount() > 0)) {
       calls.call(item.id(), Requests.write(Entry.newBuilder().setTrim(trim)), _ -> {});
     }
   }

@@ -7,6 +7,8 @@ import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.ChunkOrBuilder;
+import dev.baton.core.proto.Crossing;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Holdings;
@@ -18,6 +20,7 @@ import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
+import java.util.List;
 
 /**
  * A surviving node's part in abandoning a cluster: it says what it holds, and if it has the best
@@ -60,17 +63,28 @@ public final class Salvager {
               .setNode(host.node())
               .setRoute(replica.route())
               .setIndex(replica.state().index());
-      replica.state().content().histories().forEach(history -> copy.addSpans(span(history)));
+      replica
+          .state()
+          .content()
+          .histories()
+          .forEach(history -> copy.addSpans(span(replica, history)));
     }
-    return holdings;
+    return holdings.addAllDeparted(replicas.departed());
   }
 
-  /** Does nothing once this node knows of a later route, so it can be repeated. */
+  /** Does nothing once this node knows that the partition has left the lost cluster. */
   public void salvage(PartitionId partition, Inquiry.Salvage order) {
     Route known = host.routes().get(partition);
-    if (known != null && known.getVersion() > order.getLost().getVersion()) {
-      return;
+    if (known == null || known.getVersion() <= order.getLost().getVersion()) {
+      carryOut(partition, order);
+    } else if (!known.getDeleted()
+        && known.getLeg().getCluster().equals(order.getLost().getLeg().getCluster())) {
+      // The sender has missed a route, and no leader is left to tell it.
+      carryOut(partition, order.toBuilder().setLost(known).build());
     }
+  }
+
+  private void carryOut(PartitionId partition, Inquiry.Salvage order) {
     // After a crash a store may be ahead of every state, and those offsets will be used again.
     for (Holdings.Span span : order.getSpansList()) {
       host.store().remove(PartitionId.unpack(span.getKey()), span.getEnd(), Long.MAX_VALUE);
@@ -86,18 +100,35 @@ public final class Salvager {
     }
   }
 
-  private Holdings.Span.Builder span(History history) {
-    long wholeFrom = history.retainedFrom();
+  private Holdings.Span.Builder span(Replica replica, History history) {
+    Holdings.Span.Builder span =
+        Holdings.Span.newBuilder()
+            .setKey(history.key().packed())
+            .setStart(history.retainedFrom())
+            .setMovedEnd(movedEnd(replica, history))
+            .setEnd(history.endOffset());
     for (Chunk chunk : history.chunks()) {
       if (host.store().firstMissing(history.key(), chunk.getFirstOffset()) < chunk.getEndOffset()) {
-        wholeFrom = chunk.getEndOffset();
+        continue;
+      }
+      int last = span.getHeldCount() - 1;
+      if (last >= 0 && span.getHeld(last).getTo() == chunk.getFirstOffset()) {
+        span.getHeldBuilder(last).setTo(chunk.getEndOffset());
+      } else {
+        span.addHeldBuilder().setFrom(chunk.getFirstOffset()).setTo(chunk.getEndOffset());
       }
     }
-    return Holdings.Span.newBuilder()
-        .setKey(history.key().packed())
-        .setStart(history.retainedFrom())
-        .setWholeFrom(wholeFrom)
-        .setEnd(history.endOffset());
+    return span;
+  }
+
+  /** A crossing records no offsets for lanes, but it does close their chunks. */
+  private static long movedEnd(Replica replica, History history) {
+    List<Crossing> crossings = replica.state().data().crossings().all();
+    if (history.key().equals(replica.id()) && !crossings.isEmpty()) {
+      return crossings.getLast().getSealOffset();
+    }
+    ChunkOrBuilder open = history.open();
+    return open == null ? history.endOffset() : open.getFirstOffset();
   }
 
   private static Snapshot empty(PartitionId partition, Inquiry.Salvage order) {
