@@ -45,7 +45,7 @@ Forwarding stays, and so does the spread.
 - A redirect is as good for Java 4.4, whose hint ends its back-off. It costs kcat, which takes no hints, 250 ms more, and it
   makes kafkajs [lose messages](shedding-clients.md).
 - Shedding at once shows the same waits as the spread, and 3.6 times the retries, each a warning in the application's log. With a
-  spread, one refusal's refresh moves the client's other partitions before they are refused. The price is under a second's traffic forwarded.
+  spread, one refusal's refresh presumably moves the client's other partitions before they are refused. The price is ten times the forwarded batches.
 - Never shedding is gentlest on clients. But every write takes a second hop until the node is empty, and in a move of some topics, or a
   rebalance, until the client's own refresh after 5 minutes.
 
@@ -53,6 +53,7 @@ Forwarding stays, and so does the spread.
 
 One Java producer and one consumer ran with debug logs on warm nodes. In four whole moves of 12 partitions, no message waited over 45 ms.
 In four slower ones, the consumer's first fetch at the new leader came a median of 7 ms after its refusal, but twice over 400 ms.
+Its coordinator changed four times, and no commit took over 45 ms.
 
 The old leader had served it batches of the new epoch, from its shadow. A commit made the client note that epoch, with no leader. It then
 ignored the hint as no newer, and asked the old leader again every millisecond or two until its next refresh. So a fetch now shows

@@ -52,7 +52,7 @@ The source is faster, and the proxy stays all the same.
 - The gain goes only to a reader that outruns the copy, and only until the release, which comes no sooner. At the slower pace the
   link carried a sixth less.
 - The way back depends on the client. Against an in-memory stand-in, kafkajs took 3.2 s to return and Sarama 2.2 s, and with a refusal
-  in place of the second redirect, four of seven clients stayed on the source for good. With the proxy none paused.
+  in place of the second redirect, four of seven clients were stuck on the source. With the proxy none paused.
 - With the proxy, consumers leave the source at the handoff, and a release or a source's failure is no event for them.
 
 Where the link is narrow or paid by the byte, and many groups lag, the balance would tip: each reader's bytes cross it again.

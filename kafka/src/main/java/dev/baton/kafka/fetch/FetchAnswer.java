@@ -31,7 +31,6 @@ final class FetchAnswer {
 
     Errors error = Errors.NONE;
     @Nullable Redirect redirect;
-    int readReplica = -1;
 
     Share(Cursor cursor) {
       this.cursor = cursor;
@@ -103,7 +102,6 @@ final class FetchAnswer {
     return new PartitionData()
         .setPartitionIndex(share.cursor.key.index())
         .setErrorCode(share.error.code())
-        .setPreferredReadReplica(share.readReplica)
         .setHighWatermark(endOffset)
         .setLastStableOffset(endOffset)
         .setLogStartOffset(served ? share.cursor.startOffset : -1)

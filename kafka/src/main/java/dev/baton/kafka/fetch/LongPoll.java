@@ -11,7 +11,6 @@ import dev.baton.kafka.fetch.FetchAnswer.Share;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
-import dev.baton.kafka.shedding.Trial;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
 import java.util.Set;
@@ -31,8 +30,6 @@ final class LongPoll {
 
   /** How soon to look again at a partition that is in the middle of a change. */
   private static final long RETRY_MS = 20;
-
-  private static final long LAGGING_RECORDS = 100;
 
   private final Broker broker;
   private final Directory directory;
@@ -139,14 +136,7 @@ final class LongPoll {
       return;
     }
     long endOffset = broker.endOffset(partition);
-    boolean trial = Trial.of(exchange) == Trial.SOURCE;
-    if (trial && sendToHolder(cursor, route, endOffset)) {
-      return;
-    }
-    boolean drainsHere = trial && endOffset >= 0 && cursor.offset < route.getSealOffset();
-    if (!redirects.isLedHere(route)
-        && !drainsHere
-        && shed(cursor, partition, route, endOffset >= 0)) {
+    if (!redirects.isLedHere(route) && shed(cursor, partition, route, endOffset >= 0)) {
       return;
     }
     long offset = share == null ? cursor.offset : share.nextOffset;
@@ -157,32 +147,6 @@ final class LongPoll {
     } else if (offset != endOffset || cursor.endOffset != endOffset) {
       read(answer.include(cursor), partition, endOffset);
     }
-  }
-
-  /** Sends a lagging consumer to the source, and back at the seal or the release. */
-  private boolean sendToHolder(Cursor cursor, Route route, long endOffset) {
-    long lag = route.getSealOffset() - cursor.offset;
-    int holder = -1;
-    if (redirects.isLedHere(route)) {
-      if (lag > LAGGING_RECORDS && route.getFormerCount() > 0) {
-        holder = route.getFormer(0).getNodes(0);
-      }
-    } else if (route.getOpen() && (lag <= 0 || endOffset < 0)) {
-      // Some clients stay with a read replica that refuses them.
-      boolean knowsLeader = cursor.leaderEpoch < 0 || cursor.leaderEpoch == route.getLeaderEpoch();
-      holder = knowsLeader ? route.getLeader() : -1;
-    }
-    if (!exchange.client().usage().readsFromFollowers || !directory.serving().containsKey(holder)) {
-      return false;
-    }
-    Share share = answer.include(cursor);
-    if (share.batches.isEmpty()) {
-      share.readReplica = holder;
-      cursor.endOffset = Math.max(endOffset, route.getSealOffset());
-    }
-    share.complete = true;
-    due = true;
-    return true;
   }
 
   /** Binds the cursor if need be. Null, with the refusal made, if the partition does not exist. */

@@ -8,7 +8,6 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
-import dev.baton.kafka.shedding.Trial;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,10 +91,6 @@ final class TopicViews {
       boolean up = node == route.getLeader() || serving.containsKey(node);
       partition.replicaNodes().add(node);
       (up ? partition.isrNodes() : partition.offlineReplicas()).add(node);
-    }
-    if (Trial.ENABLED && route.getFormerCount() > 0) {
-      // Java follows a preferred read replica only if it is among the replicas.
-      partition.replicaNodes().add(route.getFormer(0).getNodes(0));
     }
     return true;
   }

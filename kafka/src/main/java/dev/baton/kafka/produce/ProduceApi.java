@@ -17,7 +17,6 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
-import dev.baton.kafka.shedding.Trial;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Usage;
@@ -181,21 +180,11 @@ public final class ProduceApi {
      * place and in order. Any other producer is forwarded, and left to the {@code Shedder}.
      */
     private boolean shed(Write write, PartitionId partition) {
-      Trial trial = Trial.of(exchange);
-      boolean refusesAll = trial == Trial.REDIRECT;
-      var route = broker.route(partition);
-      Redirect redirect = refusesAll ? redirects.early(route) : redirects.of(route);
-      if (redirect == null || trial == Trial.NEVER) {
+      Redirect redirect = redirects.of(broker.route(partition));
+      if (redirect == null || !redirects.isProducerDue(partition, exchange.client())) {
         return false;
       }
-      if (trial == Trial.NONE && !redirects.isProducerDue(partition, exchange.client())) {
-        return false;
-      }
-      if (refusesAll && !takesHints()) {
-        fail(write.answer, Errors.NOT_LEADER_OR_FOLLOWER, null);
-        return true;
-      }
-      if (refusesAll || (wantsAnswer && takesHints() && write.records().hasProducerId())) {
+      if (wantsAnswer && takesHints() && write.records().hasProducerId()) {
         fail(write.answer, Errors.NOT_LEADER_OR_FOLLOWER, null);
         hint(write.answer, redirect);
         return true;

@@ -54,11 +54,6 @@ public final class Redirects {
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 
-  /** The route's leader, whether it is open or not. */
-  public @Nullable Redirect early(@Nullable Route route) {
-    return route == null ? null : of(route.toBuilder().setOpen(true).build());
-  }
-
   public boolean isProducerDue(PartitionId partition, Client client) {
     return leaderAgeMs(partition) >= GRACE_MS + client.jitterMs(PRODUCER_SPREAD_MS);
   }
