@@ -18,3 +18,25 @@ The alternatives below were reasoned, not built.
 
 **The cost of `segments`** is an fsync for each partition in a flush: 323 to 517 ms for 4 MB over 1,200 skewed
 partitions, against 38 to 41 ms for `packs`. `syncfs` would be one call, but it waits for everything else on the file system.
+
+## Side by side
+
+Both stay. `segments` is cheaper for big batches that do not compress, and `packs` flushes and opens far faster over many partitions.
+On a busy 32-core VM, at 108ae77:
+
+| `scripts/measure batches`, three alternating runs | `segments` | `packs` |
+|---|---|---|
+| Servers' cores for 120 MB/s | 1.32, 1.53, 1.44 | 1.93, 1.81, 1.94 |
+| A node's store afterwards, MiB | 2,903, 2,919, 2,919 | 2,915, 2,930, 2,912 |
+
+We expected `packs` to use less disk, but this load's values did not compress, so it paid for zstd and for merges and gained nothing.
+
+| `StorageBenchmark`, one run, half-compressible payloads | `segments` | `packs` |
+|---|---|---|
+| 1,200 partitions, 600-byte batches: write, MB/s | 203 | 201 |
+| catch-up read, MB/s | 457 | 442 |
+| flush of 4 MB, ms | 558 | 24 |
+| opening the store, ms | 162 | 25 |
+| 16 partitions, 16 KB batches: write, MB/s | 651 | 567 |
+| catch-up read, MB/s | 747 | 614 |
+| The journal's p99 during a copy, ms | 23 | 18 |
