@@ -168,6 +168,10 @@ Three such clients of 2.14 polled every 0.2, 1 and 5 s, one run each:
 | Move and `retire` | Still waiting after 70 s | Retired in 15 s. 0 of 493 calls failed, with the old nodes off for the last 12 s |
 | Rolling upgrade | 21 of 279 calls failed, and all did from then on | 0 of 1,105 failed. It took 65 s, against 38 s |
 
+A fourth that polled every 30 s slept through the 12 s for which it was turned away, and timed out once the old nodes were off. A
+longer time would hold up other clients of the same name, so the close now waits until its next call is near. Then none of its calls
+failed, and `retire` took 29 s.
+
 ## No way to move Java's `assign` without an error
 
 In the source of 4.4, a classic consumer forgets its coordinator in three cases: an error in an answer, a request that meets a

@@ -21,6 +21,9 @@ public final class GroupWatchers {
   /** With the stay that comes first, this fits into the 25 s that a stopping node drains for. */
   private static final long LONGEST_MS = 12_000;
 
+  /** A node waits for the next call of a watcher that calls about once a minute, or more often. */
+  private static final long SLOWEST_PERIOD_MS = 65_000;
+
   /** Calls for several groups come in a burst, with gaps shorter than this. */
   private static final long CLEARANCE_MS = 50;
 
@@ -49,13 +52,20 @@ public final class GroupWatchers {
         && !usage.isJava;
   }
 
-  /** Whether to put off a close, since it might cross a watcher's call, which is not retried. */
+  /**
+   * Whether to put off a close. The watcher's next call must fall in the time for which it is
+   * turned away, and must not cross the close, since it would not be retried.
+   */
   static boolean shouldWait(Client client, long overdueMs) {
+    if (!isWatcher(client.usage())) {
+      return false;
+    }
+    long periodMs = client.usage().longestGroupReadGapMs;
     long quietMs = client.quietMs();
-    long fromNextCallMs = Math.abs(client.usage().longestGroupReadGapMs - quietMs);
-    return isWatcher(client.usage())
-        && overdueMs < PATIENCE_MS
-        && Math.min(quietMs, fromNextCallMs) < CLEARANCE_MS;
+    long nextCallInMs = periodMs - quietMs;
+    boolean tooEarly = periodMs <= SLOWEST_PERIOD_MS && nextCallInMs + MARGIN_MS > LONGEST_MS;
+    boolean mayCross = Math.min(quietMs, Math.abs(nextCallInMs)) < CLEARANCE_MS;
+    return (tooEarly && overdueMs < SLOWEST_PERIOD_MS) || (mayCross && overdueMs < PATIENCE_MS);
   }
 
   /** For a client that has just said who it is. */
