@@ -38,5 +38,4 @@ That did less than the last row suggests: the waits now came late in the ramp, a
 fixed 123 a second, on a busy host, one move with no fault still made a write wait 3.3 s. So nodes now report how late their
 heartbeats run, and the mover slows down while they lag. At that pace, on 16 + 10 cores, the worst wait went from 1.63 s to 0.99 s.
 
-What is left comes in the first seconds, while targets load classes. Warming a target before it takes any partition is the next
-thing to try.
+What is left comes in the first seconds, while targets load classes. [A training run](training-and-memory.md) takes most of that away.
