@@ -23,7 +23,7 @@ Checking each fetch session's partitions again at each wake-up would put ACLs in
 of a user's connections at any change would hurt producers for an unrelated ACL. Instead a connection's cache of
 decisions also records which rights it has used, and it is closed when one of those goes.
 
-A session may hold a topic id that does not exist yet. Baton's ids count upwards, so a consumer could have waited
+A fetch session may hold a topic id that does not exist yet. Baton's ids count upwards, so a consumer could have waited
 for the next topic unchecked. The wrapper therefore answers for unknown ids itself.
 
 ## A node that does not hear
