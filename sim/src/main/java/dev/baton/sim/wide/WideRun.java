@@ -38,7 +38,10 @@ final class WideRun {
   /** These take writes between the steps, and are read back at the end. The rest stay empty. */
   private static final int WRITTEN_PARTITIONS = 4;
 
-  /** Links that were in use, and the balancer's first steps, have come to rest by then. */
+  /** A controller keeps looking at nodes for this long after their start. */
+  private static final long WARM_UP_MS = 15_500;
+
+  /** Links that were in use have come to rest by then. */
   private static final long SETTLE_MS = 6_000;
 
   private static final int IDLE_SECONDS = 5;
@@ -55,6 +58,7 @@ final class WideRun {
   private final Realm realm;
   private final Gauges gauges = new Gauges();
   private final List<PartitionId> partitions = new ArrayList<>();
+  private final long bootedMs;
   private int writes;
 
   WideRun(long seed, int oldNodes, int newNodes, Consumer<String> out) {
@@ -62,7 +66,8 @@ final class WideRun {
     scenario = Scenario.start(seed, Layout.wide(oldNodes, newNodes));
     realm = scenario.realm();
     realm.addWitness(gauges);
-    say("start: %d and %d nodes serve after %d ms", oldNodes, newNodes, realm.timeline().nowMs());
+    bootedMs = realm.timeline().nowMs();
+    say("start: %d and %d nodes serve after %d ms", oldNodes, newNodes, bootedMs);
   }
 
   void create(int count) {
@@ -86,7 +91,7 @@ final class WideRun {
   }
 
   Loads idle() {
-    scenario.runFor(SETTLE_MS);
+    scenario.runFor(Math.max(SETTLE_MS, bootedMs + WARM_UP_MS - realm.timeline().nowMs()));
     startGauges();
     while (gauges.seconds() < IDLE_SECONDS) {
       runSecond();

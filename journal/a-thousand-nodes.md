@@ -1,0 +1,44 @@
+# A thousand nodes
+
+**Problem.** Every node has a link to every other and holds every route. That keeps the controller out of failovers and handoffs,
+but with a heartbeat every 120 ms a node among 1,000 would handle 16,700 envelopes a second while idle. All figures here are from
+`scripts/simulate wide`, unless they say otherwise.
+
+## Links
+
+| Option | Idle envelopes a second at 1,000 nodes | Verdict |
+|---|---|---|
+| Every link beats | 16,700, which is what a controller still has | Too many for every node |
+| Unwatched links rest | 534, and 164 at 150 nodes | Kept. Failover takes 540 ms at both sizes |
+| Links only to neighbours, and routes through the controller | Not built | Routes would stop when the controller does |
+
+The price is that a bystander takes up to 6 s to miss a node that has lost power. The first wide run fell for that itself: it asked a
+bystander, and reported a repair "after 793 ms" that had not begun.
+
+Reading the first version of resting links showed three faults, which were mended without being measured:
+
+- A node that had lost all that it watched began to watch its whole cluster. A target's nodes have no partitions at first, so the loss of their
+  controller would have woken all 360,000 of their links' ends. Each node now also watches the next two by id.
+- A rest was counted in the sender's beats, so a slow node overslept and would be taken for dead. Missed beats now count.
+- Links that had carried the same news all ended their rest in the same beat. Rests now differ by up to a quarter.
+
+## What the wide run found
+
+| What grew | How it showed | Change |
+|---|---|---|
+| Introductions, with the cube of the nodes | 400 and 600 nodes had not started after a minute and more of real time, half of it spent on introductions | A node that knows many asks only its seeds. They start in under 60 s |
+| The controller's round, in one piece | One task of 18 ms at only 2,400 partitions | Slices of 250. The source's longest task is 4 ms at 100,000 |
+| Deleting topics, on real processes | 3.8 s for 24,000 partitions, 15 times a tenth's time. Each round sent 1,000 seals, and rounds get rarer with size | Seals queue for room, and purges share one sweep: 1.0 s, 5 times |
+
+Every node also went through all known nodes after each commit of control, and placement ran six comparators over all nodes for each seat.
+Both were mended on sight.
+
+## Wrong guesses
+
+- A look-up by time in 24,000 partitions takes 13 to 28 times as long as in 2,400, on real processes, and the store was suspected. But asking for
+  end offsets grows as much. The Java admin client's own two threads use 0.7 to 0.8 s of CPU in a call of 1.0 s, against 8 ms at a tenth.
+  Samples of its network thread show it probing an immutable set of partitions. The rest of the call grows in step with the work.
+- A deleted topic's floors looked like garbage. But its former members could come back with old disks and an old catalog, form a quorum,
+  and take writes. So each such topic keeps one bit.
+- Sharing route objects between simulated nodes looked enough for 100,000 partitions on 1,000 nodes. At 18,000 the heap held 9 GB, of which 5 GB
+  were byte arrays, such as the disks in memory. So the two sizes were run apart.
