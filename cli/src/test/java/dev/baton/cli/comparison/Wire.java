@@ -20,20 +20,20 @@ import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
 
 /** A connection that sends exactly what it is given, and opens again when the broker closes it. */
-final class Wire implements AutoCloseable {
+public final class Wire implements AutoCloseable {
   private static final int PATIENCE_MS = 30_000;
 
   private final Target target;
   private Socket socket;
   private int correlationId;
 
-  Wire(Target target) throws IOException {
+  public Wire(Target target) throws IOException {
     this.target = target;
     connect();
   }
 
   /** The answer, or none if the broker closed the connection instead. */
-  Optional<ApiMessage> call(ApiMessage request, short version) throws IOException {
+  public Optional<ApiMessage> call(ApiMessage request, short version) throws IOException {
     var key = ApiKeys.forId(request.apiKey());
     var header = new RequestHeader(key, version, "comparison", correlationId++);
     var body = RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
