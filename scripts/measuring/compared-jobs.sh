@@ -69,6 +69,12 @@ job_batches() {
     | \"Servers: $cores cores for \(\$mb | round) MB a second, \(\$mb / $cores | round) MB a second for a core\""
 }
 
+require_disk_mb() {
+  local free_mb
+  free_mb=$(df --output=avail -B 1000000 "$work" | tr -dc 0-9)
+  ((free_mb >= $1)) || fail "the job needs $1 MB of disk, and $work has $free_mb. Lower BACKLOG_MB, or set TMPDIR"
+}
+
 # Fills a backlog. Its slow group reads the rest at full speed when this load is stopped.
 start_backlog() {
   start_load backlog --topics 1 --partitions 1 --producers 1 --groups 1 --lagging-groups 0 \
@@ -77,6 +83,7 @@ start_backlog() {
 }
 
 job_backlog() {
+  require_disk_mb $((BACKLOG_MB * 3))
   servers_up
   start_backlog
   run_load alone "$@"

@@ -44,6 +44,7 @@ kill_until_released() {
 }
 
 job_history() {
+  require_disk_mb $((BACKLOG_MB * 6)) # Three copies in each cluster.
   servers_up spare
   start_backlog
   run_load control "$@"
@@ -51,16 +52,27 @@ job_history() {
   begin move
   start_move old new --copy-rate "${COPY_MB_A_SECOND}MB"
   await_move
+  local released_s
+  released_s=$(seconds_since "$began")
   finish move
+  copied_mb >"$work/copied-mb"
   ((status)) || switch_old_off
   finish backlog
   report control summary
   report move 'summary, timeline'
-  local replicas=$((NEW_NODES < 3 ? NEW_NODES : 3))
-  echo "The backlog alone, $BACKLOG_MB MB in $replicas copies at $COPY_MB_A_SECOND MB a second on each of" \
-    "$NEW_NODES nodes, needs $((BACKLOG_MB * replicas / NEW_NODES / COPY_MB_A_SECOND)) s"
+  jq -rs --argjson rate "$COPY_MB_A_SECOND" --argjson took "$released_s" '
+    "The new nodes copied \(map(tostring) | join(", ")) MB. At \($rate) MB a second the busiest needs " +
+    "\(max / $rate * 10 | round / 10) s, and the move took \($took) s, " +
+    "\($took * $rate / ([max, 1] | max) * 100 | round / 100) times that"' "$work/copied-mb"
   report backlog '"The slow group had \(.counts.backlogUnread) messages unread after the source was off, and \(verdict)"'
   check_move move
+}
+
+# A line for each new node. They are far from equal if the zones are: a zone's only node takes everything.
+copied_mb() {
+  local config
+  for config in "$work"/realm/new/*/node.properties; do admin /metrics "$config"; done |
+    awk '/^baton_history_copied_bytes_total/ {printf "%d\n", $NF / 1e6}'
 }
 
 job_upgrade() {
