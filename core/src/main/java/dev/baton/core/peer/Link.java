@@ -3,10 +3,14 @@ package dev.baton.core.peer;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Standing;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** This node's conversation with one other node. */
 final class Link {
+  private static final int EARLIER_RUNS_KEPT = 16;
+
   final int node;
   NodeInfo info;
 
@@ -15,6 +19,12 @@ final class Link {
 
   /** The one before it, whose late envelopes must not pass for a restart. */
   long previousIncarnation;
+
+  /**
+   * The last envelope had from each recent incarnation. A late one can pass for a restart when the
+   * node is down, and must even then not be delivered twice.
+   */
+  private final SequencedMap<Member, Long> receivedFromEarlier = new LinkedHashMap<>(0);
 
   Standing standing = Standing.getDefaultInstance();
   boolean up;
@@ -46,11 +56,24 @@ final class Link {
     return pulse.isHeard();
   }
 
+  long lastReceivedFrom(Member incarnation) {
+    return incarnation.equals(peer)
+        ? receivedSequence
+        : receivedFromEarlier.getOrDefault(incarnation, 0L);
+  }
+
   void meet(Member incarnation) {
+    long received = lastReceivedFrom(incarnation);
+    if (peer != null) {
+      receivedFromEarlier.putLast(peer, receivedSequence);
+    }
+    if (receivedFromEarlier.size() > EARLIER_RUNS_KEPT) {
+      receivedFromEarlier.pollFirstEntry();
+    }
     previousIncarnation = peer == null ? 0 : peer.getIncarnation();
     peer = incarnation;
     hearsUs = false;
-    receivedSequence = 0;
+    receivedSequence = received;
     peerResets = 0;
     outbox.clear();
   }

@@ -136,13 +136,13 @@ public final class Peers {
     if (link == null || (from.getIncarnation() == link.previousIncarnation && link.isHeard())) {
       return;
     }
+    boolean forUs = envelope.getToIncarnation() == self.getIncarnation();
+    if (forUs && envelope.getSequence() <= link.lastReceivedFrom(from)) {
+      return;
+    }
     boolean lost = !from.equals(link.peer);
     if (lost) {
       link.meet(from);
-    }
-    boolean forUs = envelope.getToIncarnation() == self.getIncarnation();
-    if (forUs && envelope.getSequence() <= link.receivedSequence) {
-      return;
     }
     if (!link.isHeard()) {
       flushSoon(link);

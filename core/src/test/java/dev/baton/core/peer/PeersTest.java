@@ -92,6 +92,21 @@ class PeersTest {
   }
 
   @Test
+  void aDuplicateThatOutlivesTwoRestartsOfItsSenderIsNotDelivered() {
+    realm.setWeather((_, _) -> List.of(1, 2_500));
+    two.host.peers().send(1, numbered(1));
+    realm.scheduler.runFor(0);
+    realm.setWeather(TestRealm.Weather.FAIR);
+    for (int restarts = 0; restarts < 2; restarts++) {
+      realm.start(2);
+      realm.settle();
+    }
+    realm.settle();
+
+    assertThat(numbers(one)).containsExactly(1L);
+  }
+
+  @Test
   void aOneWayCutTakesTheLinkDownAtBothEnds() {
     realm.setWeather((from, _) -> from == 1 ? List.of() : List.of(1));
     realm.settle();
