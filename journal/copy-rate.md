@@ -32,3 +32,9 @@ The live load's acknowledgement p99 in ms, alternating, with 900 MB moving to th
 | On return | 44 | 28 | 360 |
 
 **Choice: on return**, which is simpler. The runs are too noisy to show a gain, and the controls' p99 ranged from 8 to 36 ms.
+
+## Open: live latency
+
+In one trained run on a quieter machine, 10 GB moved to three nodes at 100 MB/s under a quarter of `depot`, in 1.01 times what the rate allows.
+The acknowledgement p99 was 92 ms against the control's 14, and the target is 1.5 times. The longest wait, 515 ms, came while the disk's
+writes doubled, after 4 GB. That is the size at which `packs` merges a full pack, and merges are not throttled. It is a suspect, not yet tested.
