@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -61,24 +64,36 @@ final class FreshWriter {
             .collect(Collectors.toMap(each -> each.partition(), each -> each.leaderId.orElse(-1)));
   }
 
-  /** Returns once each of the partitions has taken a write on a node other than the silent one. */
+  /**
+   * Returns once each of the partitions has taken a write on a node other than the silent one. They
+   * are tried side by side, since each such write is first held for its producer's earlier ones.
+   */
   void writeAround(Node silent, Set<Integer> partitions, Node toAsk)
-      throws IOException, InterruptedException {
+      throws IOException, InterruptedException, ExecutionException {
     long endNanos = System.nanoTime() + PATIENCE.toNanos();
     Map<Integer, Integer> waiting = new HashMap<>();
     partitions.forEach(partition -> waiting.put(partition, silent.id()));
-    while (!waiting.isEmpty()) {
-      if (System.nanoTime() > endNanos) {
-        throw new Broken("these partitions, with their leaders, take no writes: " + waiting);
-      }
-      Thread.sleep(10);
-      for (var route : leaders(toAsk).entrySet()) {
-        int leader = route.getValue();
-        if (waiting.replace(route.getKey(), leader) != null
-            && leader > 0
-            && leader != silent.id()
-            && write(realm.node(leader), route.getKey())) {
-          waiting.remove(route.getKey());
+    try (ExecutorService writers = Executors.newCachedThreadPool()) {
+      while (!waiting.isEmpty()) {
+        if (System.nanoTime() > endNanos) {
+          throw new Broken("these partitions, with their leaders, take no writes: " + waiting);
+        }
+        Thread.sleep(10);
+        Map<Integer, Future<Boolean>> writes = new HashMap<>();
+        leaders(toAsk)
+            .forEach(
+                (partition, leader) -> {
+                  if (waiting.replace(partition, leader) != null
+                      && leader > 0
+                      && leader != silent.id()) {
+                    writes.put(
+                        partition, writers.submit(() -> write(realm.node(leader), partition)));
+                  }
+                });
+        for (var write : writes.entrySet()) {
+          if (write.getValue().get()) {
+            waiting.remove(write.getKey());
+          }
         }
       }
     }
