@@ -7,6 +7,7 @@ import static dev.baton.core.proto.Acl.Operation.WRITE;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
 import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
+import dev.baton.kafka.metadata.MetadataApi;
 import dev.baton.kafka.wire.Api;
 import java.util.ArrayList;
 import org.apache.kafka.common.Uuid;
@@ -108,6 +109,9 @@ final class DataRules {
   }
 
   static void metadata(Screening s, MetadataRequestData request) {
+    if (MetadataApi.usesIdsTooEarly(request, s.version())) {
+      return;
+    }
     boolean namesTopics = request.topics() != null && !request.topics().isEmpty();
     s.amend(
         MetadataResponseData.class,

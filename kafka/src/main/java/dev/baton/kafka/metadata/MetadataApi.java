@@ -38,13 +38,19 @@ public final class MetadataApi {
     this.views = new TopicViews(broker, directory, leaders);
   }
 
+  /** Such a request is refused whole, with nothing in the answer but what it asked. */
+  public static boolean usesIdsTooEarly(MetadataRequestData request, short version) {
+    return version < FIRST_VERSION_WITH_TOPIC_IDS
+        && request.topics() != null
+        && request.topics().stream().anyMatch(MetadataApi::isById);
+  }
+
   public void serve(Exchange exchange, MetadataRequestData request) {
     boolean wantsAll =
         request.topics() == null || (exchange.version() == 0 && request.topics().isEmpty());
     List<MetadataRequestTopic> named =
         wantsAll ? List.of() : request.topics().stream().distinct().toList();
-    if (exchange.version() < FIRST_VERSION_WITH_TOPIC_IDS
-        && named.stream().anyMatch(MetadataApi::isById)) {
+    if (usesIdsTooEarly(request, exchange.version())) {
       var refused = new MetadataRequest(request, exchange.version());
       exchange.answer(refused.getErrorResponse(Errors.INVALID_REQUEST.exception()).data());
       return;
