@@ -22,4 +22,5 @@ The host was busiest during the baseline's first run. Between the first two comm
 
 The last column is two later runs on another machine of that kind. They alternated with Kafka and not with the baseline, so they compare
 only roughly. That build is trained, its warm-up was 15 s, its bench has a smaller young generation, and its CPU is the mean cores times 21 s.
-Its waits in a move are longer than those of `921f538`. Whether the product, the bench or the machine is the cause has not been traced.
+Its waits in a move are longer than those of `921f538`. Whether the product, the bench or the machine is the cause has not been traced. On one machine, the
+same move took 634 ms at worst by default and 362 ms with the heap touched in advance, so fresh memory is a suspect.
