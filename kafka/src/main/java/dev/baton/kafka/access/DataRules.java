@@ -10,7 +10,6 @@ import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 import dev.baton.kafka.metadata.MetadataApi;
 import dev.baton.kafka.wire.Api;
 import java.util.ArrayList;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
@@ -29,7 +28,6 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /** The rules for writing, reading and finding topics. */
 final class DataRules {
-  private static final short FIRST_VERSION_WITH_NAMELESS_TOPICS = 12;
 
   private DataRules() {}
 
@@ -125,21 +123,12 @@ final class DataRules {
           addOperations(s, request, response);
         });
     if (namesTopics) {
-      String noName = s.version() >= FIRST_VERSION_WITH_NAMELESS_TOPICS ? null : "";
+
       s.strip(
           request.topics(),
           topic -> s.topic(DESCRIBE, topic.name(), topic.topicId(), Errors.LEADER_NOT_AVAILABLE),
           MetadataResponseData.class,
-          (response, topic, code) -> {
-            boolean byId = topic.name() == null || !topic.topicId().equals(Uuid.ZERO_UUID);
-            response
-                .topics()
-                .add(
-                    new MetadataResponseTopic()
-                        .setName(byId ? noName : topic.name())
-                        .setTopicId(topic.topicId())
-                        .setErrorCode(code));
-          });
+          (response, topic, code) -> response.topics().add(MetadataApi.refusal(topic, code)));
     }
   }
 

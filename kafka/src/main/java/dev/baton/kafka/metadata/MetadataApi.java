@@ -45,6 +45,14 @@ public final class MetadataApi {
         && request.topics().stream().anyMatch(MetadataApi::isById);
   }
 
+  /** A topic that was asked for by its id is refused without a name. */
+  public static MetadataResponseTopic refusal(MetadataRequestTopic asked, short errorCode) {
+    return new MetadataResponseTopic()
+        .setName(isById(asked) ? null : asked.name())
+        .setTopicId(asked.topicId())
+        .setErrorCode(errorCode);
+  }
+
   public void serve(Exchange exchange, MetadataRequestData request) {
     boolean wantsAll =
         request.topics() == null || (exchange.version() == 0 && request.topics().isEmpty());
@@ -170,9 +178,6 @@ public final class MetadataApi {
       error = Errors.LEADER_NOT_AVAILABLE;
     }
 
-    return new MetadataResponseTopic()
-        .setName(byId ? null : asked.name())
-        .setTopicId(asked.topicId())
-        .setErrorCode(error.code());
+    return refusal(asked, error.code());
   }
 }
