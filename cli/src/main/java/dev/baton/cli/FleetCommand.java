@@ -54,8 +54,7 @@ final class FleetCommand {
 
   @Command(name = "plan", description = "Write the configs of a cluster's nodes.")
   static final class Plan extends Step {
-    @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "Its name.")
-    String cluster = "";
+    @Mixin final NewCluster cluster = new NewCluster();
 
     @Option(
         names = "--hosts",
@@ -67,12 +66,6 @@ final class FleetCommand {
 
     @Option(names = "--nodes-per-host", paramLabel = "N", description = "Default: 1.")
     int nodesPerHost = 1;
-
-    @Option(names = "--store", paramLabel = "FORMAT", description = "segments (default) or packs.")
-    String store = "segments";
-
-    @Option(names = "--link", paramLabel = "CLUSTER", description = "Join this cluster's realm.")
-    @Nullable String link;
 
     @Option(
         names = "--zones",
@@ -91,9 +84,6 @@ final class FleetCommand {
         description = "A host's first Kafka port. Default: ${DEFAULT-VALUE}.")
     int basePort = ClusterSpec.DEFAULT_BASE_PORT;
 
-    @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap. Default: 1g.")
-    Size heap = new Size(ClusterSpec.DEFAULT_HEAP_BYTES);
-
     @Option(
         names = "--cores",
         paramLabel = "N",
@@ -105,24 +95,24 @@ final class FleetCommand {
 
     @Override
     public Integer call() throws IOException, StartupException {
-      List<String> jvm = new ArrayList<>(List.of("-Xmx" + (heap.bytes() >> 20) + "m"));
+      List<String> jvm = new ArrayList<>(List.of("-Xmx" + (cluster.heap.bytes() >> 20) + "m"));
       if (cores != null) {
         jvm.add("-XX:ActiveProcessorCount=" + cores);
       }
       FleetPlan fleet = new FleetPlan(new RealmFolder(plan));
       fleet.add(
           new FleetSpec(
-              cluster,
+              cluster.name,
               hosts,
               nodesPerHost,
-              store,
-              link,
+              cluster.store,
+              cluster.link,
               zones,
               listenByName,
               basePort,
               jvm,
               settings));
-      List<Integer> ids = fleet.folder().cluster(cluster).stream().map(LocalNode::id).toList();
+      List<Integer> ids = fleet.folder().cluster(cluster.name).stream().map(LocalNode::id).toList();
       output.print(ids, "Planned nodes " + ids.getFirst() + " to " + ids.getLast() + ".");
       return ExitCode.OK;
     }

@@ -66,17 +66,10 @@ final class LocalCommand {
 
   @Command(name = "up", description = "Create a cluster, or start it again, and wait for it.")
   static final class Up extends Step {
-    @Option(names = "--cluster", required = true, paramLabel = "NAME", description = "Its name.")
-    String cluster = "";
+    @Mixin final NewCluster cluster = new NewCluster();
 
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes. Default: 3.")
     int nodes = 3;
-
-    @Option(names = "--store", paramLabel = "FORMAT", description = "segments (default) or packs.")
-    String store = "segments";
-
-    @Option(names = "--link", paramLabel = "CLUSTER", description = "Join this cluster's realm.")
-    @Nullable String link;
 
     @Option(
         names = "--zones",
@@ -100,9 +93,6 @@ final class LocalCommand {
         description = "The first Kafka port to try. Default: ${DEFAULT-VALUE}.")
     int basePort = ClusterSpec.DEFAULT_BASE_PORT;
 
-    @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap. Default: 1g.")
-    Size heap = new Size(ClusterSpec.DEFAULT_HEAP_BYTES);
-
     @Option(names = "--timeout", paramLabel = "TIME", description = START_TIMEOUT_HELP)
     Duration timeout = START_TIMEOUT;
 
@@ -117,7 +107,15 @@ final class LocalCommand {
         realm.secure();
       }
       return realm.up(
-          new ClusterSpec(cluster, nodes, store, link, zones, ownAddresses, basePort, heap.bytes()),
+          new ClusterSpec(
+              cluster.name,
+              nodes,
+              cluster.store,
+              cluster.link,
+              zones,
+              ownAddresses,
+              basePort,
+              cluster.heap.bytes()),
           Deadline.after(timeout));
     }
   }
