@@ -31,7 +31,8 @@ class SecureIT {
       assertThat(as(file("secret"), "move", "start", "--from=old", "--to=new"))
           .contains("only reads");
       assertThat(as(alice, "move", "start", "--from=old", "--to=new")).isEmpty();
-      realm.baton("retire", "old", "--wait");
+      // Without an address, the command asks the nodes in turn, and either may record it.
+      realm.baton("retire", "old", "--wait", "--admin", realm.node(2001).admin());
       Files.createFile(file("stop"));
       assertThat(bench.awaitSuccess()).contains("no violation", " 0 client errors");
     }
