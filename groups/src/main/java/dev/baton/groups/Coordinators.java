@@ -1,6 +1,7 @@
 package dev.baton.groups;
 
 import dev.baton.core.api.GroupShard;
+import dev.baton.groups.shard.Rehearsal;
 
 /** Opens a coordinator for each term of a group shard. */
 public final class Coordinators implements GroupShard.CoordinatorFactory {

@@ -5,6 +5,9 @@ import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.Connection.Member;
+import dev.baton.groups.offsets.OffsetWriter;
+import dev.baton.groups.offsets.ReplayGuard;
+import dev.baton.groups.request.TopicIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

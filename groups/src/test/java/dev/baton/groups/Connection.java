@@ -3,6 +3,7 @@ package dev.baton.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.ClientCall;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.Connection.Member;
+import dev.baton.groups.routing.Directory;
 import org.junit.jupiter.api.Test;
 
 final class ListingTest extends RealmFixture {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Credential;
+import dev.baton.groups.request.TopicIds;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.ClientCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -14,7 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.proto.Status;
-import dev.baton.groups.TopicIds;
+import dev.baton.groups.request.TopicIds;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.baton.kafka.admin;
 
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.Gather;
+import dev.baton.groups.request.Gather;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;

@@ -15,7 +15,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.Gather;
+import dev.baton.groups.request.Gather;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;

@@ -11,7 +11,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.Gather;
+import dev.baton.groups.request.Gather;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.ProducerTraffic;

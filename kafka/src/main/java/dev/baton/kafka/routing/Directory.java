@@ -4,7 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.TopicIds;
+import dev.baton.groups.request.TopicIds;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

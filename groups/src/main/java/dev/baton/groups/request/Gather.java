@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.request;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

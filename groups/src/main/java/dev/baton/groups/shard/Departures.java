@@ -1,8 +1,9 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.proto.KeyedWrite;
+import dev.baton.groups.request.ClientCall;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.request;
 
 import dev.baton.groups.proto.Origin;
 import java.net.InetAddress;
@@ -8,9 +8,9 @@ import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
 /** What Kafka's coordinator may ask about a request. */
-record RequestContext(ClientCall call) implements AuthorizableRequestContext {
+public record RequestContext(ClientCall call) implements AuthorizableRequestContext {
   /** For a request that the coordinator makes itself. */
-  static RequestContext internal(ApiMessage request) {
+  public static RequestContext internal(ApiMessage request) {
     var origin = Origin.newBuilder().setClientId("baton").setClientHost("0.0.0.0").build();
     return new RequestContext(new ClientCall(origin, request.highestSupportedVersion(), request));
   }

@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.request;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param results where the outcomes of {@code request} belong in {@code whole}, in order
  */
-record FencedCommits(
+public record FencedCommits(
     OffsetCommitRequestData request,
     List<OffsetCommitResponsePartition> results,
     OffsetCommitResponseData whole) {
   /** Marks such a partition in a coordinator's response. No client is ever given it. */
-  static final Errors MARK = Errors.FENCED_LEADER_EPOCH;
+  public static final Errors MARK = Errors.FENCED_LEADER_EPOCH;
 
   /** Null unless this is a commit's response, and some of its partitions were fenced. */
-  static @Nullable FencedCommits of(ApiMessage request, ApiMessage response) {
+  public static @Nullable FencedCommits of(ApiMessage request, ApiMessage response) {
     if (!(request instanceof OffsetCommitRequestData commit
         && response instanceof OffsetCommitResponseData whole)) {
       return null;
@@ -50,7 +50,7 @@ record FencedCommits(
   }
 
   /** Gives the response to the whole commit, from the response to its fenced part. */
-  ApiMessage complete(ApiMessage response) {
+  public ApiMessage complete(ApiMessage response) {
     var outcomes = resultsOf((OffsetCommitResponseData) response);
     for (int i = 0; i < results.size(); i++) {
       results.get(i).setErrorCode(outcomes.get(i).errorCode());

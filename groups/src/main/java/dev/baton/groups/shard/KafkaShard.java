@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import com.google.protobuf.ByteString;
 import com.yammer.metrics.core.MetricsRegistry;
@@ -7,6 +7,7 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
+import dev.baton.groups.request.RequestContext;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +40,11 @@ import org.slf4j.LoggerFactory;
  * Kafka's {@link GroupCoordinatorShard} for one term: loaded from the shard's state, with its
  * records sent to the shard's log. It keeps members and assignments, and no offsets.
  */
-final class KafkaShard {
+public final class KafkaShard {
   static final int MAX_WRITE_BYTES = 8 << 20;
 
   /** Reads see memory as it is, and their answers wait for the writes behind it. */
-  static final long LATEST = SnapshotRegistry.LATEST_EPOCH;
+  public static final long LATEST = SnapshotRegistry.LATEST_EPOCH;
 
   /** Kafka's sweep sees no offsets here, and would delete every group that has no members. */
   private static final String KAFKA_SWEEP = "expire-group-metadata";
@@ -76,7 +77,7 @@ final class KafkaShard {
   private final Departures departures;
   private CatalogImage image;
 
-  KafkaShard(GroupShard shard, ShardLog log) {
+  public KafkaShard(GroupShard shard, ShardLog log) {
     this.broker = shard.broker();
     this.log = log;
     tasks = new LoopTasks(broker.scheduler(), this::runTask);
@@ -116,7 +117,7 @@ final class KafkaShard {
   }
 
   /** Runs an operation whose records, if any, are dropped. A refusal is an {@link ApiException}. */
-  <T> T read(Function<GroupCoordinatorShard, T> operation) {
+  public <T> T read(Function<GroupCoordinatorShard, T> operation) {
     Catalog catalog = broker.catalog();
     if (catalog.version() != image.version()) {
       CatalogImage old = image;
@@ -156,7 +157,7 @@ final class KafkaShard {
   }
 
   /** Applies an operation's records, and logs them in one entry with what the write holds. */
-  void commit(CoordinatorResult<?, CoordinatorRecord> result, KeyedWrite.Builder write) {
+  public void commit(CoordinatorResult<?, CoordinatorRecord> result, KeyedWrite.Builder write) {
     CompletableFuture<Void> appended = result.appendFuture();
     Runnable onCommit = appended == null ? () -> {} : () -> appended.complete(null);
     if (result.records().isEmpty() && write.getPairsCount() == 0) {
@@ -180,7 +181,7 @@ final class KafkaShard {
     log.append(write, onCommit);
   }
 
-  void close() {
+  public void close() {
     tasks.cancelAll();
   }
 

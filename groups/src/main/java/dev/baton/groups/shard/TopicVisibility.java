@@ -1,8 +1,9 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import dev.baton.core.api.Access;
 import dev.baton.core.model.Rights;
 import dev.baton.core.proto.Acl;
+import dev.baton.groups.request.RequestContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;

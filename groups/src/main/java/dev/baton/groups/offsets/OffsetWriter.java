@@ -1,9 +1,14 @@
-package dev.baton.groups;
+package dev.baton.groups.offsets;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.FencedCommits;
+import dev.baton.groups.request.TopicIds;
+import dev.baton.groups.shard.KafkaShard;
+import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,11 +27,11 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetCommit and OffsetDelete. Kafka's classes validate them, and data partitions store them. */
-final class OffsetWriter {
+public final class OffsetWriter {
   private static final short TOPIC_IDS_VERSION = 10;
 
   /** No client repeats a commit after this code, or rejoins. */
-  static final Errors REWIND_REFUSED = Errors.INVALID_COMMIT_OFFSET_SIZE;
+  public static final Errors REWIND_REFUSED = Errors.INVALID_COMMIT_OFFSET_SIZE;
 
   private final Broker broker;
   private final ShardLog log;
@@ -35,7 +40,7 @@ final class OffsetWriter {
   private final OffsetStore store;
   private final ReplayGuard guard;
 
-  OffsetWriter(
+  public OffsetWriter(
       Broker broker,
       ShardLog log,
       KafkaShard kafka,
@@ -50,7 +55,7 @@ final class OffsetWriter {
     this.guard = guard;
   }
 
-  void commit(Exchange exchange, OffsetCommitRequestData request) {
+  public void commit(Exchange exchange, OffsetCommitRequestData request) {
     for (var asked : request.topics()) {
       Topic topic = find(exchange, asked);
       for (var partition : asked.partitions()) {
@@ -112,7 +117,7 @@ final class OffsetWriter {
     }
   }
 
-  void delete(Exchange exchange, OffsetDeleteRequestData request) {
+  public void delete(Exchange exchange, OffsetDeleteRequestData request) {
     if (request.groupId().isEmpty()) {
       throw Errors.INVALID_GROUP_ID.exception();
     }

@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.routing;
 
 import java.util.ArrayList;
 import java.util.HashMap;

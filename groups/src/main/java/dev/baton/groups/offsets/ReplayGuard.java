@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.offsets;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.baton.core.api.Broker;
@@ -20,8 +20,8 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
  *       can cause such an error: a new coordinator, a new connection, or a failed commit.
  * </ol>
  */
-final class ReplayGuard {
-  static final long GUARD_MS = 10_000;
+public final class ReplayGuard {
+  public static final long GUARD_MS = 10_000;
 
   enum Verdict {
     STORE,
@@ -50,7 +50,7 @@ final class ReplayGuard {
   private final long openedMs;
   private final Map<String, Map<PartitionId, Last>> groups = new HashMap<>();
 
-  ReplayGuard(Broker broker) {
+  public ReplayGuard(Broker broker) {
     scheduler = broker.scheduler();
     node = broker.self().getId();
     openedMs = scheduler.nowMs();
@@ -89,7 +89,7 @@ final class ReplayGuard {
     }
   }
 
-  void forget(String group) {
+  public void forget(String group) {
     groups.remove(group);
   }
 

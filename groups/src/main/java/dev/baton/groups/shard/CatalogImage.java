@@ -1,7 +1,8 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import dev.baton.core.api.Catalog;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -7,6 +7,7 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.proto.CatalogMark;
+import dev.baton.groups.request.Exchange;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -21,13 +22,13 @@ import org.apache.kafka.common.protocol.Errors;
  *
  * <p>Kafka's keys start with a record type, which is never negative. Baton's start with 0xFF.
  */
-final class ShardLog {
-  static final ByteString LEDGER_PREFIX = ByteString.fromHex("ff01");
-  static final ByteString DEPARTURES_PREFIX = ByteString.fromHex("ff03");
+public final class ShardLog {
+  public static final ByteString LEDGER_PREFIX = ByteString.fromHex("ff01");
+  public static final ByteString DEPARTURES_PREFIX = ByteString.fromHex("ff03");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
   /** A group takes up to four keys, and a KIP-848 member three more. */
-  static final int MAX_KEYS = 200_000;
+  public static final int MAX_KEYS = 200_000;
 
   private record Waiter(long appends, Exchange exchange, Runnable action) {}
 
@@ -38,7 +39,7 @@ final class ShardLog {
   private long catalogVersion;
   private boolean ended;
 
-  ShardLog(GroupShard shard) {
+  public ShardLog(GroupShard shard) {
     this.shard = shard;
     ByteString mark = shard.state().get(CATALOG_KEY);
     catalogVersion = mark == null ? 0 : parse(CatalogMark.parser(), mark).getVersion();
@@ -48,7 +49,7 @@ final class ShardLog {
     return key.byteAt(0) >= 0;
   }
 
-  static <T> T parse(Parser<T> parser, ByteString value) {
+  public static <T> T parse(Parser<T> parser, ByteString value) {
     try {
       return parser.parseFrom(value);
     } catch (InvalidProtocolBufferException e) {
@@ -56,7 +57,7 @@ final class ShardLog {
     }
   }
 
-  boolean isEnded() {
+  public boolean isEnded() {
     return ended;
   }
 
@@ -64,19 +65,19 @@ final class ShardLog {
    * Whether this node lacks topics that an earlier coordinator knew. Kafka's coordinator would take
    * them for deleted, and revoke their partitions.
    */
-  boolean isCatalogBehind() {
+  public boolean isCatalogBehind() {
     return shard.broker().catalog().version() < catalogVersion;
   }
 
   /** Refuses a new member, or a group's first commit, once the shard is full. */
-  void requireRoom() {
+  public void requireRoom() {
     if (shard.state().size() >= MAX_KEYS) {
       throw Errors.GROUP_MAX_SIZE_REACHED.exception(
           "Group shard " + shard.index() + " is full. Delete groups that are no longer used.");
     }
   }
 
-  void append(KeyedWrite.Builder write, Runnable onCommit) {
+  public void append(KeyedWrite.Builder write, Runnable onCommit) {
     if (ended) {
       return;
     }
@@ -103,7 +104,7 @@ final class ShardLog {
   }
 
   /** Runs the action once the writes so far have committed, or else hands the request back. */
-  void afterWrites(Exchange exchange, Runnable action) {
+  public void afterWrites(Exchange exchange, Runnable action) {
     if (ended) {
       exchange.handBack();
     } else if (committed == appended) {
@@ -114,7 +115,7 @@ final class ShardLog {
   }
 
   /** As {@link #afterWrites}, and only if no later term had begun when this was called. */
-  void afterProof(Exchange exchange, Runnable action) {
+  public void afterProof(Exchange exchange, Runnable action) {
     prove(
         current -> {
           if (current) {
@@ -126,7 +127,7 @@ final class ShardLog {
   }
 
   /** Asks a quorum whether this is still the shard's latest term. */
-  void prove(Consumer<Boolean> done) {
+  public void prove(Consumer<Boolean> done) {
     if (ended) {
       done.accept(false);
     } else {
@@ -135,12 +136,12 @@ final class ShardLog {
   }
 
   /** Gives an answer that would be wrong if it came from a deposed coordinator's memory. */
-  void answerProven(Exchange exchange, ApiMessage response) {
+  public void answerProven(Exchange exchange, ApiMessage response) {
     afterProof(exchange, () -> exchange.answer(response));
   }
 
   /** Runs a step of a request, which may refuse it by throwing, unless the term is over. */
-  void step(Exchange exchange, Runnable step) {
+  public void step(Exchange exchange, Runnable step) {
     if (ended) {
       exchange.handBack();
       return;
@@ -153,7 +154,7 @@ final class ShardLog {
   }
 
   /** Runs a step once a topic's absence from the catalog is a fact. */
-  void stepWithCurrentCatalog(Exchange exchange, Runnable step) {
+  public void stepWithCurrentCatalog(Exchange exchange, Runnable step) {
     shard
         .broker()
         .topics()
@@ -167,7 +168,7 @@ final class ShardLog {
             });
   }
 
-  void end() {
+  public void end() {
     ended = true;
     while (!waiters.isEmpty()) {
       waiters.remove().exchange().handBack();

@@ -1,7 +1,8 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
+import dev.baton.groups.request.Exchange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 
 /** Joining, staying in and leaving a group, by the classic protocol and by KIP-848. */
-final class Membership {
+public final class Membership {
   private static final Set<String> ASSIGNORS =
       Settings.KAFKA.consumerGroupAssignors().stream()
           .map(assignor -> assignor.name())
@@ -46,13 +47,13 @@ final class Membership {
   /** Joins and syncs that wait for other members. */
   private final Map<Seat, Exchange> parked = new LinkedHashMap<>();
 
-  Membership(GroupShard shard, ShardLog log, KafkaShard kafka) {
+  public Membership(GroupShard shard, ShardLog log, KafkaShard kafka) {
     this.shard = shard;
     this.log = log;
     this.kafka = kafka;
   }
 
-  void join(Exchange exchange, JoinGroupRequestData request) {
+  public void join(Exchange exchange, JoinGroupRequestData request) {
     Errors fault = faultOf(request);
     if (fault != Errors.NONE) {
       var refusal = (JoinGroupResponseData) exchange.failure(fault.exception());
@@ -71,7 +72,7 @@ final class Membership {
         response.thenApply(data -> new JoinGroupResponse(data, exchange.version()).data()));
   }
 
-  void sync(Exchange exchange, SyncGroupRequest sync) {
+  public void sync(Exchange exchange, SyncGroupRequest sync) {
     if (!sync.areMandatoryProtocolTypeAndNamePresent()) {
       throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
     }
@@ -82,13 +83,13 @@ final class Membership {
     park(exchange, request.groupId(), request.memberId(), response);
   }
 
-  void heartbeat(Exchange exchange, HeartbeatRequestData request) {
+  public void heartbeat(Exchange exchange, HeartbeatRequestData request) {
     requireGroup(request.groupId());
     var response = kafka.write(groups -> groups.classicGroupHeartbeat(exchange.context(), request));
     answerHeartbeat(exchange, response, response.errorCode() == Errors.NONE.code());
   }
 
-  void heartbeat(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
+  public void heartbeat(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
     check(request, exchange.version());
     if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
       log.requireRoom();
@@ -105,7 +106,7 @@ final class Membership {
         response.memberEpoch() == request.memberEpoch() && response.assignment() == null);
   }
 
-  void leave(Exchange exchange, LeaveGroupRequest request) {
+  public void leave(Exchange exchange, LeaveGroupRequest request) {
     requireGroup(request.data().groupId());
     LeaveGroupRequestData data = request.normalizedData();
     LeaveGroupResponseData response;
@@ -120,7 +121,7 @@ final class Membership {
   }
 
   /** The next coordinator takes over the wait. */
-  void close() {
+  public void close() {
     List<Exchange> waiting = List.copyOf(parked.values());
     parked.clear();
     waiting.forEach(Exchange::handBack);

@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.routing;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Broker;
@@ -8,6 +8,8 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
+import dev.baton.groups.request.ClientCall;
+import dev.baton.groups.request.FencedCommits;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,8 +33,8 @@ import org.apache.kafka.common.protocol.Errors;
  * <p>A lane exists only while it is busy. Its length is limited by the number of requests that a
  * connection may have unanswered.
  */
-final class Lanes {
-  static final int MAX_REQUEST_BYTES = 4 << 20;
+public final class Lanes {
+  public static final int MAX_REQUEST_BYTES = 4 << 20;
 
   /** How long after its first loss a request is still repeated. */
   static final long REPEAT_FOR_MS = 2_000;
@@ -51,13 +53,13 @@ final class Lanes {
   private final Directory directory;
   private final Map<Key, Lane> busy = new HashMap<>();
 
-  Lanes(Broker broker, Directory directory) {
+  public Lanes(Broker broker, Directory directory) {
     this.broker = broker;
     this.directory = directory;
   }
 
   /** A heartbeat that is {@code spared} is refused only once shedding has run out of patience. */
-  void send(PartitionId shard, ClientCall call, boolean spared, Consumer<ApiMessage> done) {
+  public void send(PartitionId shard, ClientCall call, boolean spared, Consumer<ApiMessage> done) {
     var key = new Key(call.origin().getConnection(), shard);
     var job = new Job(call, spared, done);
     Lane lane = busy.get(key);

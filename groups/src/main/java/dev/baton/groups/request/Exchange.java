@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.request;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Replies;
@@ -17,37 +17,37 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A request at its coordinator, and the way to answer it once. */
-final class Exchange {
+public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   private final AbstractRequest request;
   private final ClientCall call;
   private final Consumer<Reply> done;
 
-  Exchange(GroupCall wire, Consumer<Reply> done) {
+  public Exchange(GroupCall wire, Consumer<Reply> done) {
     short version = (short) wire.getApiVersion();
     this.request = ClientCall.parse(ApiKeys.forId(wire.getApiKey()), version, wire.getRequest());
     this.call = new ClientCall(wire.getOrigin(), version, request.data());
     this.done = done;
   }
 
-  AbstractRequest request() {
+  public AbstractRequest request() {
     return request;
   }
 
-  RequestContext context() {
+  public RequestContext context() {
     return new RequestContext(call);
   }
 
-  Origin origin() {
+  public Origin origin() {
     return call.origin();
   }
 
-  short version() {
+  public short version() {
     return call.version();
   }
 
-  void answer(ApiMessage response) {
+  public void answer(ApiMessage response) {
     ByteString bytes;
     try {
       bytes = call.encode(response);
@@ -59,7 +59,7 @@ final class Exchange {
     done.accept(Reply.newBuilder().setGroup(bytes).build());
   }
 
-  ApiMessage failure(ApiException cause) {
+  public ApiMessage failure(ApiException cause) {
     ApiMessage response = request.getErrorResponse(cause).data();
     if (response instanceof ConsumerGroupHeartbeatResponseData beat) {
       beat.setErrorMessage(cause.getMessage());
@@ -71,13 +71,13 @@ final class Exchange {
    * Gives the request up, since this term cannot vouch for an answer. A commit is handed back only
    * before any of it has been sent to a partition, and so goes straight to the next coordinator.
    */
-  void handBack() {
+  public void handBack() {
     boolean untouched = call.key() == ApiKeys.OFFSET_COMMIT;
     done.accept(Replies.of(untouched ? Status.NO_LEADER : Status.OUTCOME_UNKNOWN));
   }
 
   /** Has the client try again, since something that the answer depends on is unavailable. */
-  void tryLater() {
+  public void tryLater() {
     done.accept(Replies.of(Status.OVERLOADED));
   }
 }

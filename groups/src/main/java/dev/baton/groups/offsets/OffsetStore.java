@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.offsets;
 
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
@@ -10,6 +10,9 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
+import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.Gather;
+import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,7 +23,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /** A term's dealings with the data partitions, which store the committed offsets. */
-final class OffsetStore {
+public final class OffsetStore {
   /** A commit that has yet to get its token, and who wants to know its outcome. */
   record Write(PartitionId partition, Commit.Builder commit, Consumer<Status> done) {}
 
@@ -34,7 +37,7 @@ final class OffsetStore {
   private final Map<String, InFlight> inFlight = new HashMap<>();
   private long counter;
 
-  OffsetStore(GroupShard shard, ShardLog log) {
+  public OffsetStore(GroupShard shard, ShardLog log) {
     this.shard = shard;
     this.log = log;
   }
@@ -89,14 +92,14 @@ final class OffsetStore {
   }
 
   /** Shuts earlier terms out of the partition, and then reads the group's last commit there. */
-  void read(PartitionId partition, String group, Consumer<Reply> done) {
+  public void read(PartitionId partition, String group, Consumer<Reply> done) {
     var fence = Fence.newBuilder().setShard(shard.index()).setShardEpoch(shard.epoch());
     var read = Request.ReadCommit.newBuilder().setGroup(group).setFence(fence);
     shard.broker().call(partition, Request.newBuilder().setReadCommit(read).build(), done);
   }
 
   /** Frees a deleted group's room. Its commit is void already, so a failure costs only that. */
-  void drop(PartitionId partition, String group, long creation) {
+  public void drop(PartitionId partition, String group, long creation) {
     var drop = Commit.newBuilder().setGroup(group).setGroupCreation(creation).setDrop(true);
     shard.broker().call(partition, Requests.write(Entry.newBuilder().setCommit(drop)), _ -> {});
   }

@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.routing;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
@@ -20,12 +20,12 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Tells clients which node to use for a group, and when to leave this one. */
-final class Directory {
+public final class Directory {
   /** How long shedding waits for a moment at which a client has nothing else in flight. */
-  static final long SHED_PATIENCE_MS = 10_000;
+  public static final long SHED_PATIENCE_MS = 10_000;
 
   /** Longer than a client takes to ask every broker. */
-  static final long KEEP_LISTING_MS = 2_000;
+  public static final long KEEP_LISTING_MS = 2_000;
 
   private static final short BATCHED_FIND_VERSION = 4;
 
@@ -43,13 +43,13 @@ final class Directory {
   /** For each shard that this node leads or has led, when it stops listing its groups. */
   private final Map<PartitionId, Long> listUntilMs = new HashMap<>();
 
-  Directory(Broker broker) {
+  public Directory(Broker broker) {
     this.broker = broker;
     SHARDS.forEach(this::noteLeader);
     broker.watchRoutes(this::noteLeader);
   }
 
-  FindCoordinatorResponseData find(FindCoordinatorRequestData request, short version) {
+  public FindCoordinatorResponseData find(FindCoordinatorRequestData request, short version) {
     if (version >= BATCHED_FIND_VERSION) {
       return new FindCoordinatorResponseData()
           .setCoordinators(
@@ -98,7 +98,7 @@ final class Directory {
    * answers for the shards whose leader they will not ask. A leader that has just handed over
    * answers too, as the client may have asked its successor a moment too early.
    */
-  List<PartitionId> shardsToList() {
+  public List<PartitionId> shardsToList() {
     int self = broker.self().getId();
     int first = broker.brokers().stream().mapToInt(NodeInfo::getId).min().orElse(self);
     var shards = new ArrayList<PartitionId>();
@@ -131,7 +131,7 @@ final class Directory {
   }
 
   /** The shard's route, if it leads to another node that is ready for clients. */
-  @Nullable Route routeElsewhere(PartitionId shard) {
+  public @Nullable Route routeElsewhere(PartitionId shard) {
     Route route = broker.route(shard);
     boolean elsewhere =
         route != null && route.getOpen() && route.getLeader() != broker.self().getId();

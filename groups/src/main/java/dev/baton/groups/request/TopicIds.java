@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.request;
 
 import dev.baton.core.api.Catalog;
 import dev.baton.core.proto.Topic;
@@ -13,7 +13,7 @@ public final class TopicIds {
     return of(catalog.realmId(), topic);
   }
 
-  static Uuid of(long realmId, Topic topic) {
+  public static Uuid of(long realmId, Topic topic) {
     return new Uuid(realmId, topic.getNumber());
   }
 
@@ -24,7 +24,7 @@ public final class TopicIds {
     return ours ? catalog.topic((int) number) : null;
   }
 
-  static boolean has(Topic topic, int partition) {
+  public static boolean has(Topic topic, int partition) {
     return partition >= 0 && partition < topic.getFirstLegsCount();
   }
 }

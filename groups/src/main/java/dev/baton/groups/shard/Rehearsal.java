@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Scheduler;
@@ -6,6 +6,8 @@ import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupCall;
+import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.RequestContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +24,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
  * Takes a throwaway instance of Kafka's coordinator through both protocols. In a cold JVM that
  * costs hundreds of milliseconds, which would otherwise stall the protocol loop inside a handoff.
  */
-final class Rehearsal {
+public final class Rehearsal {
   private static final String TOPIC = "rehearsal";
 
   /** Time stands still, and nothing that is scheduled runs. */
@@ -48,7 +50,7 @@ final class Rehearsal {
 
   private Rehearsal() {}
 
-  static void run() {
+  public static void run() {
     var scheduler = new Stopped();
     var groups =
         KafkaShard.build(0, scheduler, new LoopTasks(scheduler, _ -> {}), Optional.empty());

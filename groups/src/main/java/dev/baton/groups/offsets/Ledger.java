@@ -1,10 +1,11 @@
-package dev.baton.groups;
+package dev.baton.groups.offsets;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.LedgerEntry;
+import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,12 +17,12 @@ import java.util.Set;
  * For each group that has committed: its creation id and its topics. A topic is logged here before
  * the first commit to it is sent, so the ledger finds every offset that the group has.
  */
-final class Ledger {
+public final class Ledger {
   private final GroupShard shard;
   private final ShardLog log;
   private final Map<String, LedgerEntry> entries = new LinkedHashMap<>();
 
-  Ledger(GroupShard shard, ShardLog log) {
+  public Ledger(GroupShard shard, ShardLog log) {
     this.shard = shard;
     this.log = log;
     shard
@@ -35,17 +36,17 @@ final class Ledger {
             });
   }
 
-  Set<String> groups() {
+  public Set<String> groups() {
     return entries.keySet();
   }
 
   /** The entry of a group that has never committed has no topics. */
-  LedgerEntry of(String group) {
+  public LedgerEntry of(String group) {
     return entries.getOrDefault(group, LedgerEntry.getDefaultInstance());
   }
 
   /** The entry's topics that have not been deleted, provided that the catalog is not behind. */
-  List<Topic> liveTopics(LedgerEntry entry) {
+  public List<Topic> liveTopics(LedgerEntry entry) {
     var topics = new ArrayList<Topic>();
     for (int number : entry.getTopicsList()) {
       Topic topic = shard.broker().catalog().topic(number);
@@ -78,7 +79,7 @@ final class Ledger {
   }
 
   /** Voids the group's offsets, by a pair that the caller must log at once. */
-  void remove(String group, KeyedWrite.Builder write) {
+  public void remove(String group, KeyedWrite.Builder write) {
     if (entries.remove(group) != null) {
       write.addPairsBuilder().setKey(key(group));
     }

@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import dev.baton.core.port.Scheduler;
 import java.util.HashMap;

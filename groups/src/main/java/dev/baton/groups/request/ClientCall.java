@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.request;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,18 +13,18 @@ import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 
 /** A client's request with its origin, and its form between nodes. */
-record ClientCall(Origin origin, short version, ApiMessage request) {
-  static final int FORMAT = 1;
+public record ClientCall(Origin origin, short version, ApiMessage request) {
+  public static final int FORMAT = 1;
 
-  ApiKeys key() {
+  public ApiKeys key() {
     return ApiKeys.forId(request.apiKey());
   }
 
-  ClientCall with(ApiMessage other) {
+  public ClientCall with(ApiMessage other) {
     return new ClientCall(origin, version, other);
   }
 
-  ByteString encode() {
+  public ByteString encode() {
     return GroupCall.newBuilder()
         .setFormat(FORMAT)
         .setApiKey(request.apiKey())
@@ -36,24 +36,24 @@ record ClientCall(Origin origin, short version, ApiMessage request) {
   }
 
   /** Encodes a request or response in this call's version. */
-  ByteString encode(ApiMessage message) {
+  public ByteString encode(ApiMessage message) {
     return UnsafeByteOperations.unsafeWrap(
         MessageUtil.toByteBufferAccessor(message, version).buffer());
   }
 
-  ApiMessage decodeResponse(ByteString bytes) {
+  public ApiMessage decodeResponse(ByteString bytes) {
     ApiMessage response = key().messageType.newResponse();
     response.read(new ByteBufferAccessor(ByteBuffer.wrap(bytes.toByteArray())), version);
     return response;
   }
 
   /** The response that gives this error for everything that was asked. */
-  ApiMessage failure(Errors error) {
+  public ApiMessage failure(Errors error) {
     return parse(key(), version, encode(request)).getErrorResponse(error.exception()).data();
   }
 
   /** Kafka's wrapper of a request, which evens out the differences between its versions. */
-  static AbstractRequest parse(ApiKeys key, short version, ByteString bytes) {
+  public static AbstractRequest parse(ApiKeys key, short version, ByteString bytes) {
     var reader = new ByteBufferAccessor(ByteBuffer.wrap(bytes.toByteArray()));
     return AbstractRequest.parseRequest(key, version, reader).request;
   }

@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.shard;
 
 import java.util.Map;
 import org.apache.kafka.common.config.AbstractConfig;

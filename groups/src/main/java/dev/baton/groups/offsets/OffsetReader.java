@@ -1,4 +1,4 @@
-package dev.baton.groups;
+package dev.baton.groups.offsets;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
@@ -8,6 +8,11 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.LedgerEntry;
+import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.Gather;
+import dev.baton.groups.request.TopicIds;
+import dev.baton.groups.shard.KafkaShard;
+import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -30,14 +35,15 @@ import org.jspecify.annotations.Nullable;
  * OffsetFetch, linearizably. "No offset" makes a consumer reset its position, so it is said only as
  * a fact. Any doubt fails the whole group with the one code that every client retries.
  */
-final class OffsetReader {
+public final class OffsetReader {
   private final Broker broker;
   private final ShardLog log;
   private final KafkaShard kafka;
   private final Ledger ledger;
   private final OffsetStore store;
 
-  OffsetReader(Broker broker, ShardLog log, KafkaShard kafka, Ledger ledger, OffsetStore store) {
+  public OffsetReader(
+      Broker broker, ShardLog log, KafkaShard kafka, Ledger ledger, OffsetStore store) {
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
@@ -45,7 +51,7 @@ final class OffsetReader {
     this.store = store;
   }
 
-  void fetch(Exchange exchange, OffsetFetchRequest request) {
+  public void fetch(Exchange exchange, OffsetFetchRequest request) {
     List<OffsetFetchRequestGroup> asked = request.groups();
     if (asked.stream().allMatch(group -> namesKnownPartitions(exchange, group))) {
       fetchKnown(exchange, asked);
