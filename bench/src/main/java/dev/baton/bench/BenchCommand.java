@@ -1,5 +1,15 @@
 package dev.baton.bench;
 
+import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Share;
+import dev.baton.bench.report.Progress;
+import dev.baton.bench.report.ReportText;
+import dev.baton.bench.report.Results;
+import dev.baton.bench.run.Bench;
+import dev.baton.bench.run.BenchException;
+import dev.baton.bench.run.ClientLog;
+import dev.baton.bench.run.StopSignal;
+import dev.baton.bench.run.Worker;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

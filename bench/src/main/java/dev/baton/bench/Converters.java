@@ -1,5 +1,8 @@
 package dev.baton.bench;
 
+import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Share;
+import dev.baton.bench.run.BenchException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;

@@ -2,8 +2,10 @@ package dev.baton.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.baton.bench.Load.CommitStyle;
-import dev.baton.bench.Load.Protocol;
+import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Load.CommitStyle;
+import dev.baton.bench.load.Load.Protocol;
+import dev.baton.bench.run.BenchException;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;

@@ -1,5 +1,9 @@
 package dev.baton.bench;
 
+import dev.baton.bench.report.Report;
+import dev.baton.bench.report.Results;
+import dev.baton.bench.run.BenchException;
+import dev.baton.bench.run.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

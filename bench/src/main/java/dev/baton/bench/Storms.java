@@ -1,7 +1,8 @@
 package dev.baton.bench;
 
-import static dev.baton.bench.Load.require;
+import static dev.baton.bench.load.Load.require;
 
+import dev.baton.bench.load.Load;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,11 @@
 package dev.baton.bench;
 
-import static dev.baton.bench.Load.require;
+import static dev.baton.bench.load.Load.require;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.baton.bench.load.Backlog;
+import dev.baton.bench.load.Light;
+import dev.baton.bench.load.Scheduling;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -1,5 +1,7 @@
 package dev.baton.bench;
 
+import dev.baton.bench.report.Limits;
+import dev.baton.bench.report.Report;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;

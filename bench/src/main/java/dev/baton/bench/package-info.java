@@ -1,4 +1,4 @@
-/** The bench's public face: describe a load, run it, and read the report. */
+/** The {@code baton bench} command and its flags. The work itself is in the packages below. */
 @NullMarked
 package dev.baton.bench;
 

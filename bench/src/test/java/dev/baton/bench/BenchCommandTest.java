@@ -3,6 +3,8 @@ package dev.baton.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.bench.load.Load;
+import dev.baton.bench.run.BenchException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,4 +1,7 @@
-/** The commands and their options. The work itself is in the packages below. */
+/**
+ * The {@code baton} command. Its subcommands are under {@code command}, and the work they do beside
+ * it.
+ */
 @NullMarked
 package dev.baton.cli;
 

@@ -1,6 +1,6 @@
 package dev.baton.faults;
 
-import dev.baton.bench.Load;
+import dev.baton.bench.load.Load;
 import dev.baton.faults.suite.RandomFaults;
 import dev.baton.faults.suite.Scenario;
 import dev.baton.faults.suite.Scenarios;

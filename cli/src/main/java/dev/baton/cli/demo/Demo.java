@@ -1,9 +1,9 @@
 package dev.baton.cli.demo;
 
-import dev.baton.bench.Bench;
-import dev.baton.bench.Load;
-import dev.baton.bench.Progress;
-import dev.baton.bench.Report;
+import dev.baton.bench.load.Load;
+import dev.baton.bench.report.Progress;
+import dev.baton.bench.report.Report;
+import dev.baton.bench.run.Bench;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.local.ClusterSpec;

@@ -3,8 +3,8 @@ package dev.baton.cli.training;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.baton.bench.Bench;
-import dev.baton.bench.Load;
+import dev.baton.bench.load.Load;
+import dev.baton.bench.run.Bench;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.local.ClusterSpec;

@@ -2,10 +2,10 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.bench.Bench;
-import dev.baton.bench.Limits;
-import dev.baton.bench.Load;
-import dev.baton.bench.Report;
+import dev.baton.bench.load.Load;
+import dev.baton.bench.report.Limits;
+import dev.baton.bench.report.Report;
+import dev.baton.bench.run.Bench;
 import dev.baton.cli.local.NodeListing;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,6 +1,6 @@
 package dev.baton.faults.suite;
 
-import dev.baton.bench.Load;
+import dev.baton.bench.load.Load;
 import dev.baton.faults.rig.Realm;
 import dev.baton.faults.trial.Aim;
 import dev.baton.faults.trial.Fault;

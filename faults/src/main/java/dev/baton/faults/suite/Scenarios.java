@@ -2,7 +2,7 @@ package dev.baton.faults.suite;
 
 import static dev.baton.faults.trial.Setup.SMALL;
 
-import dev.baton.bench.Load;
+import dev.baton.bench.load.Load;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.faults.rig.Broken;
 import dev.baton.faults.rig.Node;

@@ -1,6 +1,6 @@
 package dev.baton.faults.suite;
 
-import dev.baton.bench.Report;
+import dev.baton.bench.report.Report;
 import dev.baton.faults.rig.EventLog;
 import dev.baton.faults.trial.Setup;
 import dev.baton.faults.trial.Trial;

@@ -1,6 +1,6 @@
 package dev.baton.faults.suite;
 
-import dev.baton.bench.Report;
+import dev.baton.bench.report.Report;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.faults.rig.Node;

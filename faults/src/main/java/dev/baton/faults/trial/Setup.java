@@ -1,6 +1,6 @@
 package dev.baton.faults.trial;
 
-import dev.baton.bench.Load;
+import dev.baton.bench.load.Load;
 
 /** The realm and the load of a trial. */
 public record Setup(int oldNodes, int newNodes, int zones, Load load, Storage storage) {

@@ -4,11 +4,11 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 
 import ch.qos.logback.classic.LoggerContext;
-import dev.baton.bench.Bench;
-import dev.baton.bench.BenchException;
-import dev.baton.bench.ClientLog;
-import dev.baton.bench.Limits;
-import dev.baton.bench.Report;
+import dev.baton.bench.report.Limits;
+import dev.baton.bench.report.Report;
+import dev.baton.bench.run.Bench;
+import dev.baton.bench.run.BenchException;
+import dev.baton.bench.run.ClientLog;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.faults.rig.Broken;
 import dev.baton.faults.rig.Disks;

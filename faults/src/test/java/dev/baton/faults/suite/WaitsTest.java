@@ -2,7 +2,7 @@ package dev.baton.faults.suite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.bench.Report.Second;
+import dev.baton.bench.report.Report.Second;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,0 +1,297 @@
+package dev.baton.bench.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.bench.client.Auditor;
+import dev.baton.bench.client.Count;
+import dev.baton.bench.client.Countdown;
+import dev.baton.bench.client.Filler;
+import dev.baton.bench.client.Group;
+import dev.baton.bench.client.Recorder;
+import dev.baton.bench.client.Replay;
+import dev.baton.bench.light.Crowd;
+import dev.baton.bench.light.CrowdPlan;
+import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Plan;
+import dev.baton.bench.load.Share;
+import dev.baton.bench.report.Progress;
+import dev.baton.bench.report.Results;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A share of a run whose clients, stock and light, are in this process and report to one record.
+ */
+final class LocalPart implements Part {
+  private static final Duration AUDIT_INTERVAL = Duration.ofSeconds(1);
+
+  /** With thousands of groups, auditing each in every round would be a load of its own. */
+  private static final int LIGHT_AUDITS_A_ROUND = 50;
+
+  private static final int TOPICS_A_REQUEST = 100;
+  private static final int MAX_FILLERS = 4;
+  private static final int NAMED_GROUPS = 5;
+
+  private final Job job;
+  private final Plan plan;
+  private final Duration patience;
+  private final Recorder recorder;
+  private final ClientFactory factory;
+  private final Admin admin;
+  private final List<Group> groups = new ArrayList<>();
+  private final List<Group> stockGroups;
+  private final @Nullable Group backlogGroup;
+  private final Clients clients;
+  private final @Nullable Crowd crowd;
+  private final Auditor auditor;
+  private volatile @Nullable Thread auditing;
+  private volatile boolean closed;
+  private volatile long cpuAtTimingMs = -1;
+  private @Nullable Long stoppedAtNanos;
+  private int readBacks;
+
+  LocalPart(Job job) {
+    ClientLog.dropUnlessWritten();
+    this.job = job;
+    Share share = job.share();
+    Load load = share.of(job.load());
+    plan = new Plan(share.count() == 1 ? job.run() : job.run() + "-p" + (share.index() + 1), load);
+    patience = job.patience();
+    recorder = new Recorder(plan.partitionsByTopic(), load.scheduling().clockSkewMs());
+    factory = new ClientFactory(load, job.bootstrap());
+    admin = factory.admin();
+    clients = new Clients(recorder);
+    stockGroups = plan.groups(recorder.topics);
+    backlogGroup = plan.backlogGroup(recorder.topics);
+    groups.addAll(stockGroups);
+    if (backlogGroup != null) {
+      groups.add(backlogGroup);
+    }
+    CrowdPlan light = plan.crowd(recorder.topics);
+    crowd = light == null ? null : new Crowd(light, job.bootstrap(), recorder);
+    if (light != null) {
+      light.groups().forEach(each -> groups.add(each.group()));
+      recorder.add(Count.PROCESSES, 1);
+    }
+    auditor = new Auditor(admin, groups, recorder);
+  }
+
+  @Override
+  public void start() throws InterruptedException {
+    createTopics();
+    // A client that asks about a topic before its broker has heard of it might create it anew.
+    if (!auditor.auditEnds(patience)) {
+      throw new KafkaException("the new partitions have no leaders" + lastError());
+    }
+    if (backlogGroup != null) {
+      fill(backlogGroup);
+    }
+    stockGroups.forEach(group -> clients.startGroup(group, factory));
+    plan.rewindingGroups(recorder.topics)
+        .forEach(group -> clients.startRewinder(group, factory, admin));
+    plan.schedules(recorder.topics).forEach(schedule -> clients.startProducer(schedule, factory));
+    if (crowd != null) {
+      crowd.start();
+    }
+  }
+
+  @Override
+  public void settle() throws InterruptedException {
+    LongSupplier unsettled =
+        () ->
+            clients.unsettledGroups().size()
+                + (crowd == null ? 0 : crowd.unsettledProducers() + crowd.unsettledGroups());
+    if (!new Countdown(unsettled, patience).await()) {
+      String light =
+          crowd == null
+              ? ""
+              : ", %d light groups and %d light producers"
+                  .formatted(crowd.unsettledGroups(), crowd.unsettledProducers());
+      throw new BenchException(
+          "these groups did not settle: "
+              + clients.unsettledGroups().stream().limit(NAMED_GROUPS).toList()
+              + light
+              + lastError());
+    }
+    auditing = recorder.startThread("bench-auditor", this::keepAuditing);
+  }
+
+  @Override
+  public void startTiming() {
+    recorder.clock.startTiming();
+    cpuAtTimingMs = cpuMs();
+  }
+
+  @Override
+  public Progress progress() {
+    return new Tally(plan, recorder).progress(groups);
+  }
+
+  @Override
+  public void storm() {
+    requireNonNull(crowd).storm();
+  }
+
+  @Override
+  public synchronized Results finish() throws InterruptedException {
+    if (stoppedAtNanos == null) {
+      long stopAtNanos = recorder.clock.nowNanos();
+      stoppedAtNanos = stopAtNanos;
+      stopAuditing();
+      stopProducers(stopAtNanos);
+      drain();
+      groups.forEach(group -> recorder.finished(group, stopAtNanos));
+      audit(auditor, "after the last commit");
+      auditor.close();
+    }
+    if (closed) {
+      throw new BenchException("the bench was closed before it had checked the run");
+    }
+    return new Tally(plan, recorder).results(job.run(), job.share(), stoppedAtNanos);
+  }
+
+  @Override
+  public synchronized Results readBack(String bootstrap) throws InterruptedException {
+    finish();
+    ClientFactory fresh = new ClientFactory(plan.load(), bootstrap);
+    try (Auditor freshAuditor = new Auditor(fresh.admin(), groups, recorder)) {
+      audit(freshAuditor, "on " + bootstrap);
+      var consumer = fresh.loneReader();
+      try {
+        new Replay("read-back " + ++readBacks, consumer, recorder).run(patience, () -> closed);
+      } finally {
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
+      }
+    } catch (KafkaException e) {
+      throw BenchException.of("cannot read back from " + bootstrap, e);
+    }
+    return finish();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    stopAuditing();
+    auditor.close();
+    clients.abort();
+    if (crowd != null) {
+      crowd.close();
+    }
+  }
+
+  private void createTopics() throws InterruptedException {
+    short replicas = (short) plan.load().topics().replicas();
+    var options =
+        new CreateTopicsOptions().timeoutMs(Math.clamp(patience.toMillis(), 1, Integer.MAX_VALUE));
+    List<List<NewTopic>> requests =
+        recorder.topics.stream()
+            .map(topic -> new NewTopic(topic.name(), topic.partitions().size(), replicas))
+            .map(topic -> topic.configs(plan.load().topics().configs()))
+            .gather(Gatherers.windowFixed(TOPICS_A_REQUEST))
+            .toList();
+    try {
+      for (List<NewTopic> topics : requests) {
+        admin.createTopics(topics, options).all().get();
+      }
+    } catch (ExecutionException e) {
+      throw new KafkaException(e);
+    }
+  }
+
+  private void fill(Group slow) throws InterruptedException {
+    int fillers = Math.ceilDiv(MAX_FILLERS, job.share().count());
+    Filler filler = new Filler(slow.topics().getFirst(), plan.load().backlog().bytes(), recorder);
+    if (!filler.fill(Stream.generate(factory::filler).limit(fillers).toList(), patience)) {
+      throw new KafkaException("the backlog could not be filled" + lastError());
+    }
+    clients.startBacklogGroup(slow, factory);
+  }
+
+  private void stopProducers(long stopAtNanos) throws InterruptedException {
+    if (backlogGroup != null) {
+      recorder.add(Count.BACKLOG_UNREAD, backlogGroup.lag());
+    }
+    if (crowd != null) {
+      recorder.add(Count.CPU_MS, cpuAtTimingMs < 0 ? 0 : cpuMs() - cpuAtTimingMs);
+      crowd.stopSendingAt(stopAtNanos);
+    }
+    clients.stopProducers(stopAtNanos, patience);
+    if (crowd != null) {
+      crowd.stopProducers(patience);
+    }
+  }
+
+  /** Groups that were behind catch up only once nothing that is timed is left to wait for. */
+  private void drain() throws InterruptedException {
+    while (!closed && System.currentTimeMillis() <= recorder.lastDeliveryEpochMs.get()) {
+      Thread.sleep(Duration.ofMillis(50));
+    }
+    audit(auditor, "after the last send");
+    boolean keptUp = awaitEnd(group -> !group.lagging());
+    clients.stopRewinders(patience);
+    clients.catchUp();
+    if (crowd != null) {
+      crowd.catchUp();
+    }
+    awaitEnd(group -> keptUp || group.lagging());
+    clients.stopMembers(patience);
+    if (crowd != null) {
+      crowd.stopMembers(patience);
+    }
+  }
+
+  private boolean awaitEnd(Predicate<Group> chosen) throws InterruptedException {
+    LongSupplier lag = () -> groups.stream().filter(chosen).mapToLong(Group::lag).sum();
+    return new Countdown(() -> closed ? 0 : lag.getAsLong(), patience).await();
+  }
+
+  private void keepAuditing() {
+    try {
+      while (!closed) {
+        auditor.audit(crowd == null ? Integer.MAX_VALUE : LIGHT_AUDITS_A_ROUND);
+        Thread.sleep(AUDIT_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      // The load has stopped.
+    }
+  }
+
+  private void stopAuditing() {
+    Thread running = auditing;
+    if (running != null) {
+      running.interrupt();
+    }
+  }
+
+  private void audit(Auditor by, String when) throws InterruptedException {
+    if (!closed && !by.auditAll(patience)) {
+      recorder.violations.add(
+          Recorder.UNCHECKED, "could not read all end offsets and commits " + when);
+    }
+  }
+
+  private String lastError() {
+    var errors = recorder.errors.list();
+    var violations = recorder.violations.list();
+    if (!violations.isEmpty()) {
+      return "; " + violations.getFirst().examples().getFirst().detail();
+    }
+    return errors.isEmpty() ? "" : "; " + errors.getLast().firstDetail();
+  }
+
+  private static long cpuMs() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+  }
+}

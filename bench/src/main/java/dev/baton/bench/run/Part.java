@@ -1,0 +1,38 @@
+package dev.baton.bench.run;
+
+import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Share;
+import dev.baton.bench.report.Progress;
+import dev.baton.bench.report.Results;
+import java.time.Duration;
+
+/** One share of a run, in this process or another. Its methods are the steps of a run, in order. */
+interface Part extends AutoCloseable {
+  /** Creates the topics, fills the backlog and starts the clients. */
+  void start() throws InterruptedException;
+
+  /** Returns once every producer and group is at work. */
+  void settle() throws InterruptedException;
+
+  void startTiming() throws InterruptedException;
+
+  /** May be called at any time after the start, from any thread. */
+  Progress progress();
+
+  void storm() throws InterruptedException;
+
+  /** Stops producing, drains and checks. It does so only once. */
+  Results finish() throws InterruptedException;
+
+  Results readBack(String bootstrap) throws InterruptedException;
+
+  @Override
+  void close();
+
+  /**
+   * All that a process needs to run a part.
+   *
+   * @param load the whole load, of which the part runs its share
+   */
+  record Job(String run, Load load, Share share, String bootstrap, Duration patience) {}
+}

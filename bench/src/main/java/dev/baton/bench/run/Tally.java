@@ -1,0 +1,96 @@
+package dev.baton.bench.run;
+
+import dev.baton.bench.check.PartitionLedger;
+import dev.baton.bench.client.Group;
+import dev.baton.bench.client.Recorder;
+import dev.baton.bench.load.Plan;
+import dev.baton.bench.load.Share;
+import dev.baton.bench.report.Progress;
+import dev.baton.bench.report.Report.Second;
+import dev.baton.bench.report.Report.Traffic;
+import dev.baton.bench.report.Report.Worst;
+import dev.baton.bench.report.Results;
+import dev.baton.bench.timing.Latencies;
+import dev.baton.bench.timing.WaitMeter;
+import dev.baton.bench.timing.WaitMeter.Wait;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/** Sums up what the recorder holds. */
+public record Tally(Plan plan, Recorder recorder) {
+  Progress progress(List<Group> groups) {
+    long worstNanos =
+        recorder.partitions.stream().mapToLong(p -> worstOn(p.index()).nanos()).max().orElse(0);
+    return new Progress(
+        recorder.sent.sum(),
+        recorder.acknowledged.sum(),
+        recorder.read.sum(),
+        groups.stream().filter(Group::lagging).mapToLong(Group::lag).sum(),
+        Latencies.toMs(worstNanos),
+        recorder.violations.count());
+  }
+
+  public Results results(String run, Share share, long stoppedAtNanos) {
+    long timedNanos = recorder.clock.timedNanosAt(stoppedAtNanos);
+    return new Results(
+        run,
+        List.of(share),
+        recorder.clock.toEpochMs(stoppedAtNanos - timedNanos),
+        TimeUnit.NANOSECONDS.toMillis(timedNanos),
+        traffic(timedNanos),
+        recorder.counts(),
+        recorder.partitions.stream()
+            .map(
+                each ->
+                    new Results.Partition(
+                        worst(each, recorder.ackWaits), worst(each, recorder.deliveryWaits)))
+            .toList(),
+        new Results.Distributions(
+            recorder.ackWaits.latencies().encode(),
+            recorder.deliveryWaits.latencies().encode(),
+            recorder.commitWaits.encode(),
+            recorder.sendDelays.encode(),
+            recorder.lateness.encode()),
+        recorder.errors.list(),
+        recorder.rebalances.list(),
+        recorder.violations.list(),
+        timeline(timedNanos));
+  }
+
+  private Wait worstOn(int partition) {
+    return recorder.ackWaits.worstOn(partition).longer(recorder.deliveryWaits.worstOn(partition));
+  }
+
+  private Traffic traffic(long timedNanos) {
+    return new Traffic(
+        recorder.sent.sum(),
+        recorder.probes.sum(),
+        recorder.acknowledged.sum(),
+        recorder.failed.sum(),
+        recorder.read.sum(),
+        recorder.readBack.sum(),
+        recorder.audits.sum(),
+        plan.load().producers().messagesPerSecond(),
+        timedNanos == 0 ? 0 : Math.round(recorder.achieved.sum() * 1e9 / timedNanos));
+  }
+
+  private Worst worst(PartitionLedger partition, WaitMeter meter) {
+    Wait wait = meter.worstOn(partition.index());
+    return new Worst(
+        partition.name().toString(),
+        recorder.clock.toEpochMs(wait.dueNanos()),
+        Latencies.toMs(wait.nanos()));
+  }
+
+  private List<Second> timeline(long timedNanos) {
+    return LongStream.range(0, Math.ceilDiv(timedNanos, TimeUnit.SECONDS.toNanos(1)))
+        .mapToObj(
+            second ->
+                new Second(
+                    second,
+                    Latencies.toMs(recorder.ackWaits.worstNanosIn(second)),
+                    Latencies.toMs(recorder.deliveryWaits.worstNanosIn(second))))
+        .toList();
+  }
+}

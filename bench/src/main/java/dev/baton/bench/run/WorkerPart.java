@@ -1,0 +1,159 @@
+package dev.baton.bench.run;
+
+import static dev.baton.bench.load.Load.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.management.OperatingSystemMXBean;
+import dev.baton.bench.report.Progress;
+import dev.baton.bench.report.Results;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A share of a run in a {@link Worker} process that this one starts. Thread-safe. */
+final class WorkerPart implements Part {
+  /**
+   * A small young generation, touched beforehand, keeps pauses out of the waits. A worker's time
+   * goes to system calls and cache misses, so inlining gains little, and would keep its compiler
+   * busy.
+   */
+  private static final List<String> JVM_FLAGS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-Xms384m",
+          "-Xmx2g",
+          "-Xmn128m",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:MaxInlineLevel=4",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=700",
+          "-XX:ActiveProcessorCount=4",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+DisplayVMOutputToStderr",
+          "-Xlog:disable",
+          "-XX:-UsePerfData",
+          "-Dio.netty.leakDetection.level=disabled",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow");
+
+  private static final long USUAL_BYTES = 1L << 30;
+
+  private final String name;
+  private final Process process;
+  private final PrintWriter calls;
+  private final AtomicLong nextId = new AtomicLong();
+  private final Map<Long, CompletableFuture<Worker.Reply>> pending = new ConcurrentHashMap<>();
+  private final CompletableFuture<Worker.Reply> ended = new CompletableFuture<>();
+
+  /** The job goes through standard input, because client properties may be secret. */
+  WorkerPart(Job job) {
+    name = "worker %d of %d".formatted(job.share().index() + 1, job.share().count());
+    // Linux shares the CPU among sessions first. In one, all workers would weigh as much as one
+    // broker.
+    List<String> command = new ArrayList<>(List.of("setsid", "--wait"));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JVM_FLAGS);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));
+    ClientLog.file().ifPresent(file -> command.add(file + "." + (job.share().index() + 1)));
+    try {
+      process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    } catch (IOException e) {
+      throw BenchException.of("cannot start " + name, e);
+    }
+    calls = new PrintWriter(process.outputWriter(UTF_8), true);
+    calls.println(Worker.JSON.<JsonNode>valueToTree(job));
+    Thread.ofPlatform().daemon().name("bench-" + name).start(this::readReplies);
+  }
+
+  /** Refuses a load that would drive this host, and perhaps its brokers, out of memory. */
+  static void requireMemoryFor(int processes) {
+    long bytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    require(
+        processes == 1 || processes * USUAL_BYTES <= bytes,
+        "%d workers need about 1 GiB each, and this host has %d: use --scale or --part"
+            .formatted(processes, bytes >> 30));
+  }
+
+  @Override
+  public void start() {
+    call(Worker.Verb.START, "", Boolean.class);
+  }
+
+  @Override
+  public void settle() {
+    call(Worker.Verb.SETTLE, "", Boolean.class);
+  }
+
+  @Override
+  public void startTiming() {
+    call(Worker.Verb.START_TIMING, "", Boolean.class);
+  }
+
+  @Override
+  public Progress progress() {
+    return call(Worker.Verb.PROGRESS, "", Progress.class);
+  }
+
+  @Override
+  public void storm() {
+    call(Worker.Verb.STORM, "", Boolean.class);
+  }
+
+  @Override
+  public Results finish() {
+    return call(Worker.Verb.FINISH, "", Results.class);
+  }
+
+  @Override
+  public Results readBack(String bootstrap) {
+    return call(Worker.Verb.READ_BACK, bootstrap, Results.class);
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly();
+  }
+
+  private <T> T call(Worker.Verb verb, String argument, Class<T> type) {
+    long id = nextId.getAndIncrement();
+    CompletableFuture<Worker.Reply> answered = new CompletableFuture<>();
+    pending.put(id, answered);
+    calls.println(Worker.JSON.<JsonNode>valueToTree(new Worker.Call(id, verb, argument)));
+    Worker.Reply reply = answered.applyToEither(ended, either -> either).join();
+    if (reply.error() != null) {
+      throw new BenchException(name + ": " + reply.error());
+    }
+    return Worker.JSON.convertValue(reply.result(), type);
+  }
+
+  private void readReplies() {
+    String cause;
+    try (BufferedReader replies = process.inputReader(UTF_8)) {
+      for (String line; (line = replies.readLine()) != null; ) {
+        if (!line.startsWith("{")) {
+          System.err.println(line); // From the JVM or an agent, such as a thread dump.
+          continue;
+        }
+        Worker.Reply reply = Worker.JSON.readValue(line, Worker.Reply.class);
+        requireNonNull(pending.remove(reply.id())).complete(reply);
+      }
+      cause = "it ended with exit code " + process.waitFor();
+    } catch (IOException | InterruptedException e) {
+      cause = BenchException.reasonFor(e);
+    }
+    ended.complete(new Worker.Reply(-1, Worker.JSON.nullNode(), cause));
+  }
+}

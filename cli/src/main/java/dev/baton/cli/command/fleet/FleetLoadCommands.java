@@ -1,0 +1,120 @@
+package dev.baton.cli.command.fleet;
+
+import dev.baton.bench.BenchCommand;
+import dev.baton.bench.MergeCommand;
+import dev.baton.bench.load.Share;
+import dev.baton.bench.report.Report;
+import dev.baton.cli.console.Failure;
+import dev.baton.cli.fleet.FleetPlan;
+import dev.baton.cli.fleet.NodeUsage;
+import dev.baton.cli.fleet.Sample;
+import dev.baton.cli.local.LocalNode;
+import dev.baton.cli.local.RealmFolder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The subcommands of {@code baton fleet} that load the clusters and tell what that cost. */
+final class FleetLoadCommands {
+  private FleetLoadCommands() {}
+
+  @Command(name = "load", description = "Run this host's share of a 'baton bench' load.")
+  static final class Load extends BenchCommand {
+    @Parameters(
+        index = "0",
+        paramLabel = "PLAN",
+        description = "Without --bootstrap, clients know this plan's oldest cluster.")
+    Path plan = Path.of("");
+
+    @Option(names = "--host", required = true, paramLabel = "HOST", description = "This host.")
+    String host = "";
+
+    @Option(
+        names = "--hosts",
+        required = true,
+        split = ",",
+        paramLabel = "HOST",
+        description = "All that share the load, in the same order on each.")
+    List<String> hosts = new ArrayList<>();
+
+    @Spec @Nullable CommandSpec command;
+
+    @Override
+    protected String bootstrap() throws Exception {
+      if (Objects.requireNonNull(command).findOption("--bootstrap").getValue() != null) {
+        return super.bootstrap();
+      }
+      FleetPlan fleet = FleetPlan.existing(plan);
+      return String.join(",", fleet.addresses(fleet.oldestCluster(), "kafka"));
+    }
+
+    @Override
+    protected Share share() {
+      if (!hosts.contains(host)) {
+        throw new Failure(host + " is not among --hosts");
+      }
+      return new Share(hosts.indexOf(host), hosts.size());
+    }
+  }
+
+  @Command(
+      name = "usage",
+      description = "Print the CPU time and memory of this host's nodes, until none is running.")
+  static final class Usage implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "DIR", description = "The nodes' folder.")
+    Path dir = Path.of("");
+
+    @Option(names = "--every", paramLabel = "TIME", description = "Default: 5s.")
+    Duration interval = Duration.ofSeconds(5);
+
+    @Spec @Nullable CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      PrintWriter out = Objects.requireNonNull(command).commandLine().getOut();
+      List<LocalNode> nodes = RealmFolder.existing(dir).nodes();
+      while (nodes.stream().anyMatch(node -> node.process().isRunning())) {
+        nodes.forEach(node -> Sample.of(node).ifPresent(out::println));
+        Thread.sleep(interval);
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "summary",
+      description =
+          "Merge the hosts' results, and tell what the nodes used while the load was timed.")
+  static final class Summary extends MergeCommand {
+    @Option(
+        names = "--usage",
+        arity = "1..*",
+        paramLabel = "FILE",
+        description = "What 'baton fleet usage' printed on each host.")
+    List<Path> usage = new ArrayList<>();
+
+    @Override
+    protected String appendix(Report report) throws IOException {
+      List<Sample> samples = new ArrayList<>();
+      for (Path file : usage) {
+        Files.readAllLines(file).forEach(line -> samples.add(Sample.parse(line)));
+      }
+      long fromEpochMs = report.timedFromEpochMs();
+      long toEpochMs = fromEpochMs + Math.round(report.timedSeconds() * 1e3);
+      return NodeUsage.table(NodeUsage.between(fromEpochMs, toEpochMs, samples)).toString();
+    }
+  }
+}

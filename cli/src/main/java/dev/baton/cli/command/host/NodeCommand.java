@@ -1,0 +1,39 @@
+package dev.baton.cli.command.host;
+
+import dev.baton.server.BatonServer;
+import dev.baton.server.NodeConfig;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "node", description = "Run one node in the foreground.")
+public final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--config", required = true, paramLabel = "FILE", description = "Its settings.")
+  Path config = Path.of("");
+
+  @Option(names = "--check", description = "Only check the settings and the files that they name.")
+  boolean check;
+
+  @Spec @Nullable CommandSpec command;
+
+  @Override
+  public Integer call() throws Exception {
+    NodeConfig settings = NodeConfig.load(config);
+    if (check) {
+      BatonServer.check(settings);
+      Objects.requireNonNull(command)
+          .commandLine()
+          .getOut()
+          .println("The settings of node " + settings.nodeId() + " are in order.");
+    } else {
+      BatonServer.run(settings);
+    }
+    return ExitCode.OK;
+  }
+}

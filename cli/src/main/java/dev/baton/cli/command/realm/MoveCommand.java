@@ -1,0 +1,197 @@
+package dev.baton.cli.command.realm;
+
+import dev.baton.cli.console.Deadline;
+import dev.baton.cli.console.Failure;
+import dev.baton.cli.console.ProgressDisplay;
+import dev.baton.cli.operate.Admin;
+import dev.baton.cli.operate.MoveText;
+import dev.baton.cli.operate.Phase;
+import dev.baton.cli.option.MoveOptions;
+import dev.baton.cli.option.Output;
+import dev.baton.cli.option.Target;
+import dev.baton.core.api.MovePlan;
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator.MoveLimits;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.server.AdminClient;
+import dev.baton.server.AdminException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "move",
+    description = "Move partitions from one cluster to another, under running clients.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      MoveCommand.Plan.class,
+      MoveCommand.Start.class,
+      MoveCommand.Status.class,
+      MoveCommand.Wait.class,
+      MoveCommand.Limit.class,
+      MoveCommand.Pause.class,
+      MoveCommand.Resume.class,
+      MoveCommand.Cancel.class,
+      MoveCommand.Back.class,
+      InspectionCommand.Report.class
+    })
+public final class MoveCommand {
+  private MoveCommand() {}
+
+  /** Does something to the move, and then prints its status. */
+  abstract static class Step implements Callable<Integer> {
+    @Mixin final Target target = new Target();
+    @Mixin final Output output = new Output();
+
+    abstract void apply(Admin admin) throws AdminException, InterruptedException;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      Admin admin = target.connect();
+      apply(admin);
+      Optional<MoveStatus> move = admin.client().moveStatus();
+      output.print(move.orElse(null), move.map(MoveText::of).orElse("There has been no move."));
+      return ExitCode.OK;
+    }
+  }
+
+  /** Stops the move, and waits until that holds for every partition. */
+  abstract static class Stop extends Step {
+    @Option(
+        names = "--timeout",
+        paramLabel = "TIME",
+        description = "How long to wait for every partition to stop. Default: 30s.")
+    Duration timeout = Duration.ofSeconds(30);
+
+    abstract Admin.Request request();
+
+    @Override
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      admin.insist(request());
+      admin.awaitStopped(Deadline.after(timeout));
+    }
+  }
+
+  @Command(name = "plan", description = "Check and estimate a move. Changes nothing.")
+  static final class Plan implements Callable<Integer> {
+    @Mixin final MoveOptions options = new MoveOptions();
+    @Mixin final Target target = new Target();
+    @Mixin final Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      MoveRequest request = options.request();
+      MovePlan plan = target.connect().obtain(client -> client.planMove(request));
+      output.print(plan, MoveText.of(plan));
+      for (MovePlan.Check check : plan.checks()) {
+        if (check.result() == MovePlan.Result.BLOCKED) {
+          throw new Failure("the move would not start: " + check.detail());
+        }
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "start", description = "Start a move. Returns once the plan is durable.")
+  static final class Start extends Step {
+    @Mixin final MoveOptions options = new MoveOptions();
+
+    @Override
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      MoveRequest request = options.request();
+      admin.insist(client -> client.startMove(request));
+    }
+  }
+
+  @Command(name = "limit", description = "Change the pace of the move, running or paused.")
+  static final class Limit extends Step {
+    @Mixin final MoveOptions.Limits options = new MoveOptions.Limits();
+
+    @Override
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      MoveLimits limits = options.get();
+      if (limits.equals(new MoveLimits(0, 0))) {
+        throw new Failure("give --handoffs-per-second, --copy-rate or both");
+      }
+      admin.insist(client -> client.limitMove(limits));
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Show the phases, the pace, the time left and what is stuck.")
+  static final class Status extends Step {
+    @Override
+    void apply(Admin admin) {}
+  }
+
+  @Command(name = "wait", description = "Wait until every partition has reached a phase.")
+  static final class Wait implements Callable<Integer> {
+    @Option(
+        names = "--phase",
+        paramLabel = "PHASE",
+        description = {
+          "draining: every write goes to the target.",
+          "released: the target holds all history too (the default)."
+        })
+    Phase phase = Phase.RELEASED;
+
+    @Option(
+        names = "--timeout",
+        paramLabel = "TIME",
+        description = "Give up after this long, as in 90s or 2h. Default: never.")
+    @Nullable Duration timeout;
+
+    @Mixin final Target target = new Target();
+    @Mixin final Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      Admin admin = target.connect();
+      MoveStatus move;
+      try (ProgressDisplay progress = new ProgressDisplay(output.commentary())) {
+        move = admin.awaitPhase(phase, Deadline.after(timeout), progress::show);
+      }
+      output.print(move, "The move from %s to %s is %s.".formatted(move.from(), move.to(), phase));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "pause", description = "Start no more handoffs until the move is resumed.")
+  static final class Pause extends Stop {
+    @Override
+    Admin.Request request() {
+      return AdminClient::pauseMove;
+    }
+  }
+
+  @Command(name = "resume", description = "Carry on with a paused move.")
+  static final class Resume extends Step {
+    @Override
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      admin.insist(AdminClient::resumeMove);
+    }
+  }
+
+  @Command(name = "cancel", description = "End the move, and leave every partition where it is.")
+  static final class Cancel extends Stop {
+    @Override
+    Admin.Request request() {
+      return AdminClient::cancelMove;
+    }
+  }
+
+  @Command(name = "back", description = "Move back what the latest move selects, from any phase.")
+  static final class Back extends Step {
+    @Override
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      admin.insist(AdminClient::moveBack);
+    }
+  }
+}

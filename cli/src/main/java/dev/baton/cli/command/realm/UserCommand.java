@@ -1,0 +1,113 @@
+package dev.baton.cli.command.realm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.baton.cli.console.Failure;
+import dev.baton.cli.console.Table;
+import dev.baton.cli.operate.Admin;
+import dev.baton.cli.option.Output;
+import dev.baton.cli.option.Target;
+import dev.baton.server.AdminException;
+import dev.baton.server.admin.Users;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "user",
+    description = "Manage the users of the Kafka port. Kafka's own tools can do the rest.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {UserCommand.Add.class, UserCommand.Remove.class, UserCommand.ListAll.class})
+public final class UserCommand {
+  @Command(name = "add", description = "Create a user, or replace its password and standing.")
+  static final class Add implements Callable<Integer> {
+    private static final int MAX_FILE_BYTES = 4_096;
+
+    @Parameters(paramLabel = "NAME", description = "The name that ACLs know as User:NAME.")
+    String name = "";
+
+    @Option(
+        names = "--password-file",
+        required = true,
+        paramLabel = "FILE",
+        description = "Holds the password, on one line. - is standard input.")
+    Path passwordFile = Path.of("");
+
+    @Option(names = "--super", description = "Let it do everything, whatever the ACLs say.")
+    boolean superUser;
+
+    @Mixin final Target target = new Target();
+    @Mixin final Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      Admin admin = target.connect();
+      String password = readPassword();
+      admin.insist(client -> client.setUser(name, password, superUser));
+      output.print(
+          Map.of("name", name, "superUser", superUser),
+          name + (superUser ? " is a super user." : " may log in, and do what ACLs allow."));
+      return ExitCode.OK;
+    }
+
+    private String readPassword() throws IOException {
+      boolean piped = passwordFile.toString().equals("-");
+      try (InputStream in = piped ? System.in : Files.newInputStream(passwordFile)) {
+        String text = new String(in.readNBytes(MAX_FILE_BYTES), UTF_8);
+        String password = text.replaceFirst("^\uFEFF", "").replaceFirst("\r?\n\\z", "");
+        if (password.isEmpty()) {
+          throw new Failure("there is no password in " + passwordFile);
+        }
+        return password;
+      }
+    }
+  }
+
+  @Command(name = "remove", description = "Remove a user, and close its connections.")
+  static final class Remove implements Callable<Integer> {
+    @Parameters(paramLabel = "NAME", description = "The user. ACLs that name it are kept.")
+    String name = "";
+
+    @Mixin final Target target = new Target();
+    @Mixin final Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      Admin admin = target.connect();
+      // Repeating a removal must succeed, but a misspelt name must not look like a revocation.
+      boolean existed =
+          admin.client().users().users().stream().anyMatch(u -> u.name().equals(name));
+      admin.insist(client -> client.removeUser(name));
+      output.print(
+          Map.of("name", name, "existed", existed),
+          existed ? "Removed " + name + "." : "There is no user " + name + ", so nothing changed.");
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "list", description = "List the users.")
+  static final class ListAll implements Callable<Integer> {
+    @Mixin final Target target = new Target();
+    @Mixin final Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException, AdminException {
+      Users.All all = target.connect().client().users();
+      var table = new Table("NAME", "SUPER", "CREDENTIALS");
+      for (Users.Entry user : all.users()) {
+        table.add(
+            user.name(), user.superUser() ? "yes" : "no", String.join(", ", user.mechanisms()));
+      }
+      output.print(all, table);
+      return ExitCode.OK;
+    }
+  }
+}

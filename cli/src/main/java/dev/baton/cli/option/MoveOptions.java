@@ -1,0 +1,106 @@
+package dev.baton.cli.option;
+
+import dev.baton.cli.console.Failure;
+import dev.baton.core.api.Operator.MoveLimits;
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Operator.Risk;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * The options that describe a move, the same for planning it as for starting it. Zero and "no
+ * topics" mean "the default" and "everything" to a node, so a slip such as an empty shell variable
+ * must not get that far.
+ */
+public final class MoveOptions {
+  /** The options that may change while a move runs. */
+  public static final class Limits {
+    @Option(
+        names = "--handoffs-per-second",
+        paramLabel = "N",
+        description = "The most partitions to hand over in a second.")
+    @Nullable Integer handoffsPerSecond;
+
+    @Option(
+        names = "--copy-rate",
+        paramLabel = "SIZE",
+        description = "The most history that each target node copies in a second, as in 50MB.")
+    @Nullable Size copyRate;
+
+    public MoveLimits get() {
+      if (handoffsPerSecond != null && handoffsPerSecond < 1) {
+        throw new Failure("--handoffs-per-second must be at least 1");
+      }
+      if (copyRate != null && copyRate.bytes() < 1) {
+        throw new Failure("--copy-rate must be more than zero");
+      }
+      return new MoveLimits(
+          handoffsPerSecond == null ? 0 : handoffsPerSecond,
+          copyRate == null ? 0 : copyRate.bytes());
+    }
+  }
+
+  /** The option that picks topics. */
+  public static final class Topics {
+    @Option(
+        names = "--topics",
+        split = ",",
+        paramLabel = "GLOB",
+        description = "Only these topics; * stands for any text. Default: everything.")
+    @Nullable List<String> globs;
+
+    public List<String> get() {
+      if (globs != null && (globs.isEmpty() || globs.stream().anyMatch(String::isBlank))) {
+        throw new Failure("--topics has an empty name; leave it out to take everything");
+      }
+      return globs == null ? List.of() : globs;
+    }
+  }
+
+  @Option(names = "--from", required = true, paramLabel = "CLUSTER", description = "The source.")
+  String from = "";
+
+  @Option(names = "--to", required = true, paramLabel = "CLUSTER", description = "The target.")
+  String to = "";
+
+  @Mixin final Topics topics = new Topics();
+
+  @Option(
+      names = "--share",
+      paramLabel = "PERCENT",
+      description =
+          "Only this share of the topics' partitions, as in 5%%. It includes any smaller.")
+  @Nullable String share;
+
+  @Mixin final Limits limits = new Limits();
+
+  @Option(
+      names = "--copy-first",
+      description = "Copy each partition's history before its writes change cluster, not after.")
+  boolean copyFirst;
+
+  @Option(
+      names = "--accept",
+      split = ",",
+      paramLabel = "RISK",
+      description = "Move in spite of these checks: replication, disk or health.")
+  @Nullable List<Risk> accept;
+
+  public MoveRequest request() {
+    if (share != null && !share.matches("([1-9][0-9]?|100)%?")) {
+      throw new Failure("--share must be a whole percentage from 1% to 100%");
+    }
+    MoveLimits pace = limits.get();
+    return new MoveRequest(
+        from,
+        to,
+        topics.get(),
+        pace.handoffsPerSecond(),
+        pace.copyBytesPerSecond(),
+        share == null ? 0 : Integer.parseInt(share.replace("%", "")),
+        copyFirst,
+        accept == null ? List.of() : accept);
+  }
+}
