@@ -18,13 +18,8 @@ groups:
           summary: "{{ $labels.instance }} runs, but serves no clients"
           action: Its /readyz gives the reason.
 
-      # A sealed partition has no leader for some milliseconds, and a move always has a few.
       - alert: BatonPartitionsUnavailable
-        expr: >
-          max by (job) (
-            (baton_realm_partitions_unavailable - ignoring (phase) baton_move_partitions{phase="sealed"})
-            and baton_ready == 1
-          ) > 0
+        expr: max by (job) (baton_realm_partitions_unavailable and baton_ready == 1) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -39,9 +34,8 @@ groups:
           summary: Requests keep finding no leader within 2 s
           action: Run `baton status`. In a move, check the link between the clusters.
 
-      # While a move copies history, its partitions count as degraded.
       - alert: BatonPartitionsDegraded
-        expr: max by (job) (baton_realm_partitions_degraded and baton_ready == 1 and baton_move_running == 0) > 0
+        expr: max by (job) (baton_realm_partitions_degraded and baton_ready == 1) > 0
         for: 15m
         labels: {severity: warning}
         annotations:

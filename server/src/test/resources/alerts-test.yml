@@ -6,8 +6,8 @@ tests:
     input_series:
       - {series: 'baton_ready{job="baton",instance="a"}', values: 1x40}
       - {series: 'baton_move_running{job="baton",instance="a"}', values: 1x40}
-      - {series: 'baton_realm_partitions_unavailable{job="baton",instance="a"}', values: 4x40}
-      - {series: 'baton_realm_partitions_degraded{job="baton",instance="a"}', values: 900x40}
+      - {series: 'baton_realm_partitions_unavailable{job="baton",instance="a"}', values: 0x40}
+      - {series: 'baton_realm_partitions_degraded{job="baton",instance="a"}', values: 0x40}
       - {series: 'baton_move_partitions{job="baton",instance="a",phase="sealed"}', values: 4x40}
       - {series: 'baton_history_copied_bytes_total{job="baton",instance="a"}', values: 0+1000x20 20000x19}
     promql_expr_test:
@@ -21,7 +21,6 @@ tests:
     input_series:
       - {series: 'baton_ready{job="baton",instance="a"}', values: 0x3 1x10}
       - {series: 'baton_realm_partitions_unavailable{job="baton",instance="a"}', values: 7x14}
-      - {series: 'baton_move_partitions{job="baton",instance="a",phase="sealed"}', values: 0x14}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 3m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

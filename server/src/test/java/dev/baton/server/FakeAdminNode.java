@@ -70,7 +70,8 @@ final class FakeAdminNode implements Operator, AutoCloseable {
     var node = new NodeStatus(port, "a", "k:1", "a:2", "serving", 3, 4, "", "0.1.0+1", 1);
     var cluster = new ClusterStatus("old", "packs", false, port, List.of(node));
     var problem = new Problem("commandé-0", "a \"cause\"", "");
-    return new RealmStatus(port, "serving", 1, List.of(cluster), 5, 6, 9, 7, 8, List.of(problem));
+    return new RealmStatus(
+        port, "serving", 1, List.of(cluster), 5, 6, 9, 7, 8, 0, List.of(problem));
   }
 
   @Override

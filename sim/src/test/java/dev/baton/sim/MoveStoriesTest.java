@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.Calls;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Entry;
@@ -15,6 +17,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.List;
 import java.util.Optional;
@@ -173,6 +176,60 @@ class MoveStoriesTest extends Stories {
 
     assertThat(isOn(OLD)).isTrue();
     assertThat(scenario.readAll(partition)).hasSize(41);
+  }
+
+  @Test
+  void aHealthyMoveShowsAsNeitherUnavailableNorDegraded() {
+    start(3, 3, 20);
+    scenario.write(partition, 5);
+    scenario.recover();
+    scenario.startMove(OLD, NEW);
+
+    int mostMoving = 0;
+    while (!phase().equals("released")) {
+      scenario.runFor(1);
+      for (Incarnation server : realm.serving()) {
+        RealmStatus status = server.status();
+        assertThat(status.problems()).isEmpty();
+        mostMoving = Math.max(mostMoving, status.moving());
+      }
+    }
+
+    assertThat(mostMoving).isPositive();
+  }
+
+  @Test
+  void aPartitionThatStaysSealedIsUnavailable() {
+    start(3, 3);
+    Machine source = leader();
+    drop(appending(entry -> entry.hasOpen() && entry.getLeg() > 1));
+    scenario.startMove(OLD, NEW);
+    scenario.runUntil("the seal", () -> phase().equals("sealed"));
+    assertThat(causesSeenBy(source)).isEmpty();
+
+    scenario.runFor(Calls.MAX_HOLD_MS + 100);
+
+    assertThat(causesSeenBy(source)).containsExactly("a leader is taking over");
+  }
+
+  @Test
+  void aDrainingPartitionIsDegradedOnceAnEarlierHolderIsDown() {
+    start(3, 3);
+    Machine source = leader();
+    drainIf(Change.HANDOFF);
+    assertThat(causesSeenBy(leader())).isEmpty();
+
+    source.kill();
+    scenario.runFor(1_000);
+
+    assertThat(causesSeenBy(leader())).containsExactly("history is being copied or checked");
+  }
+
+  private List<String> causesSeenBy(Machine machine) {
+    return machine.process().status().problems().stream()
+        .filter(problem -> problem.partition().equals("orders-0"))
+        .map(RealmStatus.Problem::cause)
+        .toList();
   }
 
   private String phase() {

@@ -24,6 +24,9 @@ public final class StatusText {
                 realm.node(),
                 realm.stage()));
     text.add("Feature level " + realm.featureLevel());
+    if (realm.moving() > 0) {
+      text.add("%,d partitions are moving at full strength".formatted(realm.moving()));
+    }
     if (realm.scheduled() > 0) {
       text.add("%,d scheduled messages are pending".formatted(realm.scheduled()));
     }

@@ -93,10 +93,10 @@ final class TestRealm implements BeforeEachCallback, AfterEachCallback {
   /** Waits until every partition has a leader and all its members, so that one more may fail. */
   void awaitHealthy() throws Exception {
     Program.await(
-        "no partition is unavailable or degraded",
+        "no partition is unavailable, degraded or moving",
         () -> {
           RealmStatus status = status();
-          return status.unavailable() == 0 && status.degraded() == 0;
+          return status.unavailable() == 0 && status.degraded() == 0 && status.moving() == 0;
         });
   }
 

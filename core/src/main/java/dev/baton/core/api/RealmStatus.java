@@ -9,9 +9,10 @@ import java.util.List;
  * @param stage that node's stage: starting, admitted, serving or retired
  * @param partitions the users' partitions; the other counts include internal ones
  * @param scheduled pending scheduled messages, as the live leaders last counted them
- * @param unavailable partitions with no live leader
+ * @param unavailable partitions with no live leader, or sealed for longer than requests are held
  * @param degraded partitions with a member that is down, not yet renewed, or short of history
- * @param problems the first 100 of those partitions, the unavailable ones first
+ * @param moving partitions that are sealed or draining at full strength, which is no problem
+ * @param problems the first 100 unavailable and degraded partitions, the unavailable ones first
  */
 public record RealmStatus(
     int node,
@@ -23,6 +24,7 @@ public record RealmStatus(
     long scheduled,
     int unavailable,
     int degraded,
+    int moving,
     List<Problem> problems) {
 
   /** {@code controller} is the node that leads the cluster's control partition, or zero. */

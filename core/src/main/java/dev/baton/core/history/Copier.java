@@ -75,11 +75,9 @@ final class Copier {
     }
   }
 
-  /** The history is at full strength only while all its earlier holders are there. */
   private boolean isUrgent(Replica replica) {
-    List<Integer> former = Routes.formerNodes(replica.route());
     return replica.mayTakePart()
-        && (former.isEmpty() || !former.stream().allMatch(host.directory()::isUp));
+        && !Routes.formerHoldersAreUp(replica.route(), host.directory()::isUp);
   }
 
   private void next() {

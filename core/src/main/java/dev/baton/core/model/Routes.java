@@ -5,6 +5,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about legs and routes. */
@@ -49,6 +50,11 @@ public final class Routes {
 
   public static List<Integer> formerNodes(Route route) {
     return route.getFormerList().stream().flatMap(seats -> seats.getNodesList().stream()).toList();
+  }
+
+  /** Until a release, the history is at full strength only while its earlier holders are all up. */
+  public static boolean formerHoldersAreUp(Route route, IntPredicate isUp) {
+    return route.getFormerCount() > 0 && formerNodes(route).stream().allMatch(isUp::test);
   }
 
   /** Whether the partition needs the node: as a member, for its next leg, or for its history. */

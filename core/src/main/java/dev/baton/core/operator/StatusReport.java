@@ -3,6 +3,7 @@ package dev.baton.core.operator;
 import dev.baton.core.api.Census.Health;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.MoveScope;
 import dev.baton.core.control.Survey;
@@ -37,6 +38,7 @@ public final class StatusReport {
   private final Map<Integer, Integer> seats = new HashMap<>();
   private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
   private final List<RealmStatus.Problem> degraded = new ArrayList<>();
+  private int moving;
 
   public StatusReport(Host host, CatalogCopy catalog) {
     this.host = host;
@@ -79,6 +81,7 @@ public final class StatusReport {
             .sum(),
         unavailable.size(),
         degraded.size(),
+        moving,
         Stream.concat(unavailable.stream(), degraded.stream()).limit(MAX_PROBLEMS).toList());
   }
 
@@ -145,7 +148,7 @@ public final class StatusReport {
     if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
       unavailable.add(noQuorum(name, down, restarted));
       return Health.UNAVAILABLE;
-    } else if (!route.getOpen()
+    } else if (isSlowToOpen(item)
         || down.contains(route.getLeader())
         || host.directory().participant(route.getLeader(), item.id()) == null) {
       unavailable.add(new RealmStatus.Problem(name, "a leader is taking over", ""));
@@ -160,11 +163,18 @@ public final class StatusReport {
           new RealmStatus.Problem(
               name, "nodes " + restarted + " are catching up after a restart", ""));
       return Health.RECOVERING;
+    } else if (Routes.formerHoldersAreUp(route, host.directory()::isUp)) {
+      moving++;
     } else if (route.getUnreleased()) {
       degraded.add(new RealmStatus.Problem(name, "history is being copied or checked", ""));
       return Health.RECOVERING;
     }
     return Health.WELL;
+  }
+
+  /** Requests are held across a seal, so clients notice only one that outlasts the hold. */
+  private boolean isSlowToOpen(Survey.Item item) {
+    return !item.route().getOpen() && !host.routes().wasSealedWithin(item.id(), Calls.MAX_HOLD_MS);
   }
 
   private static RealmStatus.Problem noQuorum(

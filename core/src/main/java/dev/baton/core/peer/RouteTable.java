@@ -36,6 +36,9 @@ public final class RouteTable {
   /** Those that this node leads, and deleted ones, which have no leader to speak for them. */
   private final PartitionMap<Route> spokenFor = new PartitionMap<>();
 
+  /** When this node heard of each seal whose next leg has yet to open. */
+  private final PartitionMap<Long> sealHeardAtMs = new PartitionMap<>();
+
   private final List<Consumer<Route>> listeners = new ArrayList<>();
   private final Map<PartitionId, Route> unannounced = new LinkedHashMap<>();
   private final Set<Integer> uninformed = new LinkedHashSet<>();
@@ -56,6 +59,12 @@ public final class RouteTable {
 
   public Collection<Route> all() {
     return routes.values();
+  }
+
+  /** Whether the partition's next leg has yet to open, and was named less than that long ago. */
+  public boolean wasSealedWithin(PartitionId partition, long ms) {
+    Long heardAtMs = sealHeardAtMs.get(partition);
+    return heardAtMs != null && scheduler.nowMs() - heardAtMs < ms;
   }
 
   public void onChange(Consumer<Route> listener) {
@@ -82,6 +91,11 @@ public final class RouteTable {
       } else {
         spokenFor.remove(partition);
       }
+      if (route.getOpen() || route.getDeleted()) {
+        sealHeardAtMs.remove(partition);
+      } else if (known != null && known.getOpen()) {
+        sealHeardAtMs.put(partition, scheduler.nowMs());
+      }
       if (known != null) {
         replacementListener.accept(known, route);
       }
@@ -94,6 +108,7 @@ public final class RouteTable {
     purgedTopics = purged;
     routes.removeIf(this::isPurged);
     spokenFor.removeIf(this::isPurged);
+    sealHeardAtMs.removeIf(this::isPurged);
   }
 
   public boolean isPurged(PartitionId partition) {

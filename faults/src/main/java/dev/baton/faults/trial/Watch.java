@@ -96,7 +96,10 @@ public final class Watch {
     await("all is available", () -> inEveryView(RealmStatus::unavailable));
   }
 
-  /** Waits until, besides, no node sees a degraded partition. Only then may a disk be damaged. */
+  /**
+   * Waits until, besides, no node sees a degraded or moving partition. Only then may a disk be
+   * damaged.
+   */
   public void awaitClean() throws IOException, InterruptedException {
     await("only copies of history are left", () -> inEveryView(Watch::problemsBesideCopying));
     await("status is clean", this::gapToClean);
@@ -110,10 +113,10 @@ public final class Watch {
   }
 
   /**
-   * A move degrades ever more partitions before it releases them, so its steps count as progress.
+   * A move takes on ever more partitions before it releases them, so its steps count as progress.
    */
   private Gap gapToClean() throws AdminException {
-    Gap unclean = inEveryView(status -> status.unavailable() + status.degraded());
+    Gap unclean = inEveryView(status -> status.unavailable() + status.degraded() + status.moving());
     long steps = unclean.size() == 0 ? 0 : move().map(Watch::stepsLeft).orElse(Gap.NONE).size();
     return new Gap((steps << Integer.SIZE) + unclean.size(), unclean.why());
   }
@@ -172,12 +175,13 @@ public final class Watch {
       long size = realm.nodes().size() - serving + problems.applyAsInt(view);
       if (size > widest.size()) {
         String why =
-            "node %s sees %d nodes serving, %d partitions unavailable and %d degraded, such as %s"
+            "node %s sees %d nodes serving, %d partitions unavailable, %d degraded and %d moving, such as %s"
                 .formatted(
                     node,
                     serving,
                     view.unavailable(),
                     view.degraded(),
+                    view.moving(),
                     view.problems().stream().limit(3).toList());
         widest = new Gap(size, why);
       }

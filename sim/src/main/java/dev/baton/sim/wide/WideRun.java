@@ -235,6 +235,9 @@ final class WideRun {
         () -> {
           // A controller watches every node, so its view is not behind.
           RealmStatus status = process(controller(OLD)).status();
+          if (status.moving() > 0) {
+            return status.moving() + " partitions are moving";
+          }
           return status.problems().isEmpty() ? null : status.problems().getFirst();
         });
   }
