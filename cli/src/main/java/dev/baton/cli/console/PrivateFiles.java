@@ -1,6 +1,9 @@
 package dev.baton.cli.console;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,15 +23,24 @@ public final class PrivateFiles {
     return HexFormat.of().formatHex(secret);
   }
 
-  /** The file appears whole, and at no time can anyone but its owner read it. */
+  /** The file appears whole, even across a power loss, and only its owner can ever read it. */
   public static void write(Path file, String text) throws IOException {
+    Path folder = requireNonNull(file.toAbsolutePath().getParent());
     Path draft =
         Files.createTempFile(
-            file.toAbsolutePath().getParent(),
+            folder,
             ".draft",
             "",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(draft, text);
+    sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(folder);
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.cli.fleet;
 
 import dev.baton.cli.console.Failure;
+import dev.baton.cli.console.PrivateFiles;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
 import dev.baton.server.NodeConfig;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -90,13 +90,7 @@ public record FleetPlan(RealmFolder folder) {
     }
     if (!Files.exists(own.secretFile())) {
       Files.createDirectories(own.path());
-      // An empty copy, left by a power loss, would pass for another plan's secret.
-      Path draft = own.path().resolve("secret.draft");
-      Files.copy(folder.secretFile(), draft, StandardCopyOption.REPLACE_EXISTING);
-      try (FileChannel file = FileChannel.open(draft)) {
-        file.force(true);
-      }
-      Files.move(draft, own.secretFile(), StandardCopyOption.ATOMIC_MOVE);
+      PrivateFiles.write(own.secretFile(), Files.readString(folder.secretFile()));
     } else if (Files.mismatch(folder.secretFile(), own.secretFile()) >= 0) {
       throw new Failure(own.path() + " holds the nodes of another plan");
     }

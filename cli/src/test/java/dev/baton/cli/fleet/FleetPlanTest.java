@@ -1,13 +1,18 @@
 package dev.baton.cli.fleet;
 
+import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +66,47 @@ class FleetPlanTest {
     plan("first").install("a", own);
 
     assertThatThrownBy(() -> plan("second").install("a", own)).hasMessageContaining("another plan");
+  }
+
+  /** After a power loss, an empty secret would pass for another plan's, and bar the folder. */
+  @Test
+  void syncsTheSecretBeforeItHasItsNameAndTheNameAfterwards() throws Exception {
+    FleetPlan plan = plan("plan");
+    plan.add(spec("old", null, 9092, TRUSTED_NETWORK));
+    RealmFolder own = new RealmFolder(scratch.resolve("a"));
+
+    List<Path> synced = pathsSyncedBy(() -> plan.install("a", own));
+
+    assertThat(synced).hasSize(2).endsWith(own.path());
+    assertThat(synced.getFirst()).as("the draft").hasParentRaw(own.path()).doesNotExist();
+    assertThat(own.secretFile()).hasSameBinaryContentAs(plan.folder().secretFile());
+  }
+
+  @Test
+  void installsTheSecretPrivatelyHoweverThePlanWasCopied() throws Exception {
+    FleetPlan plan = plan("plan");
+    plan.add(spec("old", null, 9092, TRUSTED_NETWORK));
+    Files.setPosixFilePermissions(plan.folder().secretFile(), fromString("rw-r--r--"));
+    RealmFolder own = new RealmFolder(scratch.resolve("a"));
+
+    plan.install("a", own);
+
+    assertThat(Files.getPosixFilePermissions(own.secretFile())).isEqualTo(fromString("rw-------"));
+  }
+
+  /** The JVM's flight recorder sees every fsync. */
+  private List<Path> pathsSyncedBy(Callable<?> action) throws Exception {
+    Path events = scratch.resolve("events.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      action.call();
+      recording.dump(events);
+    }
+    return RecordingFile.readAllEvents(events).stream()
+        .map(event -> Path.of(event.getString("path")))
+        .filter(path -> path.startsWith(scratch))
+        .toList();
   }
 
   private FleetPlan plan(String name) {
