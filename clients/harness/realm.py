@@ -37,8 +37,8 @@ class Realm:
         """The cluster that the partitions are on, or on their way to."""
 
     def up(self, new_nodes: int) -> None:
-        # Far from the default, so that another realm is unlikely to take a stopped node's ports.
-        port = f"--base-port={random.randrange(20_000, 32_000, 300)}"
+        # Above those of the tests and the demo, which could take a stopped node's ports.
+        port = f"--base-port={random.randrange(30_300, 32_500, 10)}"
         self._local("up", "--cluster=old", "--nodes=3", "--store=segments", port)
         new = ("--cluster=new", f"--nodes={new_nodes}", "--store=packs", "--link=old")
         self._local("up", *new, port)

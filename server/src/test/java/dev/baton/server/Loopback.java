@@ -42,9 +42,13 @@ public final class Loopback {
     return socket;
   }
 
-  /** Holds a port without listening, so that connections to it are refused. */
+  /**
+   * Holds a port without listening, so that connections to it are refused. Linux gives it to nobody
+   * who asks for any port, but lets a server listen there that asks for it by number.
+   */
   public static Socket deadPort() throws IOException {
     var socket = new Socket();
+    socket.setReuseAddress(true);
     socket.bind(ANY_PORT);
     return socket;
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,7 +29,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,20 +44,14 @@ class RunningNodeTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   @TempDir Path dir;
-  private int kafkaPort;
-  private int peerPort;
-  private int adminPort;
+  @AutoClose private final Socket kafka = Loopback.deadPort();
+  @AutoClose private final Socket peer = Loopback.deadPort();
+  @AutoClose private final Socket admin = Loopback.deadPort();
+  private int kafkaPort = kafka.getLocalPort();
+  private final int peerPort = peer.getLocalPort();
+  private final int adminPort = admin.getLocalPort();
 
-  @BeforeEach
-  void findPorts() throws IOException {
-    try (var kafka = Loopback.listen();
-        var peer = Loopback.listen();
-        var admin = Loopback.listen()) {
-      kafkaPort = kafka.getLocalPort();
-      peerPort = peer.getLocalPort();
-      adminPort = admin.getLocalPort();
-    }
-  }
+  RunningNodeTest() throws IOException {}
 
   @AfterEach
   void nothingWasFatal() {

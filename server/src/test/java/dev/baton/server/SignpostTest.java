@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.server.net.Address;
 import dev.baton.server.signpost.Signpost;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
@@ -17,14 +16,18 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class SignpostTest {
-  @AutoClose private final ServerSocket node = listen();
-  private final Address old = unused();
+  @AutoClose private final ServerSocket node = Loopback.listen();
+  @AutoClose private final Socket oldPort = Loopback.deadPort();
+  @AutoClose private final Socket deadPort = Loopback.deadPort();
+  private final Address old = at(oldPort.getLocalPort());
+  private final Address dead = at(deadPort.getLocalPort());
+  private final Address live = at(node.getLocalPort());
 
   SignpostTest() throws IOException {}
 
   @Test
   void skipsADeadNodeAndPassesOnItsClose() throws IOException {
-    try (var _ = Signpost.start(List.of(old), List.of(unused(), addressOf(node)));
+    try (var _ = Signpost.start(List.of(old), List.of(dead, live));
         Socket client = Loopback.connect(old.port());
         Socket served = node.accept()) {
       served.getOutputStream().write("last answer".getBytes(UTF_8));
@@ -35,7 +38,7 @@ class SignpostTest {
 
   @Test
   void answersReachAClientThatHasFinishedSending() throws IOException {
-    try (var _ = Signpost.start(List.of(old), List.of(addressOf(node)));
+    try (var _ = Signpost.start(List.of(old), List.of(live));
         Socket client = Loopback.connect(old.port())) {
       client.getOutputStream().write("request".getBytes(UTF_8));
       client.shutdownOutput();
@@ -48,7 +51,7 @@ class SignpostTest {
 
   @Test
   void dropsAClientWhenNoNodeAnswers() throws IOException {
-    try (var _ = Signpost.start(List.of(old), List.of(unused()));
+    try (var _ = Signpost.start(List.of(old), List.of(dead));
         Socket client = Loopback.connect(old.port())) {
       assertThat(client.getInputStream().read()).isEqualTo(-1);
     }
@@ -56,24 +59,13 @@ class SignpostTest {
 
   @Test
   void refusesAnAddressInUseAndALoop() {
-    Address taken = addressOf(node);
-    assertThatThrownBy(() -> Signpost.start(List.of(taken), List.of(old)))
-        .hasMessageStartingWith("cannot listen on " + taken);
+    assertThatThrownBy(() -> Signpost.start(List.of(live), List.of(old)))
+        .hasMessageStartingWith("cannot listen on " + live);
     assertThatThrownBy(() -> Signpost.start(List.of(old), List.of(old)))
         .hasMessageContaining("cannot point to itself");
   }
 
-  private static ServerSocket listen() throws IOException {
-    return new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-  }
-
-  private static Address unused() throws IOException {
-    try (ServerSocket port = listen()) {
-      return addressOf(port);
-    }
-  }
-
-  private static Address addressOf(ServerSocket port) {
-    return new Address(port.getInetAddress().getHostAddress(), port.getLocalPort());
+  private static Address at(int port) {
+    return Address.parse(Loopback.address(port));
   }
 }

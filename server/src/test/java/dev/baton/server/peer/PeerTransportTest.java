@@ -67,18 +67,20 @@ class PeerTransportTest {
   }
 
   @Test
-  void aRestartedListenerIsFoundAgain() throws InterruptedException {
-    var first = newLoop();
-    int port = listen(first, 0, received::add);
-    var sender = new Sender(Optional.empty());
-    sender.send(port, FROM_ANN);
-    next(received);
+  void aRestartedListenerIsFoundAgain() throws Exception {
+    try (Socket kept = Loopback.deadPort()) {
+      var first = newLoop();
+      int port = listen(first, kept.getLocalPort(), received::add);
+      var sender = new Sender(Optional.empty());
+      sender.send(port, FROM_ANN);
+      next(received);
 
-    Loopback.stop(first);
-    sender.send(port, FROM_ANN);
-    listen(newLoop(), port, received::add);
+      Loopback.stop(first);
+      sender.send(port, FROM_ANN);
+      listen(newLoop(), port, received::add);
 
-    assertThat(sender.repeatUntilReceived(port, FROM_ANN)).isEqualTo(FROM_ANN);
+      assertThat(sender.repeatUntilReceived(port, FROM_ANN)).isEqualTo(FROM_ANN);
+    }
   }
 
   @Test
