@@ -71,7 +71,7 @@ final class Election {
     }
     Member first = ledger.leg().getMembers(0);
     boolean untouched =
-        ledger.term() == Ballot.FIRST_TERM && ledger.lastBallot().leg() < ledger.leg().getNumber();
+        ledger.term() == Ballot.FIRST_TERM && ledger.lastBallot().leg() < ledger.legNumber();
     if (!untouched) {
       // There may well be a leader, which will soon say so.
       awaitTurn(FIRST_RETRY_MS);

@@ -1,5 +1,7 @@
 package dev.baton.core.leg;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
@@ -12,7 +14,6 @@ import dev.baton.core.proto.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's log to others: a leader's to members and shadows, a relay's to shadows. */
@@ -33,7 +34,7 @@ final class Feeds {
   private final List<Feed> feeds = new ArrayList<>(0);
   private long round = 1;
 
-  /** As of the last pump. */
+  /** As of the last pump, no replica here or upstream should need entries through it again. */
   private long settledIndex;
 
   private boolean shadowsRest;
@@ -71,7 +72,7 @@ final class Feeds {
     }
   }
 
-  /** Feeds exactly these nodes, each with the shadows that it relays to. */
+  /** Feeds exactly these nodes, each with the shadows that it relays to. It uses up the map. */
   void retarget(Map<Integer, List<Integer>> audience) {
     for (Feed feed : feeds) {
       if (!audience.containsKey(feed.node) && !feed.relayTo.isEmpty()) {
@@ -80,20 +81,12 @@ final class Feeds {
       }
     }
     feeds.removeIf(feed -> !audience.containsKey(feed.node));
-    Map<Integer, Feed> kept =
-        feeds.stream().collect(Collectors.toMap(feed -> feed.node, feed -> feed));
+    feeds.forEach(feed -> assign(feed, requireNonNull(audience.remove(feed.node))));
     audience.forEach(
         (node, relayTo) -> {
-          boolean toMember = term != 0 && Routes.member(ledger.leg(), node) != null;
-          Feed feed = kept.get(node);
-          if (feed == null) {
-            long sentIndex = toMember ? log.lastIndex() : ledger.commitIndex();
-            feed = new Feed(node, sentIndex, log.baseIndex(), ++round);
-            feeds.add(feed);
-          }
-          feed.prompted |= !feed.relayTo.equals(relayTo);
-          feed.toMember = toMember;
-          feed.relayTo = relayTo;
+          long sentIndex = leads(node) ? log.lastIndex() : ledger.commitIndex();
+          feeds.add(new Feed(node, sentIndex, log.baseIndex(), ++round));
+          assign(feeds.getLast(), relayTo);
         });
   }
 
@@ -123,13 +116,8 @@ final class Feeds {
     return -1;
   }
 
-  /** The index through which no replica, here or upstream, should need entries again. */
   long settledIndex() {
-    long settled = term != 0 ? ledger.commitIndex() : replica.follower().settledIndex();
-    for (int i = 0; i < feeds.size(); i++) {
-      settled = Math.min(settled, feeds.get(i).windowStart);
-    }
-    return Math.min(settled, ledger.commitIndex());
+    return settledIndex;
   }
 
   void onAck(Member from, long leg, Ack ack) {
@@ -172,7 +160,7 @@ final class Feeds {
    * @return whether some news is left for later
    */
   boolean pump(boolean withNews) {
-    settledIndex = settledIndex();
+    settle();
     boolean newsLeft = false;
     boolean fedShadow = false;
     for (int i = 0; i < feeds.size(); i++) {
@@ -214,6 +202,24 @@ final class Feeds {
       replica.report(Observer.Event.TAUGHT_LEG);
       replica.send(pupil, PeerMessage.newBuilder().setAppend(facts.setQuiet(true)));
     }
+  }
+
+  private void assign(Feed feed, List<Integer> relayTo) {
+    feed.prompted |= !feed.relayTo.equals(relayTo);
+    feed.toMember = leads(feed.node);
+    feed.relayTo = relayTo;
+  }
+
+  private boolean leads(int node) {
+    return term != 0 && Routes.member(ledger.leg(), node) != null;
+  }
+
+  private void settle() {
+    long settled = term != 0 ? ledger.commitIndex() : replica.follower().settledIndex();
+    for (int i = 0; i < feeds.size(); i++) {
+      settled = Math.min(settled, feeds.get(i).windowStart);
+    }
+    settledIndex = Math.min(settled, ledger.commitIndex());
   }
 
   private void endRest() {

@@ -45,7 +45,7 @@ final class Follower {
   /** The shadows to relay to, none of which relays further. */
   Map<Integer, List<Integer>> audience() {
     var audience = new LinkedHashMap<Integer, List<Integer>>();
-    if (upstreamBallot.leg() >= ledger.leg().getNumber()) {
+    if (upstreamBallot.leg() >= ledger.legNumber()) {
       for (int node : relayTo) {
         if (replica.participant(node) != null) {
           audience.put(node, List.of());
@@ -71,7 +71,7 @@ final class Follower {
   void onAppend(Member from, long leg, Append append) {
     var sender = new Ballot(leg, append.getTerm());
     if (replica.leadership() != null) {
-      if (sender.compareTo(new Ballot(ledger.leg().getNumber(), ledger.term())) <= 0) {
+      if (sender.compareTo(new Ballot(ledger.legNumber(), ledger.term())) <= 0) {
         acknowledge(
             from, append, outdated(sender) ? refusal(append).setTerm(ledger.term()) : asShadow());
         return;
@@ -80,7 +80,7 @@ final class Follower {
     }
     boolean continues = takeFacts(append);
     settledIndex = Math.max(settledIndex, append.getSettledIndex());
-    if (sender.term() != 0 && leg == ledger.leg().getNumber() && replica.mayTakePart()) {
+    if (sender.term() != 0 && leg == ledger.legNumber() && replica.mayTakePart()) {
       acknowledge(from, append, asMember(from, append, continues));
       return;
     }
@@ -164,7 +164,7 @@ final class Follower {
   }
 
   private boolean outdated(Ballot sender) {
-    return sender.term() != 0 && sender.leg() == ledger.leg().getNumber();
+    return sender.term() != 0 && sender.leg() == ledger.legNumber();
   }
 
   private void relayFor(Member leader, Ballot ballot, List<Integer> shadows) {

@@ -49,7 +49,7 @@ public final class Leadership {
     this.replica = replica;
     this.ledger = replica.ledger();
     this.host = replica.host();
-    this.leg = ledger.leg().getNumber();
+    this.leg = ledger.legNumber();
     this.term = ledger.term();
     this.handoff = new Handoff(replica);
     this.firstIndex = ledger.log().lastIndex() + 1;

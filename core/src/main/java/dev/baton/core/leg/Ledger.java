@@ -92,13 +92,13 @@ final class Ledger {
 
   /** Votes are cast for an incarnation, since a restarted candidate may forget what it wrote. */
   boolean mayVoteFor(Member candidate) {
-    boolean voted = vote.getLeg() == leg().getNumber() && vote.getTerm() == term();
+    boolean voted = vote.getLeg() == legNumber && vote.getTerm() == term;
     return !voted || !vote.hasCandidate() || vote.getCandidate().equals(candidate);
   }
 
   void enterTerm(long term, @Nullable Member candidate) {
     check(term >= term(), "terms only rise", id);
-    var next = JournalRecord.Vote.newBuilder().setLeg(leg().getNumber()).setTerm(term);
+    var next = JournalRecord.Vote.newBuilder().setLeg(legNumber).setTerm(term);
     vote = (candidate == null ? next : next.setCandidate(candidate)).build();
     derive();
     write(JournalRecord.newBuilder().setVote(vote));

@@ -131,14 +131,10 @@ public final class Replica {
       flushSoon();
     } else if (message.hasFactsRequest()) {
       feeds.teach(from, message.getFactsRequest());
-    } else if (leg > ownLeg || message.hasAck()) {
-      if (message.hasAck()) {
-        onAck(from, leg, message.getAck());
-      }
-      if (leg > ownLeg) {
-        var request = FactsRequest.newBuilder().setAfterIndex(ledger.commitIndex());
-        send(from, PeerMessage.newBuilder().setFactsRequest(request));
-      }
+    } else if (message.hasAck()) {
+      onAck(from, leg, message.getAck());
+    } else if (leg > ownLeg) {
+      askForFacts(from);
     } else if (leg < ownLeg) {
       send(from, PeerMessage.newBuilder().setLegNotice(LegNotice.getDefaultInstance()));
     } else if (mayTakePart()) {
@@ -326,7 +322,15 @@ public final class Replica {
     if (leadership == null) {
       follower.onRelayedAck();
     }
+    if (leg > ledger.legNumber()) {
+      askForFacts(from);
+    }
     flushSoon();
+  }
+
+  private void askForFacts(Member teacher) {
+    var request = FactsRequest.newBuilder().setAfterIndex(ledger.commitIndex());
+    send(teacher, PeerMessage.newBuilder().setFactsRequest(request));
   }
 
   private void afterAdvancing(Route before) {
