@@ -96,7 +96,7 @@ public final class Directory {
   public List<NodeInfo> nodes() {
     if (sortedNodes == null) {
       sortedNodes =
-          Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info))
+          everyone()
               .filter(node -> duties.of(node.getId()) != Duty.REMOVED || isUp(node.getId()))
               .sorted(BY_ID)
               .toList();
@@ -218,12 +218,12 @@ public final class Directory {
 
   void setUp(Link link, boolean up) {
     link.up = up;
-    if (duties.of(link.info.getId()) == Duty.REMOVED) {
+    if (duties.of(link.node()) == Duty.REMOVED) {
       nodesChanged();
     }
     linksUp += up ? 1 : -1;
     link.changedAtMs = scheduler.nowMs();
-    String node = "node " + link.info.getId() + " of " + link.info.getCluster();
+    String node = "node " + link.node() + " of " + link.info.getCluster();
     if (up || isGoneForGood(link)) {
       observer.log(node + (up ? " is up" : " has gone, as its cluster is retired"));
     } else if (!link.isHeard()) {
@@ -255,17 +255,18 @@ public final class Directory {
 
   boolean isGoneForGood(Link link) {
     return retiredClusters.contains(link.info.getCluster())
-        || duties.of(link.info.getId()) == Duty.REMOVED;
+        || duties.of(link.node()) == Duty.REMOVED;
   }
 
   boolean knowsAddress(String address) {
     if (addresses == null) {
-      addresses =
-          Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info))
-              .map(NodeInfo::getPeerAddress)
-              .collect(Collectors.toSet());
+      addresses = everyone().map(NodeInfo::getPeerAddress).collect(Collectors.toSet());
     }
     return addresses.contains(address);
+  }
+
+  private Stream<NodeInfo> everyone() {
+    return Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info));
   }
 
   private void nodesChanged() {

@@ -11,14 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class Link {
   private static final int EARLIER_RUNS_KEPT = 16;
 
-  final int node;
   NodeInfo info;
 
   /** The incarnation last heard from, if any. */
   @Nullable Member peer;
-
-  /** The one before it, whose late envelopes must not pass for a restart. */
-  long previousIncarnation;
 
   /**
    * The last envelope had from each recent incarnation. A late one can pass for a restart when the
@@ -47,13 +43,23 @@ final class Link {
   boolean flushDue;
 
   Link(NodeInfo info, long nowMs) {
-    this.node = info.getId();
+
     this.info = info;
     this.changedAtMs = nowMs;
   }
 
+  int node() {
+    return info.getId();
+  }
+
   boolean isHeard() {
     return pulse.isHeard();
+  }
+
+  /** Whether this is the run before the present one, whose late envelopes are no restart. */
+  boolean isPrevious(Member incarnation) {
+    return !receivedFromEarlier.isEmpty()
+        && receivedFromEarlier.lastEntry().getKey().equals(incarnation);
   }
 
   long lastReceivedFrom(Member incarnation) {
@@ -70,7 +76,7 @@ final class Link {
     if (receivedFromEarlier.size() > EARLIER_RUNS_KEPT) {
       receivedFromEarlier.pollFirstEntry();
     }
-    previousIncarnation = peer == null ? 0 : peer.getIncarnation();
+
     peer = incarnation;
     hearsUs = false;
     receivedSequence = received;

@@ -32,17 +32,11 @@ public final class Peers {
   public static final long HEARTBEAT_MS = 120;
 
   private static final int BEATS_BETWEEN_GREETINGS = 3;
-  private static final int BEATS_IN_LAG = 4;
 
   /** Links that nobody watches rest for so long that each beat has about this many of them. */
   private static final int UNWATCHED_LINKS_PER_BEAT = 4;
 
   private static final int MAX_REST_BEATS = 40;
-
-  /**
-   * A node with this many links up has been introduced to the others, or will be by the catalog.
-   */
-  private static final int LINKS_OF_A_NEWCOMER = 8;
 
   /**
    * A node always watches this many others of its cluster. Otherwise all that have no partitions
@@ -54,14 +48,13 @@ public final class Peers {
   private final Network network;
   private final Scheduler scheduler;
   private final Directory directory;
-  private final List<String> seedAddresses;
+  private final Introductions introductions;
+  private final Lateness lateness = new Lateness();
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
   private IntPredicate needed = _ -> true;
   private long beats;
-  private long beatDueMs;
-  private long behindMs;
-  private double lagMs;
+
   private boolean aside;
 
   public Peers(
@@ -72,14 +65,14 @@ public final class Peers {
       Listener listener) {
     this.self = directory.self();
     this.directory = directory;
-    this.seedAddresses = seedAddresses;
+    this.introductions = new Introductions(directory, seedAddresses);
     this.network = network;
     this.scheduler = scheduler;
     this.listener = listener;
   }
 
   public void start() {
-    beatDueMs = scheduler.nowMs();
+    lateness.start(scheduler.nowMs());
     beat();
   }
 
@@ -133,14 +126,17 @@ public final class Peers {
   public void receive(Envelope envelope) {
     Member from = envelope.getFrom();
     Link link = directory.linkFor(envelope);
-    if (link == null || (from.getIncarnation() == link.previousIncarnation && link.isHeard())) {
+    if (link == null) {
+      return;
+    }
+    boolean lost = !from.equals(link.peer);
+    if (lost && link.isHeard() && link.isPrevious(from)) {
       return;
     }
     boolean forUs = envelope.getToIncarnation() == self.getIncarnation();
     if (forUs && envelope.getSequence() <= link.lastReceivedFrom(from)) {
       return;
     }
-    boolean lost = !from.equals(link.peer);
     if (lost) {
       link.meet(from);
     }
@@ -223,24 +219,15 @@ public final class Peers {
       if (!up) {
         link.outbox.clear();
       } else if (link.wantsIntroductions) {
-        introduceOthersTo(link);
+        tell(link.node(), introductions.to(link), true);
       }
-      listener.onReset(link.node);
+      listener.onReset(link.node());
     }
   }
 
-  private void introduceOthersTo(Link link) {
-    List<PeerMessage> introductions =
-        directory.links().stream()
-            .filter(other -> other.isHeard() && !other.equals(link))
-            .map(other -> PeerMessage.newBuilder().setIntroduction(other.info).build())
-            .toList();
-    tell(link.node, introductions, true);
-  }
-
   private void beat() {
-    int missedBeats = countMissedBeats();
-    measureLag();
+    int missedBeats = Math.min(lateness.onBeat(scheduler.nowMs()), MAX_REST_BEATS);
+    directory.setStanding(directory.standing().toBuilder().setLagMs(lateness.lagMs()));
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     // A node that has lost all its neighbours must find out quickly whether it is cut off.
     var sentinels = new IntHashSet();
@@ -264,33 +251,15 @@ public final class Peers {
       }
     }
     if (greet) {
-      for (String address : seedAddresses) {
-        if (!directory.knowsAddress(address)) {
-          network.send(address, header().setHello(directory.selfInfo()).build());
-        }
+      for (String address : introductions.unmetSeeds()) {
+        network.send(address, header().setHello(directory.selfInfo()).build());
       }
     }
     scheduler.after(HEARTBEAT_MS, this::beat);
   }
 
   private boolean isNeeded(Link link, IntHashSet sentinels) {
-    return needed.test(link.node) || sentinels.contains(link.node);
-  }
-
-  /** Lateness adds up, and a rest that it stretched would be taken for silence. */
-  private int countMissedBeats() {
-    behindMs += Math.max(0, scheduler.nowMs() - beatDueMs);
-    int missed = (int) Math.min(behindMs / HEARTBEAT_MS, MAX_REST_BEATS);
-    behindMs %= HEARTBEAT_MS;
-    return missed;
-  }
-
-  /** A moving average, in which one pause of the collector or the process counts for little. */
-  private void measureLag() {
-    long nowMs = scheduler.nowMs();
-    lagMs += (Math.clamp(nowMs - beatDueMs, 0, HEARTBEAT_MS) - lagMs) / BEATS_IN_LAG;
-    beatDueMs = nowMs + HEARTBEAT_MS;
-    directory.setStanding(directory.standing().toBuilder().setLagMs((int) lagMs));
+    return needed.test(link.node()) || sentinels.contains(link.node());
   }
 
   private void flushSoon(Link link) {
@@ -325,22 +294,15 @@ public final class Peers {
             .setResets(link.resets)
             .setConfirmsSequence(link.receivedSequence)
             .setHearsYou(link.isHeard() && !aside)
-            .setWantsIntroductions(wantsIntroductionsFrom(link));
+            .setWantsIntroductions(introductions.areWantedFrom(link));
     link.pulse.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats(link));
     return link.up ? envelope : envelope.setHello(directory.selfInfo());
-  }
-
-  /** A node that knows many asks only its seeds, or each that it greets would name all others. */
-  private boolean wantsIntroductionsFrom(Link link) {
-    return directory.linksUp() < LINKS_OF_A_NEWCOMER
-        && (directory.links().size() < LINKS_OF_A_NEWCOMER
-            || seedAddresses.contains(link.info.getPeerAddress()));
   }
 
   /** Rests differ by up to a quarter, so that links which carried the same news drift apart. */
   private int restBeats(Link link) {
     int most = Math.min(directory.links().size() / UNWATCHED_LINKS_PER_BEAT, MAX_REST_BEATS);
-    return most - Math.floorMod(link.node, most / 4 + 1);
+    return most - Math.floorMod(link.node(), most / 4 + 1);
   }
 
   private Envelope.Builder header() {
