@@ -5,6 +5,7 @@ import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Answer;
@@ -80,7 +81,7 @@ public final class Calls {
 
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     var pending = new Pending(++lastId, partition, request, done);
-    if (request.getWrite().hasRecords()) {
+    if (Requests.isProduce(request)) {
       pending.producedAtMs = host.scheduler().nowMs();
     }
     admit(pending);
@@ -162,9 +163,7 @@ public final class Calls {
 
   private void forward(Pending pending, Route route) {
     host.observer().on(Observer.Event.CALL_FORWARDED, pending.partition);
-    if (pending.request.getWrite().hasRecords()) {
-      host.observer().on(Observer.Event.WRITE_FORWARDED, pending.partition);
-    }
+
     forwarded
         .computeIfAbsent(route.getLeader(), _ -> new LinkedHashMap<>())
         .put(pending.id, pending);
@@ -174,9 +173,12 @@ public final class Calls {
             .setRouteVersion(route.getVersion())
             .setHoldMs((int) pending.holdLeftMs)
             .setRequest(pending.request);
-    if (pending.request.getWrite().hasRecords()
-        && pending.request.getWrite().getRecords().getReceivedBy() == 0) {
-      call.getRequestBuilder().getWriteBuilder().getRecordsBuilder().setReceivedBy(host.node());
+    if (Requests.isProduce(pending.request)) {
+      host.observer().on(Observer.Event.WRITE_FORWARDED, pending.partition);
+      // A batch that is served where it arrived gets this from its leader, which copies it anyway.
+      if (pending.request.getWrite().getRecords().getReceivedBy() == 0) {
+        call.getRequestBuilder().getWriteBuilder().getRecordsBuilder().setReceivedBy(host.node());
+      }
     }
     host.peers()
         .send(

@@ -2,6 +2,7 @@ package dev.baton.core.call;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -33,7 +34,7 @@ public final class UnsequencedWrites {
   }
 
   public static boolean isUnsequenced(Request request) {
-    return request.getWrite().hasRecords() && !request.getWrite().getRecords().hasProducerId();
+    return Requests.isProduce(request) && !request.getWrite().getRecords().hasProducerId();
   }
 
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {

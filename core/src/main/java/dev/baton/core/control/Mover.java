@@ -6,7 +6,6 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,49 +17,22 @@ import org.jspecify.annotations.Nullable;
  * Brings partitions to this cluster, at the pace that the move allows. A survey finds those that
  * are left. Between surveys it plans them in small steps, and looks only at those under way.
  */
-public final class Mover {
+final class Mover {
   /** Bounds the partitions that shadow at once, and so those that a cut can catch at their seal. */
   private static final int MAX_SHADOWING = 128;
 
-  /**
-   * Unless the operator sets a pace, a move starts gently and speeds up. A target's JVMs have yet
-   * to compile their code, and its first partitions should warm them up, not queue behind a
-   * thousand others.
-   */
-  private static final double FIRST_HANDOFFS_PER_SECOND = 25;
-
-  private static final double FULL_HANDOFFS_PER_SECOND = 400;
-  private static final double DOUBLING_MS = 3_000;
-
-  /** A move yields to live traffic: it slows down while nodes lag by more than this. */
-  private static final double EASY_LAG_MS = 4;
-
-  private static final double SLOWEST_SHARE = 0.1;
-
-  private static final long STEP_MS = 50;
-
   private final Host host;
   private final Steering steering;
+  private final MovePace pace;
   private Scheduler.@Nullable Timer nextStep;
-  private double allowance;
-  private long allowanceAtMs;
-  private long pacedMoveId;
-  private long pacedSinceMs;
+
   private long completeMoveId;
   private String gateCause = "";
 
   Mover(Host host, Steering steering) {
     this.host = host;
     this.steering = steering;
-  }
-
-  /** How long a move takes to hand over that many partitions, if nothing slows it. */
-  public static long secondsFor(int partitions, Move move) {
-    long seconds = 0;
-    for (double left = partitions; left > 0; seconds++) {
-      left -= handoffsPerSecond(move, seconds * 1000);
-    }
-    return seconds;
+    this.pace = new MovePace(host);
   }
 
   /** What a survey finds left of a move. */
@@ -136,8 +108,8 @@ public final class Mover {
   private void step(Backlog left, Placer placer) {
     MoveScope scope = left.scope;
     left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
-    refillAllowance(scope.move());
-    while (!left.waiting.isEmpty() && allowance >= 1 && left.shadowing.size() < MAX_SHADOWING) {
+    pace.refill(scope.move());
+    while (!left.waiting.isEmpty() && pace.allows() && left.shadowing.size() < MAX_SHADOWING) {
       Survey.Item item = afresh(left.waiting.remove());
       if (!scope.isOnSource(item) || !isLed(item)) {
         continue;
@@ -146,12 +118,14 @@ public final class Mover {
       if (isUnderWay(item, scope.move())) {
         left.shadowing.add(item);
       } else if (plan(item, scope.move(), placer)) {
-        allowance--;
+        pace.spend();
         left.shadowing.add(item);
       }
     }
     nextStep =
-        left.waiting.isEmpty() ? null : host.scheduler().after(STEP_MS, () -> step(left, placer));
+        left.waiting.isEmpty()
+            ? null
+            : host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer));
   }
 
   private Survey.Item afresh(Survey.Item item) {
@@ -208,34 +182,5 @@ public final class Mover {
         Plan.newBuilder().setMoveId(move.getId()).setCopyFirst(copyFirst),
         placer.seat(nodes));
     return true;
-  }
-
-  private void refillAllowance(Move move) {
-    long nowMs = host.scheduler().nowMs();
-    if (pacedMoveId != move.getFirstId()) {
-      pacedMoveId = move.getFirstId();
-      pacedSinceMs = nowMs;
-    }
-    double perMs = handoffsPerSecond(move, nowMs - pacedSinceMs) * yielding(move) / 1000.0;
-    double burst = Math.max(1, perMs * 2 * STEP_MS);
-    allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
-    allowanceAtMs = nowMs;
-  }
-
-  private static double handoffsPerSecond(Move move, long ageMs) {
-    double ramp = FIRST_HANDOFFS_PER_SECOND * StrictMath.pow(2, (double) ageMs / DOUBLING_MS);
-    int asked = move.getHandoffsPerSecond();
-    return asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND);
-  }
-
-  /** The share of its pace that the move may use now. */
-  private double yielding(Move move) {
-    double lagMs =
-        Math.max(EASY_LAG_MS, Math.max(meanLagMs(move.getFrom()), meanLagMs(move.getTo())));
-    return Math.max(SLOWEST_SHARE, (EASY_LAG_MS / lagMs) * (EASY_LAG_MS / lagMs));
-  }
-
-  private double meanLagMs(String cluster) {
-    return host.directory().standingsOf(cluster).mapToInt(Standing::getLagMs).average().orElse(0);
   }
 }

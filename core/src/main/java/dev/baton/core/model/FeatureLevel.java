@@ -5,9 +5,8 @@ package dev.baton.core.model;
  * and is written only once the operator has raised the realm's level.
  */
 public final class FeatureLevel {
-  public static final int FIRST = 1;
 
-  /** Busy partitions log their weight. */
+  /** Busy partitions log their weight. Level 1 is all that came before. */
   public static final int WEIGHTS = 2;
 
   public static final int LATEST = WEIGHTS;

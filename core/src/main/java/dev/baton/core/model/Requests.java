@@ -10,6 +10,10 @@ public final class Requests {
 
   private Requests() {}
 
+  public static boolean isProduce(Request request) {
+    return request.getWrite().hasRecords();
+  }
+
   public static Request write(Entry.Builder entry) {
     return Request.newBuilder().setWrite(entry).build();
   }

@@ -3,9 +3,9 @@ package dev.baton.core.operator;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.HealthGate;
+import dev.baton.core.control.MovePace;
 import dev.baton.core.control.MoveScope;
 import dev.baton.core.control.MoveScope.Phase;
-import dev.baton.core.control.Mover;
 import dev.baton.core.control.Survey;
 import dev.baton.core.inquiry.Inquiries;
 import dev.baton.core.leg.Host;
@@ -183,7 +183,7 @@ final class MoveWatch {
     double copySeconds =
         bytesLeft / (warm && copyRate > copyLimit * IDLE_SHARE ? copyRate : copyLimit);
     double handoffSeconds =
-        warm && handoffRate >= 1 ? unsealed / handoffRate : Mover.secondsFor(unsealed, move);
+        warm && handoffRate >= 1 ? unsealed / handoffRate : MovePace.secondsFor(unsealed, move);
     return new MoveStatus.Progress(
         Math.round(handoffRate),
         copyRate,

@@ -11,8 +11,8 @@ import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.HealthGate;
+import dev.baton.core.control.MovePace;
 import dev.baton.core.control.MoveScope;
-import dev.baton.core.control.Mover;
 import dev.baton.core.control.Placer;
 import dev.baton.core.control.Survey;
 import dev.baton.core.inquiry.Inquiries;
@@ -68,7 +68,7 @@ final class Preflight {
 
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
   MovePlan plan(Optional<String> conflict) {
-    long handoffSeconds = Mover.secondsFor(moving.size(), move);
+    long handoffSeconds = MovePace.secondsFor(moving.size(), move);
     long busiestBytes = targets.stream().mapToLong(this::shareOf).max().orElse(0);
     long copySeconds =
         (long) Math.ceil(COPY_OVERHEAD * busiestBytes / MoveScope.copyBytesPerSecond(move));
