@@ -10,10 +10,7 @@ import dev.baton.kafka.wire.ClientKinds;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -45,6 +42,7 @@ public final class KafkaListener implements AutoCloseable {
   /**
    * Binds the port. Call it off the protocol loop, once the node may serve.
    *
+   * @param server names the client loops, the transport and its options
    * @param encrypt puts TLS on an accepted socket, if the port has it
    * @param sasl how clients log in, if they must
    * @throws UncheckedIOException if the address cannot be bound
@@ -52,8 +50,7 @@ public final class KafkaListener implements AutoCloseable {
   public static KafkaListener start(
       Broker broker,
       EventLoop protocolLoop,
-      EventLoopGroup clientLoops,
-      Class<? extends ServerChannel> channelType,
+      ServerBootstrap server,
       InetSocketAddress bind,
       Consumer<Channel> encrypt,
       Optional<SaslSettings> sasl) {
@@ -65,11 +62,7 @@ public final class KafkaListener implements AutoCloseable {
             .resultNow();
     var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(clientLoops)
-            .channel(channelType)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.TCP_NODELAY, true)
+        server
             .childHandler(
                 new Acceptor(services.apis(), services.clients(), protocolLoop, sockets, encrypt))
             .bind(bind)

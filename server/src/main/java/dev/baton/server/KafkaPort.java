@@ -57,8 +57,7 @@ final class KafkaPort {
           KafkaListener.start(
               broker,
               protocolLoop,
-              clientLoops,
-              Sockets.serverChannelType(),
+              Sockets.server(clientLoops),
               address,
               encryption::accepted,
               sasl);

@@ -13,7 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
   private static final int KEEPALIVE_SECONDS = 5;
+  private static final int ACCEPTS_PER_TURN = 1_000;
 
   private Sockets() {}
 
@@ -50,8 +51,22 @@ public final class Sockets {
     };
   }
 
-  public static Class<? extends ServerChannel> serverChannelType() {
-    return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  /**
+   * Left to itself, Netty accepts one connection in each turn of an epoll loop. A busy loop's turns
+   * are long, so clients that reconnect together would time out in the kernel's queue, and come
+   * again, for minutes.
+   */
+  public static ServerBootstrap server(EventLoopGroup loops) {
+    var acceptMany =
+        new ServerChannelRecvByteBufAllocator()
+            .respectMaybeMoreData(false)
+            .maxMessagesPerRead(ACCEPTS_PER_TURN);
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, acceptMany)
+        .childOption(ChannelOption.TCP_NODELAY, true);
   }
 
   public static ChannelFuture listen(
@@ -68,13 +83,7 @@ public final class Sockets {
 
   /** Its connections probe a silent sender, so that those abandoned during a cut are closed. */
   private static ServerBootstrap listener(EventLoopGroup loops) {
-    var bootstrap =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(serverChannelType())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true);
+    var bootstrap = server(loops).childOption(ChannelOption.SO_KEEPALIVE, true);
     return EPOLL
         ? bootstrap
             .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
