@@ -42,6 +42,8 @@ class MistakesTest {
           local up DIR --cluster old --zones 0           | --zones
           local up DIR --cluster old --base-port 40000   | --base-port
           local up DIR --cluster old --heap 512          | --heap
+          fleet plan DIR --cluster a --hosts a --heap 1k | --heap
+          fleet plan DIR --cluster a --hosts a --cores 0 | --cores
           bench --local DIR                              | no local realm in
           """)
   void aMistakeGetsOneLineAndChangesNothing(String command, String cause) {

@@ -13,6 +13,12 @@ public final class Failure extends RuntimeException {
     super(cause);
   }
 
+  public static void require(boolean holds, String cause) {
+    if (!holds) {
+      throw new Failure(cause);
+    }
+  }
+
   /** Any exception as one line. The file system's exceptions name only the file by themselves. */
   public static String describe(Throwable error) {
     String message = error.getMessage() == null ? error.toString() : error.getMessage();

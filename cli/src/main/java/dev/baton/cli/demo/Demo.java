@@ -18,8 +18,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Moves a loaded cluster to one with another store format, destroys the first, and checks. */
 public final class Demo {
@@ -39,18 +37,17 @@ public final class Demo {
   private static final int MIN_MOVE_SECONDS = 2;
 
   private final Load load;
+  private final ScratchRealm scratch;
   private final LocalRealm realm;
   private final PrintWriter out;
   private final long startNs = System.nanoTime();
 
-  /** Far from the usual ports, so that no client of a real broker or another demo strays in. */
-  private final int basePort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
-
   private int step;
 
-  private Demo(Load load, LocalRealm realm, PrintWriter out) {
+  private Demo(Load load, ScratchRealm scratch, PrintWriter out) {
     this.load = load;
-    this.realm = realm;
+    this.scratch = scratch;
+    this.realm = scratch.realm();
     this.out = out;
   }
 
@@ -72,16 +69,16 @@ public final class Demo {
   public static Report run(Load load, boolean keepsFolder, PrintWriter out)
       throws IOException, InterruptedException, AdminException {
     try (ScratchRealm scratch = new ScratchRealm("baton-demo-", keepsFolder)) {
-      return new Demo(load, scratch.realm(), out).play();
+      return new Demo(load, scratch, out).play();
     }
   }
 
   private Report play() throws IOException, InterruptedException, AdminException {
     announce("Starting cluster old, 3 nodes storing segments, in " + realm.folder().path());
-    List<LocalNode> source = realm.up(spec("old", 3, "segments", null), deadline());
+    List<LocalNode> source = realm.up(scratch.spec("old", 3, "segments", null), deadline());
 
     announce("Starting cluster new, 5 nodes storing packs");
-    ClusterSpec targetSpec = spec("new", 5, "packs", "old");
+    ClusterSpec targetSpec = scratch.spec("new", 5, "packs", "old");
     List<LocalNode> target = realm.up(targetSpec, deadline());
     Admin admin =
         Admin.connect(target.stream().map(LocalNode::admin).toList(), realm.folder().access());
@@ -153,18 +150,6 @@ public final class Demo {
   private void announce(String what) {
     long seconds = Duration.ofNanos(System.nanoTime() - startNs).toSeconds();
     out.printf("[%d/%d, %d s] %s%n", ++step, STEPS, seconds, what).flush();
-  }
-
-  private ClusterSpec spec(String name, int nodes, String store, @Nullable String link) {
-    return new ClusterSpec(
-        name,
-        nodes,
-        store,
-        link,
-        ClusterSpec.DEFAULT_ZONES,
-        false,
-        basePort,
-        ClusterSpec.DEFAULT_HEAP_BYTES);
   }
 
   private static Deadline deadline() {

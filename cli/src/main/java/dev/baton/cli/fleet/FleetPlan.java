@@ -1,5 +1,9 @@
 package dev.baton.cli.fleet;
 
+import static dev.baton.cli.local.LocalNode.ADMIN_OFFSET;
+import static dev.baton.cli.local.LocalNode.CONFIG;
+import static dev.baton.cli.local.LocalNode.PEER_OFFSET;
+
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.PrivateFiles;
 import dev.baton.cli.local.LocalNode;
@@ -7,8 +11,6 @@ import dev.baton.cli.local.RealmFolder;
 import dev.baton.server.NodeConfig;
 import dev.baton.server.StartupException;
 import java.io.IOException;
-import java.io.Reader;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,11 +26,6 @@ import java.util.Set;
  * as a {@link RealmFolder}, and so is the share of it that a host installs.
  */
 public record FleetPlan(RealmFolder folder) {
-  private static final String CONFIG = "node.properties";
-  private static final String JVM_OPTIONS = "jvm.options";
-  private static final int IDS_PER_CLUSTER = FleetSpec.MAX_NODES + 1;
-  private static final int SEEDS = 3;
-
   private record Place(String host, int zone, int port) {
     String address(int portOffset) {
       return host + ":" + (port + portOffset);
@@ -51,16 +48,15 @@ public record FleetPlan(RealmFolder folder) {
     if (Files.exists(target)) {
       throw new Failure(target + " exists already");
     }
-    List<LocalNode> others = folder.nodes();
-    List<Place> places = places(spec, others);
-    int id = (others.isEmpty() ? 1 : others.getLast().id() / IDS_PER_CLUSTER + 1) * IDS_PER_CLUSTER;
+    List<Place> places = places(spec, folder.nodes());
+    int id = folder.nextClustersFirstId();
     Properties shared = sharedConfig(spec, places);
     Path draft = Files.createTempDirectory(folder.path(), "." + spec.cluster());
     for (Place place : places) {
-      Path node = Files.createDirectory(draft.resolve(Integer.toString(++id)));
-      Files.write(node.resolve(JVM_OPTIONS), spec.jvmOptions());
+      Path node = Files.createDirectory(draft.resolve(Integer.toString(id)));
+      spec.jvm().writeTo(node);
       try (Writer writer = Files.newBufferedWriter(node.resolve(CONFIG))) {
-        config(spec, shared, id, place).store(writer, null);
+        config(spec, shared, id++, place).store(writer, null);
       }
       NodeConfig.load(node.resolve(CONFIG)); // A mistake shows here, and not on every host.
     }
@@ -69,9 +65,7 @@ public record FleetPlan(RealmFolder folder) {
 
   /** Each node's address for a port, which is {@code kafka}, {@code peer} or {@code admin}. */
   public List<String> addresses(String cluster, String port) throws IOException {
-    return folder.cluster(cluster).stream()
-        .map(node -> setting(node, port + ".advertise"))
-        .toList();
+    return folder.cluster(cluster).stream().map(node -> node.setting(port + ".advertise")).toList();
   }
 
   public String oldestCluster() throws IOException {
@@ -84,7 +78,7 @@ public record FleetPlan(RealmFolder folder) {
   /** Copies a host's nodes to its own folder, and returns them as they are there. Data stays. */
   public List<LocalNode> install(String host, RealmFolder own) throws IOException {
     List<LocalNode> nodes =
-        folder.nodes().stream().filter(node -> setting(node, "host").equals(host)).toList();
+        folder.nodes().stream().filter(node -> node.setting("host").equals(host)).toList();
     if (nodes.isEmpty()) {
       throw new Failure("the plan has no node on " + host);
     }
@@ -97,7 +91,7 @@ public record FleetPlan(RealmFolder folder) {
     for (LocalNode node : nodes) {
       Path copy =
           Files.createDirectories(own.path().resolve(folder.path().relativize(node.folder())));
-      for (String file : List.of(JVM_OPTIONS, CONFIG)) {
+      for (String file : List.of(LocalNode.JVM_OPTIONS, CONFIG)) {
         Files.copy(
             node.folder().resolve(file), copy.resolve(file), StandardCopyOption.REPLACE_EXISTING);
       }
@@ -109,14 +103,14 @@ public record FleetPlan(RealmFolder folder) {
   private static List<Place> places(FleetSpec spec, List<LocalNode> others) {
     Set<String> taken = new HashSet<>();
     for (String port : List.of("kafka", "peer", "admin")) {
-      others.forEach(node -> taken.add(setting(node, port + ".advertise")));
+      others.forEach(node -> taken.add(node.setting(port + ".advertise")));
     }
     List<Place> places = new ArrayList<>();
     for (int n = 0; n < spec.hosts().size() * spec.nodesPerHost(); n++) {
       int host = n % spec.hosts().size();
       int port = spec.basePort() + n / spec.hosts().size();
       Place place = new Place(spec.hosts().get(host), host % spec.zones() + 1, port);
-      for (int offset : List.of(0, FleetSpec.PEER_OFFSET, FleetSpec.ADMIN_OFFSET)) {
+      for (int offset : List.of(0, PEER_OFFSET, ADMIN_OFFSET)) {
         if (taken.contains(place.address(offset))) {
           throw new Failure(
               place.address(offset) + " is in the plan already; choose another --base-port");
@@ -131,12 +125,12 @@ public record FleetPlan(RealmFolder folder) {
     Properties config = new Properties();
     config.put("cluster", spec.cluster());
     config.put("store", spec.store());
-    config.put("data.dir", "data");
+    config.put("data.dir", LocalNode.DATA);
     config.put("secret.file", "../../secret");
     config.put(
-        "seeds", seeds(places.stream().map(each -> each.address(FleetSpec.PEER_OFFSET)).toList()));
+        "seeds", LocalNode.seeds(places.stream().map(each -> each.address(PEER_OFFSET)).toList()));
     if (spec.link() != null) {
-      config.put("link", seeds(addresses(spec.link(), "peer")));
+      config.put("link", LocalNode.seeds(addresses(spec.link(), "peer")));
     }
     return config;
   }
@@ -150,30 +144,11 @@ public record FleetPlan(RealmFolder folder) {
     config.put("zone", "zone-" + place.zone());
     config.put("kafka.listen", listener.address(0));
     config.put("kafka.advertise", place.address(0));
-    config.put("peer.listen", listener.address(FleetSpec.PEER_OFFSET));
-    config.put("peer.advertise", place.address(FleetSpec.PEER_OFFSET));
-    config.put("admin.listen", listener.address(FleetSpec.ADMIN_OFFSET));
-    config.put("admin.advertise", place.address(FleetSpec.ADMIN_OFFSET));
+    config.put("peer.listen", listener.address(PEER_OFFSET));
+    config.put("peer.advertise", place.address(PEER_OFFSET));
+    config.put("admin.listen", listener.address(ADMIN_OFFSET));
+    config.put("admin.advertise", place.address(ADMIN_OFFSET));
     config.putAll(spec.settings());
     return config;
-  }
-
-  private static String seeds(List<String> peers) {
-    return String.join(",", peers.stream().limit(SEEDS).toList());
-  }
-
-  private static String setting(LocalNode node, String name) {
-    Path file = node.folder().resolve(CONFIG);
-    Properties config = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      config.load(reader);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    String value = config.getProperty(name);
-    if (value == null) {
-      throw new Failure(file + " lacks " + name);
-    }
-    return value;
   }
 }

@@ -1,6 +1,12 @@
 package dev.baton.cli.fleet;
 
-import dev.baton.cli.console.Failure;
+import static dev.baton.cli.console.Failure.require;
+import static dev.baton.cli.local.LocalNode.ADMIN_OFFSET;
+import static dev.baton.cli.local.LocalNode.PEER_OFFSET;
+
+import dev.baton.cli.local.ClusterSpec;
+import dev.baton.cli.local.JvmOptions;
+import dev.baton.cli.local.RealmFolder;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,23 +30,16 @@ public record FleetSpec(
     int zones,
     boolean listenByName,
     int basePort,
-    List<String> jvmOptions,
+    JvmOptions jvm,
     Map<String, String> settings) {
 
-  static final int PEER_OFFSET = 100;
-  static final int ADMIN_OFFSET = 200;
-
-  /** A cluster's ids lie between two multiples of 1,000. */
-  static final int MAX_NODES = 999;
+  private static final int MAX_NODES = RealmFolder.IDS_PER_CLUSTER - 1;
 
   private static final int MAX_PORT = 65_535;
-  private static final Pattern CLUSTER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,62}");
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
 
   public FleetSpec {
-    require(
-        CLUSTER.matcher(cluster).matches(),
-        "a cluster's name is 1 to 63 letters, digits, '-' and '_', not '" + cluster + "'");
+    ClusterSpec.requireValidName(cluster);
     hosts.forEach(
         host ->
             require(
@@ -57,11 +56,5 @@ public record FleetSpec(
     require(
         basePort >= 1 && basePort <= MAX_PORT - ADMIN_OFFSET - nodesPerHost,
         "--base-port leaves no room for the nodes' ports");
-  }
-
-  private static void require(boolean holds, String cause) {
-    if (!holds) {
-      throw new Failure(cause);
-    }
   }
 }

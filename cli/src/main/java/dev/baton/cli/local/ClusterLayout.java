@@ -1,5 +1,7 @@
 package dev.baton.cli.local;
 
+import static dev.baton.cli.local.RealmFolder.IDS_PER_CLUSTER;
+
 import dev.baton.cli.console.Failure;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,8 +15,6 @@ import java.util.Map;
 
 /** Gives a new cluster's nodes their ids, zones and addresses, and writes their folders. */
 final class ClusterLayout {
-  static final int IDS_PER_CLUSTER = 1000;
-  private static final int SEEDS = 3;
 
   private final RealmFolder realm;
   private final ClusterSpec spec;
@@ -29,7 +29,7 @@ final class ClusterLayout {
     List<LocalNode> existing = realm.nodes();
     if (existing.stream().noneMatch(node -> node.cluster().equals(spec.name()))) {
       existing.forEach(ports::avoid);
-      create(existing.isEmpty() ? 1 : existing.getLast().id() / IDS_PER_CLUSTER + 1, ports);
+      create(realm.nextClustersFirstId(), ports);
     }
     List<LocalNode> nodes = realm.cluster(spec.name());
     String store = nodes.getFirst().store();
@@ -41,15 +41,14 @@ final class ClusterLayout {
     return nodes;
   }
 
-  private void create(int number, Ports ports) throws IOException {
+  private void create(int firstId, Ports ports) throws IOException {
     Path folder = realm.path().resolve(spec.name());
     if (Files.exists(folder)) {
       throw new Failure(folder + " exists, and is not a cluster");
     }
     String link = spec.link() == null ? "" : seeds(realm.cluster(spec.link()));
     List<LocalNode> nodes = new ArrayList<>();
-    for (int index = 1; index <= spec.nodes(); index++) {
-      int id = number * IDS_PER_CLUSTER + index;
+    for (int id = firstId; id < firstId + spec.nodes(); id++) {
       String host = address(id);
       int port = ports.claim(InetAddress.ofLiteral(host), spec.basePort());
       nodes.add(
@@ -59,8 +58,8 @@ final class ClusterLayout {
               id,
               spec.store(),
               host + ":" + port,
-              host + ":" + (port + Ports.PEER_OFFSET),
-              host + ":" + (port + Ports.ADMIN_OFFSET)));
+              host + ":" + (port + LocalNode.PEER_OFFSET),
+              host + ":" + (port + LocalNode.ADMIN_OFFSET)));
     }
 
     // The cluster appears whole or not at all, so an interrupted command can be repeated.
@@ -68,18 +67,12 @@ final class ClusterLayout {
     for (LocalNode node : nodes) {
       Path nodeDraft = draft.resolve(node.folder().getFileName());
       Files.createDirectories(nodeDraft.resolve(LocalNode.DATA));
-      Files.writeString(nodeDraft.resolve(LocalNode.JVM_OPTIONS), jvmOptions());
+      spec.jvm().writeTo(nodeDraft);
       String security = realm.security().equip(nodeDraft, node.id(), address(node.id()));
       Files.writeString(
           nodeDraft.resolve(LocalNode.CONFIG), config(node, seeds(nodes), link) + security);
     }
     Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  /** Nodes share the machine, so none may size its threads as if it had all the cores. */
-  private String jvmOptions() {
-    int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / spec.nodes(), 2, 3);
-    return "-Xmx%dm\n-XX:ActiveProcessorCount=%d\n".formatted(spec.heapBytes() >> 20, cores);
   }
 
   /** Paths are relative, so that a copy of the realm's folder never uses the original's disks. */
@@ -120,6 +113,6 @@ final class ClusterLayout {
   }
 
   private static String seeds(List<LocalNode> cluster) {
-    return String.join(",", cluster.stream().limit(SEEDS).map(LocalNode::peer).toList());
+    return LocalNode.seeds(cluster.stream().map(LocalNode::peer).toList());
   }
 }

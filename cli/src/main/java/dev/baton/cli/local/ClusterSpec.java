@@ -1,6 +1,7 @@
 package dev.baton.cli.local;
 
-import dev.baton.cli.console.Failure;
+import static dev.baton.cli.console.Failure.require;
+
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,23 +21,20 @@ public record ClusterSpec(
     int zones,
     boolean ownAddresses,
     int basePort,
-    long heapBytes) {
+    JvmOptions jvm) {
 
   public static final int DEFAULT_ZONES = 3;
   public static final int DEFAULT_BASE_PORT = 9092;
   public static final long DEFAULT_HEAP_BYTES = 1L << 30;
 
   /** A node's index must fit in the last byte of its address. */
-  private static final int MAX_NODES = 250;
+  static final int MAX_NODES = 250;
 
-  private static final long MIN_HEAP_BYTES = 64L << 20;
   private static final List<String> STORES = List.of("segments", "packs");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,62}");
 
   public ClusterSpec {
-    require(
-        NAME.matcher(name).matches(),
-        "a cluster's name is 1 to 63 letters, digits, '-' and '_', not '" + name + "'");
+    requireValidName(name);
     require(nodes >= 1 && nodes <= MAX_NODES, "--nodes must be from 1 to " + MAX_NODES);
     require(STORES.contains(store), "--store must be segments or packs, not '" + store + "'");
     require(!name.equals(link), "cluster " + name + " cannot link to itself");
@@ -44,12 +42,11 @@ public record ClusterSpec(
     require(
         basePort >= Ports.FIRST && basePort <= Ports.LAST_BASE,
         "--base-port must be from " + Ports.FIRST + " to " + Ports.LAST_BASE);
-    require(heapBytes >= MIN_HEAP_BYTES, "--heap must be at least 64m");
   }
 
-  private static void require(boolean holds, String cause) {
-    if (!holds) {
-      throw new Failure(cause);
-    }
+  public static void requireValidName(String name) {
+    require(
+        NAME.matcher(name).matches(),
+        "a cluster's name is 1 to 63 letters, digits, '-' and '_', not '" + name + "'");
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.cli.local;
 import dev.baton.cli.console.Failure;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,13 +13,25 @@ import java.util.Properties;
 public record LocalNode(
     Path folder, String cluster, int id, String store, String kafka, String peer, String admin) {
 
-  static final String CONFIG = "node.properties";
-  static final String JVM_OPTIONS = "jvm.options";
-  static final String DATA = "data";
+  public static final String CONFIG = "node.properties";
+  public static final String JVM_OPTIONS = "jvm.options";
+  public static final String DATA = "data";
+
+  /** How far a node's other ports are above its Kafka port. */
+  public static final int PEER_OFFSET = 100;
+
+  public static final int ADMIN_OFFSET = 200;
+
+  private static final int SEEDS = 3;
 
   /** The nodes' Kafka addresses, as in {@code bootstrap.servers}. */
   public static String bootstrap(List<LocalNode> nodes) {
     return String.join(",", nodes.stream().map(LocalNode::kafka).toList());
+  }
+
+  /** The value of {@code seeds} or {@code link} for a cluster with these peer addresses. */
+  public static String seeds(List<String> peers) {
+    return String.join(",", peers.stream().limit(SEEDS).toList());
   }
 
   static LocalNode read(Path folder) throws IOException {
@@ -49,8 +62,12 @@ public record LocalNode(
     return value.strip();
   }
 
-  String zone() throws IOException {
-    return setting(folder, load(folder), "zone");
+  public String setting(String name) {
+    try {
+      return setting(folder, load(folder), name);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Path data() {

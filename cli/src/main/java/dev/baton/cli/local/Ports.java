@@ -1,5 +1,8 @@
 package dev.baton.cli.local;
 
+import static dev.baton.cli.local.LocalNode.ADMIN_OFFSET;
+import static dev.baton.cli.local.LocalNode.PEER_OFFSET;
+
 import dev.baton.cli.console.Failure;
 import java.io.IOException;
 import java.net.BindException;
@@ -19,8 +22,7 @@ import java.util.Set;
  * the UDP port of the same number. That needs no shared file, and cannot outlive its process.
  */
 final class Ports implements AutoCloseable {
-  static final int PEER_OFFSET = 100;
-  static final int ADMIN_OFFSET = 200;
+
   static final int FIRST = 1024;
 
   /** Linux gives ports from 32768 to outgoing connections, which could take a stopped node's. */

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * </pre>
  */
 public record RealmFolder(Path path) {
+  /** A cluster's ids lie between two multiples of this. */
+  public static final int IDS_PER_CLUSTER = 1000;
+
   public RealmFolder {
     path = path.toAbsolutePath().normalize();
   }
@@ -79,6 +82,12 @@ public record RealmFolder(Path path) {
       throw new Failure("no cluster " + name + " in " + path);
     }
     return nodes;
+  }
+
+  /** The id of the first node of the cluster that is made next. */
+  public int nextClustersFirstId() throws IOException {
+    List<LocalNode> nodes = nodes();
+    return (nodes.isEmpty() ? 1 : nodes.getLast().id() / IDS_PER_CLUSTER + 1) * IDS_PER_CLUSTER + 1;
   }
 
   /** The nodes that are worth asking. A stopped node's ports may be someone else's by now. */

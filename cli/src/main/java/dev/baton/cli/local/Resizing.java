@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Adds nodes to a local cluster, and puts away those that have been decommissioned. */
 public record Resizing(LocalRealm realm) {
   private static final Pattern ZONE = Pattern.compile("\\w[\\w.-]{0,62}");
-  private static final int MAX_INDEX = 250;
 
   /** Brings the cluster up to a size, and waits until all its nodes serve. */
   public List<LocalNode> grow(String cluster, int size, @Nullable String zone, Deadline deadline)
@@ -34,10 +33,10 @@ public record Resizing(LocalRealm realm) {
     try (Ports ports = new Ports()) {
       try (var _ = folder.lock()) {
         int present = folder.cluster(cluster).size();
-        if (size < present || size > MAX_INDEX) {
+        if (size < present || size > ClusterSpec.MAX_NODES) {
           throw new Failure(
               "--nodes must be from the %d that cluster %s has now to %d"
-                  .formatted(present, cluster, MAX_INDEX));
+                  .formatted(present, cluster, ClusterSpec.MAX_NODES));
         }
         folder.nodes().forEach(ports::avoid);
         for (; present < size; present++) {
@@ -73,7 +72,7 @@ public record Resizing(LocalRealm realm) {
             ? kafka.host()
             : kafka
                 .host()
-                .replaceFirst("\\d+$", Integer.toString(id % ClusterLayout.IDS_PER_CLUSTER));
+                .replaceFirst("\\d+$", Integer.toString(id % RealmFolder.IDS_PER_CLUSTER));
     int port = ports.claim(InetAddress.ofLiteral(host), kafka.port());
     Map<String, Object> own =
         Map.of(
@@ -81,8 +80,8 @@ public record Resizing(LocalRealm realm) {
             "zone", zone,
             "host", "host-" + id,
             "kafka.listen", host + ":" + port,
-            "peer.listen", host + ":" + (port + Ports.PEER_OFFSET),
-            "admin.listen", host + ":" + (port + Ports.ADMIN_OFFSET),
+            "peer.listen", host + ":" + (port + LocalNode.PEER_OFFSET),
+            "admin.listen", host + ":" + (port + LocalNode.ADMIN_OFFSET),
             "peer.connect.from", host);
     var config = new ArrayList<String>();
     for (String line : Files.readAllLines(model.folder().resolve(LocalNode.CONFIG))) {
@@ -97,13 +96,9 @@ public record Resizing(LocalRealm realm) {
         draft, model.folder().resolveSibling(Integer.toString(id)), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private static String smallestZone(List<LocalNode> nodes) throws IOException {
-    var zones = new ArrayList<String>();
-    for (LocalNode node : nodes) {
-      zones.add(node.zone());
-    }
+  private static String smallestZone(List<LocalNode> nodes) {
     Map<String, Long> sizes =
-        zones.stream().collect(groupingBy(it -> it, TreeMap::new, counting()));
+        nodes.stream().collect(groupingBy(node -> node.setting("zone"), TreeMap::new, counting()));
     return Collections.min(sizes.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 

@@ -5,14 +5,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A local realm in a temporary folder, removed when it is closed, or on Ctrl-C or SIGTERM. */
 public final class ScratchRealm implements AutoCloseable {
   private final LocalRealm realm;
   private final boolean keepsFolder;
   private final Thread onSignal = new Thread(this::removeOnSignal, "cleanup");
+
+  /**
+   * Far from the usual ports, so that no client of a real broker or another such realm strays in.
+   */
+  private final int basePort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+
   private volatile boolean signalled;
   private boolean removed;
 
@@ -24,6 +32,20 @@ public final class ScratchRealm implements AutoCloseable {
 
   public LocalRealm realm() {
     return realm;
+  }
+
+  /** A cluster of this realm with the default zones and heap. */
+  public ClusterSpec spec(String name, int nodes, String store, @Nullable String link) {
+    var jvm = JvmOptions.sharing(nodes, ClusterSpec.DEFAULT_HEAP_BYTES);
+    return new ClusterSpec(
+        name,
+        nodes,
+        store,
+        link,
+        ClusterSpec.DEFAULT_ZONES,
+        /* ownAddresses= */ false,
+        basePort,
+        jvm);
   }
 
   public static void deleteTree(Path root) throws IOException {

@@ -7,7 +7,6 @@ import dev.baton.bench.load.Load;
 import dev.baton.bench.run.Bench;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
-import dev.baton.cli.local.ClusterSpec;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.ScratchRealm;
@@ -23,8 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records the classes, lambdas and method profiles that a node and the command line use.
@@ -47,14 +44,13 @@ public final class Training {
   private static final int MESSAGES_PER_SECOND = 400 * CORES;
   private static final int HANDOFFS_PER_SECOND = 25 * CORES;
 
+  private final ScratchRealm scratch;
   private final LocalRealm realm;
   private final PrintWriter out;
 
-  /** Far from the usual ports, so that no client of a real broker strays in. */
-  private final int basePort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
-
-  private Training(LocalRealm realm, PrintWriter out) {
-    this.realm = realm;
+  private Training(ScratchRealm scratch, PrintWriter out) {
+    this.scratch = scratch;
+    this.realm = scratch.realm();
     this.out = out;
   }
 
@@ -70,14 +66,14 @@ public final class Training {
       throw new Failure("cannot write to " + cacheFolder);
     }
     try (ScratchRealm scratch = new ScratchRealm("baton-training-", /* keepsFolder= */ false)) {
-      new Training(scratch.realm(), out).play(cacheFolder);
+      new Training(scratch, out).play(cacheFolder);
     }
   }
 
   private void play(Path cacheFolder) throws IOException, InterruptedException, AdminException {
     out.println("Starting two clusters in " + realm.folder().path());
-    List<LocalNode> source = realm.up(spec("old", "segments", null), deadline());
-    List<LocalNode> target = realm.up(spec("new", "packs", "old"), deadline());
+    List<LocalNode> source = realm.up(scratch.spec("old", 3, "segments", null), deadline());
+    List<LocalNode> target = realm.up(scratch.spec("new", 3, "packs", "old"), deadline());
 
     // Starting again from their disks puts recovery on the record.
     List<LocalNode> nodes = realm.folder().nodes();
@@ -153,18 +149,6 @@ public final class Training {
                 1_000,
                 "none",
                 Load.Producers.DEFAULT_LINGER_MS));
-  }
-
-  private ClusterSpec spec(String name, String store, @Nullable String link) {
-    return new ClusterSpec(
-        name,
-        3,
-        store,
-        link,
-        ClusterSpec.DEFAULT_ZONES,
-        false,
-        basePort,
-        ClusterSpec.DEFAULT_HEAP_BYTES);
   }
 
   private static Deadline deadline() {

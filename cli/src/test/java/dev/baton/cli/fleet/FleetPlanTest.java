@@ -4,6 +4,7 @@ import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.cli.local.JvmOptions;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.RealmFolder;
 import java.nio.file.Files;
@@ -124,7 +125,7 @@ class FleetPlanTest {
         3,
         false,
         basePort,
-        List.of(),
+        new JvmOptions(1 << 30, null),
         settings);
   }
 }

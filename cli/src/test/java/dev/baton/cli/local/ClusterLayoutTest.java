@@ -91,7 +91,7 @@ class ClusterLayoutTest {
       try (Ports others = new Ports()) {
         port = others.claim(LOOPBACK, BASE_PORT);
         assertThat(ours.claim(LOOPBACK, port)).isGreaterThan(port);
-        admin.bind(new InetSocketAddress(LOOPBACK, port + Ports.ADMIN_OFFSET));
+        admin.bind(new InetSocketAddress(LOOPBACK, port + LocalNode.ADMIN_OFFSET));
       }
       assertThat(ours.claim(LOOPBACK, port)).isGreaterThan(port);
     }
@@ -99,7 +99,16 @@ class ClusterLayoutTest {
 
   private List<LocalNode> create(String name, int nodes, String link, boolean ownAddresses)
       throws IOException {
-    var spec = new ClusterSpec(name, nodes, "packs", link, 3, ownAddresses, BASE_PORT, 1 << 30);
+    var spec =
+        new ClusterSpec(
+            name,
+            nodes,
+            "packs",
+            link,
+            3,
+            ownAddresses,
+            BASE_PORT,
+            JvmOptions.sharing(nodes, 1 << 30));
     try (Ports ports = new Ports()) {
       return new ClusterLayout(realm, spec).createIfMissing(ports);
     }

@@ -5,6 +5,7 @@ import dev.baton.cli.fleet.FleetPlan;
 import dev.baton.cli.fleet.FleetSpec;
 import dev.baton.cli.fleet.Founding;
 import dev.baton.cli.local.ClusterSpec;
+import dev.baton.cli.local.JvmOptions;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.RealmFolder;
@@ -97,10 +98,6 @@ public final class FleetCommand {
 
     @Override
     public Integer call() throws IOException, StartupException {
-      List<String> jvm = new ArrayList<>(List.of("-Xmx" + (cluster.heap.bytes() >> 20) + "m"));
-      if (cores != null) {
-        jvm.add("-XX:ActiveProcessorCount=" + cores);
-      }
       FleetPlan fleet = new FleetPlan(new RealmFolder(plan));
       fleet.add(
           new FleetSpec(
@@ -112,7 +109,7 @@ public final class FleetCommand {
               zones,
               listenByName,
               basePort,
-              jvm,
+              new JvmOptions(cluster.heap.bytes(), cores),
               settings));
       List<Integer> ids = fleet.folder().cluster(cluster.name).stream().map(LocalNode::id).toList();
       output.print(ids, "Planned nodes " + ids.getFirst() + " to " + ids.getLast() + ".");

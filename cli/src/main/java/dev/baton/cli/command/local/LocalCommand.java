@@ -2,6 +2,7 @@ package dev.baton.cli.command.local;
 
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.local.ClusterSpec;
+import dev.baton.cli.local.JvmOptions;
 import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.LocalSignpost;
@@ -117,7 +118,7 @@ public final class LocalCommand {
               zones,
               ownAddresses,
               basePort,
-              cluster.heap.bytes()),
+              JvmOptions.sharing(nodes, cluster.heap.bytes())),
           Deadline.after(timeout));
     }
   }
