@@ -20,6 +20,8 @@ import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Vitals;
 import dev.baton.core.state.AccessTable;
 import dev.baton.kafka.login.SaslSettings;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -94,9 +96,12 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     loop = protocolLoopServesClients ? clientLoops.next() : new HaltingLoop();
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     for (FakeBroker broker : List.of(old, fresh)) {
-      var listener =
-          KafkaListener.start(
-              broker, loop, clientLoops, NioServerSocketChannel.class, anyPort, _ -> {}, sasl);
+      var server =
+          new ServerBootstrap()
+              .group(clientLoops)
+              .channel(NioServerSocketChannel.class)
+              .childOption(ChannelOption.TCP_NODELAY, true);
+      var listener = KafkaListener.start(broker, loop, server, anyPort, _ -> {}, sasl);
       listeners.add(listener);
       run(() -> broker.listenOn(listener.address()));
     }
