@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -52,7 +53,14 @@ final class LocalResources implements Closeable {
         (delayMs, action) ->
             CompletableFuture.delayedExecutor(delayMs, MILLISECONDS, Runnable::run).execute(action);
     return new StorageHost(
-        protocolLoop, this::writeJournal, background, readers, delay, new SecureRandom(), fatal);
+        protocolLoop,
+        this::writeJournal,
+        background,
+        readers,
+        delay,
+        ms -> LockSupport.parkNanos(MILLISECONDS.toNanos(ms)),
+        new SecureRandom(),
+        fatal);
   }
 
   void onJournalSync(LongConsumer nanos) {

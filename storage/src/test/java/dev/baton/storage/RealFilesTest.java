@@ -7,6 +7,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.Checksums;
+import dev.baton.storage.disk.LocalDisk;
 import dev.baton.storage.journal.FileJournal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -83,6 +84,14 @@ class RealFilesTest {
       assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(2 << 20);
     }
     assertThat(diskId(dir.resolve("b"))).isNotEqualTo(id);
+  }
+
+  @Test
+  void aHardLinkIsSeenSoThatABackupIsNeverCutShort() throws IOException {
+    Files.createLink(dir.resolve("backup"), Files.createFile(dir.resolve("linked")));
+    Files.createFile(dir.resolve("alone"));
+    assertThat(LocalDisk.at(dir).hasOtherNames("linked")).isTrue();
+    assertThat(LocalDisk.at(dir).hasOtherNames("alone")).isFalse();
   }
 
   @Test

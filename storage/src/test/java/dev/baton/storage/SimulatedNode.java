@@ -20,6 +20,7 @@ final class SimulatedNode {
   /** While true, the store's writes make no progress. */
   boolean backgroundStalled;
 
+  Runnable onRest = () -> {};
   NodeStorage storage;
   private final StoreFormat format;
   private final List<Runnable> tasks = new ArrayList<>();
@@ -74,6 +75,7 @@ final class SimulatedNode {
         backgroundTasks::add,
         tasks::add,
         (_, action) -> tasks.add(action),
+        _ -> onRest.run(),
         random,
         failures::add);
   }

@@ -2,6 +2,7 @@ package dev.baton.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.DiskFile;
@@ -79,6 +80,31 @@ class StoreTest {
     assertThat(digest(0, 2000)).isEqualTo(Samples.digest(batches(1800, 2000)));
     node.store().remove(PARTITION, 0, Long.MAX_VALUE);
     node.settle();
+    assertThat(folder.list()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLargeFileIsFreedInSteps(StoreFormat format) throws IOException {
+    start(format);
+    addLargeBatchAndRemoveIt();
+    var usedMebibytes = new ArrayList<Long>();
+    node.onRest = () -> usedMebibytes.add(folder.usedBytes() >> 20);
+    node.settle();
+    assertThat(usedMebibytes).containsExactly(13L, 9L, 5L);
+    assertThat(folder.list()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCrashWhileAFileIsFreedLeavesNothingBehind(StoreFormat format) throws IOException {
+    start(format);
+    addLargeBatchAndRemoveIt();
+    node.onRest = () -> node.disk.failAfter(folder.usedBytes() < 12 << 20 ? 0 : 9);
+    node.settle();
+    assertThat(node.failures).hasSize(1);
+    node.disk.heal();
+    restart();
     assertThat(folder.list()).isEmpty();
   }
 
@@ -190,6 +216,19 @@ class StoreTest {
   }
 
   @Test
+  void compressionResumesAfterBlocksThatDoNotShrink() throws IOException {
+    start(StoreFormat.PACKS);
+    var noise = new byte[1000];
+    node.random.nextBytes(noise);
+    node.store().add(PARTITION, Samples.batch(0, 1, 0, ByteString.copyFrom(noise)));
+    for (int offset = 1; offset < 14; offset++) {
+      node.store().add(PARTITION, Samples.batch(offset, 1, 0, ByteString.copyFrom(new byte[1000])));
+    }
+    assertThat(flush()).isTrue();
+    assertThat(folder.usedBytes()).as("the noise and seven more, plain").isBetween(8_000L, 10_000L);
+  }
+
+  @Test
   void lostSegmentIndexesAreRebuilt() throws IOException {
     start(StoreFormat.SEGMENTS);
     addAndFlush(0, 100);
@@ -225,6 +264,14 @@ class StoreTest {
   private void addAndFlush(long from, long to) {
     batches(from, to).forEach(batch -> node.store().add(PARTITION, batch));
     assertThat(flush()).isTrue();
+  }
+
+  private void addLargeBatchAndRemoveIt() {
+    var incompressible = new byte[13 << 20];
+    node.random.nextBytes(incompressible);
+    node.store().add(PARTITION, Samples.batch(0, 1, 0, ByteString.copyFrom(incompressible)));
+    assertThat(flush()).isTrue();
+    node.store().remove(PARTITION, 0, 1);
   }
 
   private boolean flush() {

@@ -79,6 +79,7 @@ public final class Incarnation {
             diskWork,
             diskWork,
             loop::after,
+            _ -> {},
             dice.fork(),
             machine::storageFailed);
     var format = StoreFormat.valueOf(machine.info().getStore().toUpperCase(Locale.ROOT));

@@ -29,6 +29,11 @@ public interface Disk {
   /** Does nothing if the file is missing. Whoever has it open can still read it. */
   void delete(String name) throws IOException;
 
+  /** Whether a hard link, such as a backup's, leads to the file too. */
+  default boolean hasOtherNames(String name) throws IOException {
+    return false;
+  }
+
   void syncNames() throws IOException;
 
   long freeBytes() throws IOException;

@@ -9,7 +9,12 @@ public interface DiskFile extends Closeable {
   long size() throws IOException;
 
   /** Reads into a new heap buffer, which is shorter than asked only if the file ends first. */
-  ByteBuffer read(long position, int length) throws IOException;
+  default ByteBuffer read(long position, int length) throws IOException {
+    return read(position, ByteBuffer.allocate(length));
+  }
+
+  /** Fills an empty buffer up to its limit or the file's end, and gives it back flipped. */
+  ByteBuffer read(long position, ByteBuffer bytes) throws IOException;
 
   /** Writes all the remaining bytes, and leaves the buffer as it was. */
   void write(long position, ByteBuffer bytes) throws IOException;

@@ -15,7 +15,7 @@ import java.util.List;
 /** A folder of the real file system. */
 public final class LocalDisk implements Disk {
   /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
-  private static final int MAX_TRANSFER_BYTES = 512 << 10;
+  private static final int MAX_HEAP_TRANSFER_BYTES = 512 << 10;
 
   private final Path path;
 
@@ -70,6 +70,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public boolean hasOtherNames(String name) throws IOException {
+    return (int) Files.getAttribute(path.resolve(name), "unix:nlink") > 1;
+  }
+
+  @Override
   public void syncNames() throws IOException {
     try (var folder = FileChannel.open(path, READ)) {
       folder.force(true);
@@ -93,10 +98,10 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public ByteBuffer read(long position, int length) throws IOException {
-      var bytes = ByteBuffer.allocate(length);
+    public ByteBuffer read(long position, ByteBuffer bytes) throws IOException {
+      int length = bytes.limit();
       while (bytes.position() < length) {
-        bytes.limit(bytes.position() + Math.min(length - bytes.position(), MAX_TRANSFER_BYTES));
+        bytes.limit(bytes.position() + transferBytes(bytes, length - bytes.position()));
         if (channel.read(bytes, position + bytes.position()) < 0) {
           break;
         }
@@ -108,7 +113,7 @@ public final class LocalDisk implements Disk {
     public void write(long position, ByteBuffer bytes) throws IOException {
       try {
         for (int done = 0; done < bytes.remaining(); ) {
-          int length = Math.min(bytes.remaining() - done, MAX_TRANSFER_BYTES);
+          int length = transferBytes(bytes, bytes.remaining() - done);
           done += channel.write(bytes.slice(bytes.position() + done, length), position + done);
         }
       } catch (IOException failure) {
@@ -133,6 +138,10 @@ public final class LocalDisk implements Disk {
     @Override
     public void close() throws IOException {
       channel.close();
+    }
+
+    private static int transferBytes(ByteBuffer bytes, int wanted) {
+      return bytes.isDirect() ? wanted : Math.min(wanted, MAX_HEAP_TRANSFER_BYTES);
     }
   }
 }

@@ -232,8 +232,8 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public ByteBuffer read(long position, int length) {
-      return file.read(position, length);
+    public ByteBuffer read(long position, ByteBuffer bytes) {
+      return bytes.put(file.read(position, bytes.limit())).flip();
     }
 
     @Override

@@ -25,7 +25,7 @@ final class MemoryFile {
   ByteBuffer read(long position, int length) {
     int from = (int) Math.min(position, size());
     int to = (int) Math.min(position + length, size());
-    return ByteBuffer.wrap(Arrays.copyOfRange(visible.bytes, from, to));
+    return ByteBuffer.wrap(visible.bytes, from, to - from);
   }
 
   void write(long position, ByteBuffer bytes) {

@@ -2,6 +2,7 @@ package dev.baton.storage.host;
 
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param journalWriter writes and syncs the journal
  * @param background writes and merges the store's files, and prepares the journal's
  * @param readers read the store's files
+ * @param sleep holds a background thread for some milliseconds, or returns at once
  * @param random used only to draw a disk's id
  * @param fatal told once, on any of these threads, that storage has failed and the node must stop
  */
@@ -22,6 +24,7 @@ public record StorageHost(
     Executor background,
     Executor readers,
     Delay delay,
+    LongConsumer sleep,
     RandomGenerator random,
     Consumer<Throwable> fatal) {
   /** Runs an action later, on any thread. */

@@ -42,9 +42,12 @@ public final class Workers {
     submit(host.readers(), task);
   }
 
-  /** Long tasks ask between their steps. */
-  public boolean isStopped() {
-    return stopped.get();
+  /** Long tasks in the background call this between their steps, and go on if it returns true. */
+  public boolean rest(long ms) {
+    if (ms > 0) {
+      host.sleep().accept(ms);
+    }
+    return !stopped.get();
   }
 
   public void stop() {
@@ -60,7 +63,7 @@ public final class Workers {
   }
 
   private void runGuarded(Task task) {
-    if (isStopped()) {
+    if (stopped.get()) {
       return;
     }
     try {

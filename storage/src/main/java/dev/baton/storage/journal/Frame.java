@@ -26,16 +26,15 @@ record Frame(long position, int bodyBytes, int bodyChecksum) {
     return Integer.BYTES + record.getSerializedSize();
   }
 
-  /** Fills the buffer with a whole frame, and flips it. */
+  /** Fills an empty buffer with a whole frame, and flips it. */
   static ByteBuffer encode(ByteBuffer out, long position, List<JournalRecord> records, long salt)
       throws IOException {
-    out.clear().position(HEADER_BYTES);
+    out.position(HEADER_BYTES);
     for (JournalRecord record : records) {
-      int length = record.getSerializedSize();
-      out.putInt(length);
-      int start = out.arrayOffset() + out.position();
-      record.writeTo(CodedOutputStream.newInstance(out.array(), start, length));
-      out.position(out.position() + length);
+      out.putInt(record.getSerializedSize());
+      CodedOutputStream encoder = CodedOutputStream.newInstance(out);
+      record.writeTo(encoder);
+      encoder.flush();
     }
     ByteBuffer body = out.slice(HEADER_BYTES, out.position() - HEADER_BYTES);
     ByteBuffer header = out.slice(0, HEADER_BYTES);

@@ -2,6 +2,7 @@ package dev.baton.storage.journal;
 
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.Scratch;
 import dev.baton.storage.host.Workers;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,7 +34,7 @@ final class JournalWriter implements Closeable {
   private long filePosition;
   private long position;
   private boolean nextFileOrdered;
-  private ByteBuffer reusedBuffer = ByteBuffer.allocate(Frame.HEADER_BYTES);
+  private final Scratch frame = new Scratch();
 
   /**
    * @param onDurable told, on the protocol loop, of a position below which all is durable
@@ -93,14 +94,7 @@ final class JournalWriter implements Closeable {
   }
 
   private void write(List<JournalRecord> records, int bodyBytes) throws IOException {
-    int size = Frame.HEADER_BYTES + bodyBytes;
-    ByteBuffer buffer = reusedBuffer;
-    if (bodyBytes > MAX_FRAME_BODY_BYTES) {
-      buffer = ByteBuffer.allocate(size);
-    } else if (size > buffer.capacity()) {
-      reusedBuffer = ByteBuffer.allocate(2 * size);
-      buffer = reusedBuffer;
-    }
+    ByteBuffer buffer = frame.take(Frame.HEADER_BYTES + bodyBytes);
     file.write(filePosition, Frame.encode(buffer, position, records, current.salt(filePosition)));
   }
 

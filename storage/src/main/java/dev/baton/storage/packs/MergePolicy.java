@@ -2,11 +2,13 @@ package dev.baton.storage.packs;
 
 import dev.baton.storage.run.RunFile;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Chooses packs to merge.
+ * Chooses packs to merge, and how fast.
  *
  * <p>Packs fall into tiers by their live size, each eight times smaller than the one above, and a
  * tier is merged once it has eight. The top tier, from a 64th to a half of the full size, waits
@@ -16,23 +18,71 @@ import java.util.TreeMap;
 final class MergePolicy {
   private static final int FAN_IN = 8;
   private static final int LOWEST_TIER = 3;
+  private static final long MIN_BYTES_PER_SECOND = 16 << 20;
 
-  record Usage(RunFile pack, long liveBytes, long totalBytes) {}
+  /** So merging at 100 MB/s holds the waiting runs to 200,000, whose index takes some 26 MB. */
+  private static final long BYTES_PER_SECOND_FOR_A_RUN = 512;
+
+  private static final long SECONDS_TO_FREE_SPACE = 30;
+
+  record Usage(RunFile pack, long liveBytes, long totalBytes, int runs) {
+    boolean isMostlyRemoved() {
+      return liveBytes < totalBytes / 2;
+    }
+
+    boolean mayGrow(long fullBytes) {
+      return liveBytes < fullBytes / 2;
+    }
+  }
 
   private MergePolicy() {}
 
   /**
+   * Several merges may be due, as they are paced. The one with the oldest pack goes first, so that
+   * none waits for ever.
+   *
    * @param packs from oldest to newest, so that a merge joins records of about the same age
    * @param roomBytes the most that the merged pack may take
    */
   static List<RunFile> choose(List<Usage> packs, long fullBytes, long roomBytes) {
+    Stream<List<RunFile>> rewrites =
+        packs.stream()
+            .filter(usage -> usage.isMostlyRemoved() && usage.liveBytes() <= roomBytes)
+            .map(usage -> List.of(usage.pack()));
+    return Stream.concat(dueTiers(packs, fullBytes, roomBytes).stream(), rewrites)
+        .min(Comparator.comparingLong(inputs -> inputs.getFirst().number()))
+        .orElse(List.of());
+  }
+
+  /**
+   * Merges share the disk with the journal, so they go only as fast as what they are for demands:
+   * fewer runs, and free space. Falling behind speeds them up until they keep up.
+   */
+  static long bytesPerSecond(List<Usage> packs, long fullBytes, long freeBytes) {
+    long rate = MIN_BYTES_PER_SECOND;
+    long waitingBytes = 0;
+    for (Usage usage : packs) {
+      if (usage.mayGrow(fullBytes)) {
+        rate += usage.runs() * BYTES_PER_SECOND_FOR_A_RUN;
+        waitingBytes += usage.totalBytes();
+      }
+      if (usage.isMostlyRemoved()) {
+        rate += (usage.totalBytes() - usage.liveBytes()) / SECONDS_TO_FREE_SPACE;
+      }
+    }
+    // A merge holds its records twice until it ends.
+    return freeBytes < 2 * Math.min(waitingBytes, fullBytes) ? Long.MAX_VALUE : rate;
+  }
+
+  private static List<List<RunFile>> dueTiers(List<Usage> packs, long fullBytes, long roomBytes) {
     var tiers = new TreeMap<Integer, List<Usage>>();
     for (Usage usage : packs) {
-      if (usage.liveBytes() < fullBytes / 2) {
+      if (usage.mayGrow(fullBytes)) {
         tiers.computeIfAbsent(tierOf(usage, fullBytes), _ -> new ArrayList<>()).add(usage);
       }
     }
-    for (var tier : tiers.descendingMap().entrySet()) {
+    var due = new ArrayList<List<RunFile>>();
+    for (var tier : tiers.entrySet()) {
       var chosen = new ArrayList<RunFile>();
       long bytes = 0;
       for (Usage usage : tier.getValue()) {
@@ -42,15 +92,10 @@ final class MergePolicy {
         }
       }
       if (tier.getKey() == 0 ? bytes >= fullBytes : chosen.size() >= FAN_IN) {
-        return chosen;
+        due.add(chosen);
       }
     }
-    return packs.stream()
-        .filter(usage -> usage.liveBytes() < usage.totalBytes() / 2)
-        .filter(usage -> usage.liveBytes() <= roomBytes)
-        .map(Usage::pack)
-        .limit(1)
-        .toList();
+    return due;
   }
 
   private static int tierOf(Usage usage, long fullBytes) {

@@ -8,10 +8,13 @@ import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import dev.baton.storage.run.RunReader;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +22,6 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -35,11 +37,16 @@ public final class PackFiles extends RecordFiles {
   private static final Logger LOG = LoggerFactory.getLogger(PackFiles.class);
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})\\.pack(?:\\.damaged)?");
 
+  /** A smaller pack is deleted in one step. */
+  private static final long LARGE_BYTES = 8 << 20;
+
+  private record Size(long bytes, int runs) {}
+
   private final StorageSettings settings;
   private final AtomicLong nextNumber = new AtomicLong();
 
   /** Packs that may be merged or deleted. A new one enters only once all its runs are in use. */
-  private final SortedMap<RunFile, Long> totalBytes =
+  private final SortedMap<RunFile, Size> sizes =
       new ConcurrentSkipListMap<>(Comparator.comparingLong(RunFile::number));
 
   private PackFiles(Disk folder, StorageSettings settings) {
@@ -72,25 +79,52 @@ public final class PackFiles extends RecordFiles {
   public void sync() {}
 
   @Override
-  public boolean tidy(BooleanSupplier stopped) throws IOException {
-    for (RunFile pack : List.copyOf(totalBytes.keySet())) {
-      if (extents.liveBytes(pack) == 0) {
-        folder.delete(pack.name());
-        totalBytes.remove(pack);
+  public boolean tidy(Rest rest) throws IOException {
+    for (MergePolicy.Usage usage : usage()) {
+      if (usage.liveBytes() == 0 && rest.take(0)) {
+        delete(usage, rest);
       }
     }
-    List<MergePolicy.Usage> usage =
-        totalBytes.entrySet().stream()
-            .map(
-                it ->
-                    new MergePolicy.Usage(
-                        it.getKey(), extents.liveBytes(it.getKey()), it.getValue()))
-            .toList();
-    List<RunFile> inputs = MergePolicy.choose(usage, settings.packBytes(), folder.freeBytes() / 2);
+    List<MergePolicy.Usage> live = usage().stream().filter(it -> it.liveBytes() > 0).toList();
+    List<RunFile> inputs = MergePolicy.choose(live, settings.packBytes(), folder.freeBytes() / 2);
     if (!inputs.isEmpty()) {
-      merge(Set.copyOf(inputs), stopped);
+      merge(Set.copyOf(inputs), new MergePace(rest, this::mergeBytesPerSecond));
     }
     return !inputs.isEmpty();
+  }
+
+  private List<MergePolicy.Usage> usage() {
+    var usage = new ArrayList<MergePolicy.Usage>();
+    sizes.forEach(
+        (pack, size) ->
+            usage.add(
+                new MergePolicy.Usage(pack, extents.liveBytes(pack), size.bytes(), size.runs())));
+    return usage;
+  }
+
+  private long mergeBytesPerSecond() throws IOException {
+    return MergePolicy.bytesPerSecond(usage(), settings.packBytes(), folder.freeBytes());
+  }
+
+  private void delete(MergePolicy.Usage unused, Rest rest) throws IOException {
+    String name = unused.pack().name();
+    if (unused.totalBytes() >= LARGE_BYTES && becameDraft(name)) {
+      name += PackWriter.DRAFT_SUFFIX;
+      shrink(name, rest);
+    }
+    folder.delete(name);
+    sizes.remove(unused.pack());
+  }
+
+  /** A start deletes a draft, but would take a pack that is cut short for a damaged one. */
+  private boolean becameDraft(String name) throws IOException {
+    try {
+      folder.rename(name, name + PackWriter.DRAFT_SUFFIX);
+    } catch (NoSuchFileException deletedFromOutside) {
+      return false;
+    }
+    folder.syncNames();
+    return true;
   }
 
   private void recover() throws IOException {
@@ -119,7 +153,7 @@ public final class PackFiles extends RecordFiles {
     folder.syncNames();
   }
 
-  private void merge(Set<RunFile> inputs, BooleanSupplier stopped) throws IOException {
+  private void merge(Set<RunFile> inputs, MergePace pace) throws IOException {
     // The number is taken first. So whatever is removed and added again after the extents are
     // listed lands in a pack with a higher number, and hides the copy made here.
     RunFile merged = Pack.file(nextNumber.getAndIncrement());
@@ -129,7 +163,7 @@ public final class PackFiles extends RecordFiles {
     }
     try (var writer = new PackWriter(folder, merged, settings)) {
       for (Range<Run> source : sources) {
-        if (stopped.getAsBoolean() || !copy(source, writer)) {
+        if (!copy(source, writer, pace)) {
           return;
         }
       }
@@ -139,8 +173,8 @@ public final class PackFiles extends RecordFiles {
     }
   }
 
-  /** Returns false on damage that has been dealt with since the merge began. */
-  private boolean copy(Range<Run> source, PackWriter writer) throws IOException {
+  /** Returns false after a stop, or on damage that has been dealt with since the merge began. */
+  private boolean copy(Range<Run> source, PackWriter writer, MergePace pace) throws IOException {
     Run run = source.value();
     try {
       return new RunReader(folder, source)
@@ -148,7 +182,7 @@ public final class PackFiles extends RecordFiles {
               source.from(),
               block -> {
                 writer.add(run.partition(), block, source.from(), source.to());
-                return true;
+                return pace.after(block.body().limit());
               });
     } catch (DamagedRecordsException damage) {
       if (extents.uses(run, damage.from())) {
@@ -164,8 +198,8 @@ public final class PackFiles extends RecordFiles {
   }
 
   private void enlist(List<Run> runs) {
-    totalBytes.put(
-        runs.getFirst().file(),
-        runs.stream().mapToLong(run -> run.bytesBetween(run.firstOffset(), run.endOffset())).sum());
+    long bytes =
+        runs.stream().mapToLong(run -> run.bytesBetween(run.firstOffset(), run.endOffset())).sum();
+    sizes.put(runs.getFirst().file(), new Size(bytes, runs.size()));
   }
 }

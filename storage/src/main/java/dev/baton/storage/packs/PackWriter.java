@@ -5,7 +5,9 @@ import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.BatchView;
 import dev.baton.storage.run.Block;
+import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import dev.baton.storage.run.RunWriter;
@@ -20,11 +22,12 @@ final class PackWriter implements Closeable {
   static final String DRAFT_SUFFIX = ".tmp";
 
   /** A large pack is synced in steps, since one huge sync would hold up the journal's. */
-  private static final int SYNC_BYTES = 4 << 20;
+  private static final int SYNC_BYTES = 2 << 20;
 
   private final Disk folder;
   private final RunFile pack;
   private final StorageSettings settings;
+  private final CompressionPolicy compression;
   private final DiskFile file;
   private final List<Run> runs = new ArrayList<>();
   private @Nullable RunWriter openRun;
@@ -37,6 +40,7 @@ final class PackWriter implements Closeable {
     this.folder = folder;
     this.pack = pack;
     this.settings = settings;
+    compression = CompressionPolicy.ofBlocksNear(settings.blockBytes());
     file = folder.openOrCreate(draftName());
   }
 
@@ -54,8 +58,8 @@ final class PackWriter implements Closeable {
         && header.plainBytes() >= settings.blockBytes() / 2) {
       runAt(partition, header.firstOffset()).add(block);
     } else {
-      for (Batch batch : block.batches(from, to)) {
-        add(partition, batch);
+      for (BatchView batch : block.batches(from, to)) {
+        add(partition, batch.copy());
       }
     }
   }
@@ -86,7 +90,7 @@ final class PackWriter implements Closeable {
         || run.runBytes() >= settings.runBytes()) {
       closeRun();
       Run start = Run.empty(pack, partition, offset, runPosition);
-      run = new RunWriter(file, start, settings.blockBytes(), true);
+      run = new RunWriter(file, start, settings.blockBytes(), compression);
       openRun = run;
       openPartition = partition;
     }

@@ -1,7 +1,5 @@
 package dev.baton.storage.run;
 
-import com.github.luben.zstd.Zstd;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Checksums;
@@ -18,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * body:  (count:4 leaderEpoch:4 maxTimestamp:8 payloadCrc:4 payloadBytes:4 payload)*
  * </pre>
  *
- * The body is compressed with zstd if it is shorter than {@code plainBytes}.
+ * The body is compressed with zstd if it is shorter than {@code plainBytes}. It lasts until its
+ * thread reads another block.
  */
 public record Block(Header header, ByteBuffer body) {
   static final int HEADER_BYTES = 40;
@@ -60,10 +59,13 @@ public record Block(Header header, ByteBuffer body) {
     return body.limit() == header.bodyBytes && Checksums.of(body) == header.bodyChecksum;
   }
 
-  /** The batches that hold any of the offsets in a range. They share the block's memory. */
-  public List<Batch> batches(long from, long to) {
-    ByteBuffer in = plainBody();
-    var batches = new ArrayList<Batch>();
+  /** The batches that hold any of the offsets in a range. */
+  public List<BatchView> batches(long from, long to) {
+    ByteBuffer in =
+        header.bodyBytes == header.plainBytes
+            ? body.duplicate()
+            : Compression.ofThisThread().expand(body, header.plainBytes);
+    var batches = new ArrayList<BatchView>();
     for (long offset = header.firstOffset; in.hasRemaining() && offset < to; ) {
       int count = in.getInt();
       int leaderEpoch = in.getInt();
@@ -71,30 +73,19 @@ public record Block(Header header, ByteBuffer body) {
       int checksum = in.getInt();
       int length = in.getInt();
       if (offset + count > from) {
-        int start = in.arrayOffset() + in.position();
-        batches.add(
+        Batch fields =
             Batch.newBuilder()
                 .setBaseOffset(offset)
                 .setCount(count)
                 .setLeaderEpoch(leaderEpoch)
                 .setMaxTimestamp(maxTimestamp)
                 .setChecksum(checksum)
-                .setPayload(UnsafeByteOperations.unsafeWrap(in.array(), start, length))
-                .build());
+                .build();
+        batches.add(new BatchView(fields, in.slice(in.position(), length)));
       }
       in.position(in.position() + length);
       offset += count;
     }
     return batches;
-  }
-
-  private ByteBuffer plainBody() {
-    if (header.bodyBytes == header.plainBytes) {
-      return body.duplicate();
-    }
-    var plain = new byte[header.plainBytes];
-    Zstd.decompressByteArray(
-        plain, 0, plain.length, body.array(), body.arrayOffset(), header.bodyBytes);
-    return ByteBuffer.wrap(plain);
   }
 }

@@ -3,11 +3,12 @@ package dev.baton.storage.run;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.run.RangeMap.Range;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -18,6 +19,11 @@ import java.util.function.Predicate;
  * may read.
  */
 public abstract class RecordFiles {
+  /** A disk that discards freed space does nothing else meanwhile: 10 ms or more for 64 MiB. */
+  private static final int SHRINK_BYTES = 4 << 20;
+
+  private static final int SHRINK_REST_MS = 4;
+
   protected final Disk folder;
   protected final Extents extents;
 
@@ -38,7 +44,7 @@ public abstract class RecordFiles {
   public abstract void sync() throws IOException;
 
   /** Frees some space or merges some files, and returns whether there may be more to do. */
-  public abstract boolean tidy(BooleanSupplier stopped) throws IOException;
+  public abstract boolean tidy(Rest rest) throws IOException;
 
   /** Lasts until the next start, or for good once {@link #tidy} has freed the space. */
   public final void remove(PartitionId partition, long from, long to) {
@@ -55,7 +61,7 @@ public abstract class RecordFiles {
    *
    * @throws DamagedRecordsException on reaching records that cannot be read
    */
-  public final void read(PartitionId partition, long from, long to, Predicate<Batch> visitor)
+  public final void read(PartitionId partition, long from, long to, Predicate<BatchView> visitor)
       throws IOException {
     var scan = new Scan(from, to, visitor);
     while (scan.wantsMore()) {
@@ -91,13 +97,26 @@ public abstract class RecordFiles {
     return Math.min(offset, to);
   }
 
+  /** Frees most of an unused file in small steps, so that deleting it holds up nobody. */
+  protected final void shrink(String name, Rest rest) throws IOException {
+    try (DiskFile file = folder.open(name)) {
+      long size = folder.hasOtherNames(name) ? 0 : file.size();
+      while (size > SHRINK_BYTES && rest.take(SHRINK_REST_MS)) {
+        size -= SHRINK_BYTES;
+        file.truncate(size);
+      }
+    } catch (NoSuchFileException _) {
+      // It was deleted from outside.
+    }
+  }
+
   private static final class Scan {
     private final long to;
-    private final Predicate<Batch> visitor;
+    private final Predicate<BatchView> visitor;
     private long offset;
     private boolean declined;
 
-    Scan(long from, long to, Predicate<Batch> visitor) {
+    Scan(long from, long to, Predicate<BatchView> visitor) {
       this.offset = from;
       this.to = to;
       this.visitor = visitor;
@@ -108,8 +127,8 @@ public abstract class RecordFiles {
     }
 
     boolean visit(Block block, long extentEnd) {
-      for (Batch batch : block.batches(offset, Math.min(to, extentEnd))) {
-        offset = Batches.endOffset(batch);
+      for (BatchView batch : block.batches(offset, Math.min(to, extentEnd))) {
+        offset = Batches.endOffset(batch.fields());
         if (!visitor.test(batch)) {
           declined = true;
           break;

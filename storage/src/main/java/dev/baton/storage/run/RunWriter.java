@@ -13,17 +13,17 @@ public final class RunWriter {
   private final DiskFile file;
   private final Run start;
   private final int blockBytes;
-  private final boolean compress;
+  private final CompressionPolicy compression;
   private final List<Mark> newEntries = new ArrayList<>();
   private final List<Batch> openBlock = new ArrayList<>();
   private int openBlockBytes;
   private Mark end;
 
-  public RunWriter(DiskFile file, Run start, int blockBytes, boolean compress) {
+  public RunWriter(DiskFile file, Run start, int blockBytes, CompressionPolicy compression) {
     this.file = file;
     this.start = start;
     this.blockBytes = blockBytes;
-    this.compress = compress;
+    this.compression = compression;
     end = start.end();
   }
 
@@ -47,7 +47,7 @@ public final class RunWriter {
   /** Copies a block as it is. */
   public void add(Block block) throws IOException {
     closeBlock();
-    write(BlockEncoder.ofThisThread().encode(start.partition(), block));
+    write(BlockEncoder.encode(start.partition(), block));
   }
 
   /** Takes in the whole blocks that already follow the run in its file, up to the first bad one. */
@@ -82,9 +82,7 @@ public final class RunWriter {
 
   private void closeBlock() throws IOException {
     if (!openBlock.isEmpty()) {
-      write(
-          BlockEncoder.ofThisThread()
-              .encode(start.partition(), openBlock, openBlockBytes, compress));
+      write(BlockEncoder.encode(start.partition(), openBlock, openBlockBytes, compression));
       openBlock.clear();
       openBlockBytes = 0;
     }

@@ -6,6 +6,7 @@ import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Mark;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
@@ -79,7 +80,7 @@ final class Segment {
       if (hasIndex) {
         recoverIndex(file.size());
       }
-      var writer = new RunWriter(file, run, settings.blockBytes(), false);
+      var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
       writer.adoptWrittenBlocks();
       finish(writer);
       file.truncate(run.end().position());
@@ -92,7 +93,7 @@ final class Segment {
       if (run.bytes() == 0) {
         file.write(0, FileKind.SEGMENT.header());
       }
-      var writer = new RunWriter(file, run, settings.blockBytes(), false);
+      var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
       int count = 0;
       while (count < batches.size()
           && batches.get(count).getBaseOffset() == writer.endOffset()

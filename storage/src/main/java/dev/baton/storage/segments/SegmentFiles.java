@@ -7,6 +7,7 @@ import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import java.io.IOException;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,9 +91,11 @@ public final class SegmentFiles extends RecordFiles {
   }
 
   @Override
-  public boolean tidy(BooleanSupplier stopped) throws IOException {
-    while (!unused.isEmpty() && !stopped.getAsBoolean()) {
-      delete(unused.remove().number());
+  public boolean tidy(Rest rest) throws IOException {
+    while (!unused.isEmpty() && rest.take(0)) {
+      RunFile file = unused.remove();
+      shrink(file.name(), rest);
+      delete(file.number());
     }
     return false;
   }

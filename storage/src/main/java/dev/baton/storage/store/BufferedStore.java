@@ -8,6 +8,7 @@ import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
+import dev.baton.storage.run.BatchView;
 import dev.baton.storage.run.Batches;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap;
@@ -116,7 +117,10 @@ public final class BufferedStore implements RecordStore {
         state,
         () -> {
           files.read(
-              partition, offset, end, batch -> answer.offer(batch) && !answer.isNearlyFull());
+              partition,
+              offset,
+              end,
+              batch -> answer.offer(batch.copy()) && !answer.isNearlyFull());
           return answer.batches;
         },
         done,
@@ -264,8 +268,12 @@ public final class BufferedStore implements RecordStore {
   private static final class DigestSum {
     long sum;
 
-    boolean add(Batch batch) {
+    void add(Batch batch) {
       sum += Digests.of(batch, Digests.checksum(batch.getPayload()));
+    }
+
+    boolean add(BatchView batch) {
+      sum += batch.digest();
       return true;
     }
   }

@@ -208,7 +208,7 @@ final class WriteBehind {
     workers.inBackground(
         () -> {
           try {
-            boolean more = files.tidy(workers::isStopped);
+            boolean more = files.tidy(workers::rest);
             workers.onLoop(() -> tidied(more));
           } catch (DamagedRecordsException damage) {
             workers.onLoop(() -> tidyFoundDamage(damage));

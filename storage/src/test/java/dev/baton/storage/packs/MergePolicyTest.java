@@ -3,6 +3,8 @@ package dev.baton.storage.packs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.storage.packs.MergePolicy.Usage;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -10,6 +12,7 @@ import org.junit.jupiter.api.Test;
 class MergePolicyTest {
   private static final long MIB = 1 << 20;
   private static final long FULL = 4096 * MIB;
+  private static final int RUNS = 1200;
   private static final long ROOM = Long.MAX_VALUE;
 
   @Test
@@ -27,12 +30,48 @@ class MergePolicyTest {
 
   @Test
   void aMostlyRemovedPackIsRewrittenOnlyIfThereIsRoom() {
-    var packs = List.of(new Usage(Pack.file(0), 1000 * MIB, FULL));
+    var packs = List.of(new Usage(Pack.file(0), 1000 * MIB, FULL, 1));
     assertThat(MergePolicy.choose(packs, FULL, ROOM)).containsExactly(Pack.file(0));
     assertThat(MergePolicy.choose(packs, FULL, 999 * MIB)).isEmpty();
   }
 
+  @Test
+  void aStreamOfSmallPacksDoesNotKeepOlderWorkWaiting() {
+    var packs = new ArrayList<>(packs(20, 16 * MIB));
+    packs.set(0, new Usage(Pack.file(0), 1000 * MIB, FULL, RUNS));
+    assertThat(MergePolicy.choose(packs, FULL, ROOM)).containsExactly(Pack.file(0));
+  }
+
+  @Test
+  void mergesSpeedUpAsRunsOrDeadBytesPileUp() {
+    assertThat(rate(packs(8, 16 * MIB), ROOM)).isLessThan(25 * MIB);
+    assertThat(rate(packs(800, FULL), ROOM)).isLessThan(25 * MIB);
+    assertThat(rate(packs(800, 16 * MIB), ROOM)).isGreaterThan(400 * MIB);
+    assertThat(rate(List.of(new Usage(Pack.file(0), MIB, FULL, 1)), ROOM)).isGreaterThan(100 * MIB);
+  }
+
+  @Test
+  void aMergeOnANearlyFullDiskIsNotPaced() {
+    assertThat(rate(packs(8, 16 * MIB), 200 * MIB)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aMergeRestsForAsLongAsItsBytesTakeAtTheRate() throws IOException {
+    var rests = new ArrayList<Long>();
+    var pace = new MergePace(rests::add, () -> 100 * MIB);
+    for (int block = 0; block < 1000; block++) {
+      assertThat(pace.after((int) (block % 2 == 0 ? MIB / 2 : 3 * MIB / 2))).isTrue();
+    }
+    assertThat(rests.stream().mapToLong(ms -> ms).sum()).isEqualTo(10_000);
+  }
+
+  private static long rate(List<Usage> packs, long freeBytes) {
+    return MergePolicy.bytesPerSecond(packs, FULL, freeBytes);
+  }
+
   private static List<Usage> packs(int count, long bytes) {
-    return IntStream.range(0, count).mapToObj(i -> new Usage(Pack.file(i), bytes, bytes)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Usage(Pack.file(i), bytes, bytes, RUNS))
+        .toList();
   }
 }

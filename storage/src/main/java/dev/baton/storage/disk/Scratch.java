@@ -1,0 +1,25 @@
+package dev.baton.storage.disk;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Native memory that one thread uses over and over. Bytes that only pass through, to or from the
+ * kernel or zstd, then cost no extra copy and leave the collector nothing to do.
+ */
+public final class Scratch {
+  /** Anything larger is rare, and is left to the collector afterwards. */
+  private static final int MAX_KEPT_BYTES = 16 << 20;
+
+  private ByteBuffer kept = ByteBuffer.allocateDirect(0);
+
+  /** An empty buffer with this limit, which is good until the next call. */
+  public ByteBuffer take(int bytes) {
+    if (bytes > MAX_KEPT_BYTES) {
+      return ByteBuffer.allocateDirect(bytes);
+    }
+    if (bytes > kept.capacity()) {
+      kept = ByteBuffer.allocateDirect(Math.clamp(2L * kept.capacity(), bytes, MAX_KEPT_BYTES));
+    }
+    return kept.clear().limit(bytes);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.baton.storage.packs;
+
+import dev.baton.storage.run.Rest;
+import java.io.IOException;
+
+/** Holds one merge below a rate, which it asks for afresh now and then. */
+final class MergePace {
+  private static final long STEP_BYTES = 1 << 20;
+  private static final int STEPS_AT_ONE_RATE = 16;
+
+  interface Rate {
+    long bytesPerSecond() throws IOException;
+  }
+
+  private final Rest rest;
+  private final Rate rate;
+  private long bytesPerSecond;
+  private long bytesInStep;
+  private long steps;
+
+  MergePace(Rest rest, Rate rate) {
+    this.rest = rest;
+    this.rate = rate;
+  }
+
+  /** Rests if it is time to, and returns whether to go on. */
+  boolean after(int bytes) throws IOException {
+    bytesInStep += bytes;
+    if (bytesInStep < STEP_BYTES) {
+      return rest.take(0);
+    }
+    if (steps++ % STEPS_AT_ONE_RATE == 0) {
+      bytesPerSecond = rate.bytesPerSecond();
+    }
+    bytesInStep -= STEP_BYTES;
+    return rest.take(STEP_BYTES * 1000 / bytesPerSecond) && after(0);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.baton.storage.run;
+
+import java.nio.ByteBuffer;
+
+/** Decides which of one file's blocks are worth offering to zstd. */
+public final class CompressionPolicy {
+  /** What hardly shrinks, as when its producer has compressed it, is mostly followed by more. */
+  private static final int BLOCKS_SKIPPED_AFTER_FAILURE = 7;
+
+  private final int minBytes;
+  private int blocksToSkip;
+
+  private CompressionPolicy(int minBytes) {
+    this.minBytes = minBytes;
+  }
+
+  public static CompressionPolicy never() {
+    return new CompressionPolicy(Integer.MAX_VALUE);
+  }
+
+  /** A block far short of this size gains little, and a merge will soon make it anew. */
+  public static CompressionPolicy ofBlocksNear(int blockBytes) {
+    return new CompressionPolicy(blockBytes / 16);
+  }
+
+  /** Replaces a native buffer's bytes and lowers its limit, or leaves it as it is. */
+  void apply(ByteBuffer body) {
+    int plainBytes = body.limit();
+    if (plainBytes >= minBytes && blocksToSkip-- <= 0) {
+      Compression.ofThisThread().compressInPlace(body);
+      boolean paid = body.limit() < plainBytes - plainBytes / 8;
+      blocksToSkip = paid ? 0 : BLOCKS_SKIPPED_AFTER_FAILURE;
+    }
+  }
+}
