@@ -1,14 +1,13 @@
 package dev.baton.bench;
 
 import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.load.Share;
 import dev.baton.bench.run.BenchException;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
@@ -19,32 +18,16 @@ final class Converters {
   private Converters() {}
 
   static final class Durations implements ITypeConverter<Duration> {
-    private static final Pattern FORM = Pattern.compile("([0-9]{1,6})(ms|s|m|h|)");
-    private static final Map<String, ChronoUnit> UNITS =
-        Map.of("ms", ChronoUnit.MILLIS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS);
-
     @Override
     public Duration convert(String text) {
-      Matcher parts = FORM.matcher(text);
-      if (!parts.matches()) {
-        throw new TypeConversionException("'" + text + "' is not a time such as 250ms, 30s or 5m");
-      }
-      return Duration.of(
-          Long.parseLong(parts.group(1)), UNITS.getOrDefault(parts.group(2), ChronoUnit.SECONDS));
+      return Quantities.parseTime(text);
     }
   }
 
   static final class Sizes implements ITypeConverter<Long> {
-    private static final Pattern FORM = Pattern.compile("([0-9]{1,6})(MB|GB)");
-
     @Override
     public Long convert(String text) {
-      Matcher parts = FORM.matcher(text);
-      if (!parts.matches()) {
-        throw new TypeConversionException("'" + text + "' is not a size such as 500MB or 10GB");
-      }
-      return Long.parseLong(parts.group(1))
-          * (parts.group(2).equals("GB") ? 1_000_000_000 : 1_000_000);
+      return Quantities.parseBytes(text);
     }
   }
 
@@ -65,10 +48,10 @@ final class Converters {
     }
   }
 
-  static final class Presets implements ITypeConverter<LoadOptions.Preset> {
+  static final class Presets implements ITypeConverter<Preset> {
     @Override
-    public LoadOptions.Preset convert(String text) {
-      return choose(LoadOptions.Preset.values(), text);
+    public Preset convert(String text) {
+      return choose(Preset.values(), text);
     }
   }
 

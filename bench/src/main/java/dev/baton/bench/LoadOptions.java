@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Load.CommitStyle;
 import dev.baton.bench.load.Load.Protocol;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.run.BenchException;
 import java.io.IOException;
 import java.io.Reader;
@@ -20,14 +21,6 @@ import picocli.CommandLine.Option;
 
 /** The flags that describe a load: a preset, and any of its numbers. */
 final class LoadOptions {
-  enum Preset {
-    SMALL,
-    DEPOT,
-    COUNTS,
-    COUNTS_WIDE,
-    NORTHWIND
-  }
-
   @Option(
       names = "--load",
       paramLabel = "NAME",
@@ -142,15 +135,7 @@ final class LoadOptions {
   @Mixin private StressOptions stress = new StressOptions();
 
   Load load() {
-    Load unscaled =
-        switch (preset) {
-          case SMALL -> Load.small();
-          case DEPOT -> Load.depot();
-          case COUNTS -> Load.counts();
-          case COUNTS_WIDE -> Load.countsWide();
-          case NORTHWIND -> Load.northwind();
-        };
-    Load base = unscaled.scaled(scale);
+    Load base = preset.load().scaled(scale);
     return new Load(
         new Load.Topics(
             requireNonNullElse(topics, base.topics().count()),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.run.BenchException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,11 +28,11 @@ class BenchCommandTest {
     Load load =
         parse("--load", "depot", "--rate", "7", "--commit", "sync", "--warm-up", "2m").load();
 
-    assertThat(load.topics()).isEqualTo(Load.depot().topics());
+    assertThat(load.topics()).isEqualTo(Preset.DEPOT.load().topics());
     assertThat(load.producers().messagesPerSecond()).isEqualTo(7);
     assertThat(load.groups().commitStyle()).isEqualTo(Load.CommitStyle.SYNC);
     assertThat(load.warmUp()).isEqualTo(Duration.ofMinutes(2));
-    assertThat(parse().load()).isEqualTo(Load.small());
+    assertThat(parse().load()).isEqualTo(Preset.SMALL.load());
   }
 
   @Test

@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.bench.client.Count;
 import dev.baton.bench.client.Recorder;
-import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Plan;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.load.Share;
 import dev.baton.bench.report.Limits;
 import dev.baton.bench.report.Report;
@@ -127,6 +127,6 @@ class ReportTest {
   }
 
   private static Results results(Recorder of, Share share, long stoppedAtNanos) {
-    return new Tally(Plan.fresh(Load.small()), of).results("run", share, stoppedAtNanos);
+    return new Tally(Plan.fresh(Preset.SMALL.load()), of).results("run", share, stoppedAtNanos);
   }
 }

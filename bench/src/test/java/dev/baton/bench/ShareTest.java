@@ -11,6 +11,7 @@ import dev.baton.bench.load.Backlog;
 import dev.baton.bench.load.Light;
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Plan;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.load.Share;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class ShareTest {
   @Test
   void theProcessesOfAllHostsMakeUpTheLoad() {
-    Load whole = Load.countsWide().with(new Backlog(10_000_000_001L, 48));
+    Load whole = Preset.COUNTS_WIDE.load().with(new Backlog(10_000_000_001L, 48));
     List<Load> loads =
         IntStream.range(0, 3)
             .mapToObj(host -> new Share(host, 3))
@@ -39,7 +40,7 @@ class ShareTest {
 
   @Test
   void aProcessOfCountsHasEveryKindOfClient() {
-    Load whole = Load.countsWide();
+    Load whole = Preset.COUNTS_WIDE.load();
     Plan plan = Plan.fresh(Share.WHOLE.amongProcesses(whole).getLast().of(whole));
     Recorder recorder = new Recorder(plan.partitionsByTopic());
     CrowdPlan crowd = requireNonNull(plan.crowd(recorder.topics));
@@ -65,7 +66,7 @@ class ShareTest {
 
   @Test
   void aLoadWithTooFewTopicsIsNotSplit() {
-    assertThatThrownBy(() -> new Share(0, 5).of(Load.small()))
+    assertThatThrownBy(() -> new Share(0, 5).of(Preset.SMALL.load()))
         .hasMessageContaining("5 processes need at least as many topics");
   }
 

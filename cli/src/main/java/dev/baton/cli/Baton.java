@@ -1,5 +1,6 @@
 package dev.baton.cli;
 
+import dev.baton.bench.Quantities;
 import dev.baton.bench.run.BenchException;
 import dev.baton.cli.command.fleet.FleetCommand;
 import dev.baton.cli.command.host.NodeCommand;
@@ -21,7 +22,6 @@ import dev.baton.cli.command.realm.StatusCommand;
 import dev.baton.cli.command.realm.UpgradeCommand;
 import dev.baton.cli.command.realm.UserCommand;
 import dev.baton.cli.console.Failure;
-import dev.baton.cli.console.Quantities;
 import dev.baton.cli.option.Size;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -29,13 +29,11 @@ import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.TypeConversionException;
 
 /** The {@code baton} command. It exits with 1 on a failure, and 2 on a mistake in its arguments. */
 @Command(
@@ -97,24 +95,14 @@ public final class Baton {
     if (!List.of(args).equals(List.of("--version"))) {
       (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
     }
-    return root.registerConverter(Duration.class, converter(Quantities::parseTime))
-        .registerConverter(Size.class, converter(text -> new Size(Quantities.parseBytes(text))))
+    return root.registerConverter(Duration.class, Quantities::parseTime)
+        .registerConverter(Size.class, text -> new Size(Quantities.parseBytes(text)))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpLongOptionsMaxWidth(28)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(Baton::onMistake)
         .setExecutionExceptionHandler(Baton::onFailure);
-  }
-
-  private static <T> ITypeConverter<T> converter(ITypeConverter<T> parser) {
-    return text -> {
-      try {
-        return parser.convert(text);
-      } catch (IllegalArgumentException malformed) {
-        throw new TypeConversionException(malformed.getMessage());
-      }
-    };
   }
 
   private static int onMistake(ParameterException mistake, String[] args) {

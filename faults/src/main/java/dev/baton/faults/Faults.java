@@ -1,6 +1,6 @@
 package dev.baton.faults;
 
-import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.faults.suite.RandomFaults;
 import dev.baton.faults.suite.Scenario;
 import dev.baton.faults.suite.Scenarios;
@@ -25,16 +25,10 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT)
 public final class Faults implements Callable<Integer> {
-  enum Preset {
-    SMALL(Load.small()),
-    DEPOT(Load.depot());
-
-    @SuppressWarnings("ImmutableEnumChecker") // A load copies its one map.
-    final Load load;
-
-    Preset(Load load) {
-      this.load = load;
-    }
+  /** The presets that one machine can run beside its nodes. */
+  enum Choice {
+    SMALL,
+    DEPOT
   }
 
   private final CommandLine commandLine;
@@ -105,10 +99,13 @@ public final class Faults implements Callable<Integer> {
               paramLabel = "small|depot",
               defaultValue = "small",
               description = "The bench's load.")
-          Preset preset)
+          Choice preset)
       throws IOException, InterruptedException {
     var session = new Session();
-    Waits.run(session, Setup.SMALL.withNodes(3, 5).with(preset.load.withSeed(seed)), seed);
+    Waits.run(
+        session,
+        Setup.SMALL.withNodes(3, 5).with(Preset.valueOf(preset.name()).load().withSeed(seed)),
+        seed);
     return session.finish();
   }
 

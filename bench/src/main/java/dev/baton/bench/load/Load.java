@@ -65,84 +65,6 @@ public record Load(
     }
   }
 
-  /** Stock clients, with nothing scheduled and no backlog. */
-  public Load(
-      Topics topics,
-      Keys keys,
-      Producers producers,
-      Groups groups,
-      Duration warmUp,
-      long seed,
-      Map<String, String> clientProperties) {
-    this(
-        topics,
-        keys,
-        producers,
-        groups,
-        warmUp,
-        seed,
-        clientProperties,
-        Scheduling.NONE,
-        Backlog.NONE,
-        null);
-  }
-
-  /**
-   * A big company's numbers of partitions, producers and groups, at a rate that one machine can
-   * take.
-   */
-  public static Load counts() {
-    return crowd(100_000, 5, 0);
-  }
-
-  /** The same, with 200 of the producers on 1,000 partitions each. */
-  public static Load countsWide() {
-    return crowd(100_000, 5, 200);
-  }
-
-  /** The same numbers at their real rate, for many machines. */
-  public static Load northwind() {
-    return crowd(1_500_000, 10, 0);
-  }
-
-  private static Load crowd(int messagesPerSecond, int maxPartitions, int wideProducers) {
-    return new Load(
-        new Topics(8_000, 24_000, Topics.DEFAULT_REPLICAS),
-        new Keys(Keys.DEFAULT.count(), Keys.DEFAULT.zipfExponent(), 1_000),
-        new Producers(40_000, messagesPerSecond, 200, 1_000, "none", Producers.DEFAULT_LINGER_MS),
-        new Groups(8_100, 2, 0, Protocol.MIXED, CommitStyle.MIXED, 1_000),
-        Duration.ofSeconds(30),
-        1,
-        Map.of(),
-        Scheduling.NONE,
-        Backlog.NONE,
-        new Light(maxPartitions, wideProducers, 1_000, 0, 20, 10, 900, 0, 0, 0));
-  }
-
-  /** The reference load. Its clients need about ten cores. */
-  public static Load depot() {
-    return new Load(
-        new Topics(30, 1_200, Topics.DEFAULT_REPLICAS),
-        Keys.DEFAULT,
-        new Producers(300, 20_000, 200, 1_000, "none", Producers.DEFAULT_LINGER_MS),
-        new Groups(30, 2, 0, Protocol.CLASSIC, CommitStyle.MIXED, 1_000),
-        Duration.ofSeconds(30),
-        1,
-        Map.of());
-  }
-
-  /** Suits two cores, and has a little of everything: both protocols and a lagging group. */
-  public static Load small() {
-    return new Load(
-        new Topics(4, 48, Topics.DEFAULT_REPLICAS),
-        Keys.DEFAULT,
-        new Producers(8, 500, 200, 1_000, "none", Producers.DEFAULT_LINGER_MS),
-        new Groups(4, 2, 1, Protocol.MIXED, CommitStyle.MIXED, 1_000),
-        Duration.ofSeconds(3),
-        1,
-        Map.of());
-  }
-
   public Load with(Topics topics) {
     return edited(draft -> draft.topics = topics);
   }
@@ -284,7 +206,7 @@ public record Load(
       String compression,
       int lingerMs) {
     /** The stock producer's own default. */
-    public static final int DEFAULT_LINGER_MS = 5;
+    private static final int DEFAULT_LINGER_MS = 5;
 
     private static final Set<String> CODECS = Set.of("none", "gzip", "snappy", "lz4", "zstd");
 
@@ -297,6 +219,11 @@ public record Load(
       require(
           CODECS.contains(compression),
           "compression must be none, gzip, snappy, lz4 or zstd, not " + compression);
+    }
+
+    /** With values of 200 to 1,000 bytes, uncompressed. */
+    public static Producers usual(int count, int messagesPerSecond) {
+      return new Producers(count, messagesPerSecond, 200, 1_000, "none", DEFAULT_LINGER_MS);
     }
   }
 

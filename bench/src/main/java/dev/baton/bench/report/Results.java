@@ -109,8 +109,8 @@ public record Results(
             summary(latencies.commit()),
             summary(latencies.sendDelay()),
             summary(latencies.lateness())),
-        countAfterWarmUp(errors),
-        countAfterWarmUp(rebalances),
+        Incidents.countAfterWarmUp(errors),
+        Incidents.countAfterWarmUp(rebalances),
         counts,
         Stream.concat(errors.stream(), rebalances.stream()).toList(),
         violations,
@@ -144,10 +144,6 @@ public record Results(
 
   private static Latencies.Summary summary(Encoded encoded) {
     return Latencies.merge(List.of(encoded)).summary();
-  }
-
-  private static long countAfterWarmUp(List<Incident> incidents) {
-    return incidents.stream().filter(each -> !each.inWarmUp()).mapToLong(Incident::count).sum();
   }
 
   private Waits waits(Function<Partition, Worst> kind) {

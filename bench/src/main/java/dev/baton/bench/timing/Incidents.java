@@ -47,7 +47,7 @@ public final class Incidents {
     return List.copyOf(byKind.values());
   }
 
-  public long countAfterWarmUp() {
-    return list().stream().filter(each -> !each.inWarmUp()).mapToLong(Incident::count).sum();
+  public static long countAfterWarmUp(List<Incident> seen) {
+    return seen.stream().filter(each -> !each.inWarmUp()).mapToLong(Incident::count).sum();
   }
 }

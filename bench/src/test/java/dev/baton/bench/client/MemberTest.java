@@ -1,5 +1,6 @@
 package dev.baton.bench.client;
 
+import static dev.baton.bench.timing.Incidents.countAfterWarmUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.bench.check.Event;
@@ -67,8 +68,8 @@ class MemberTest {
         () -> consumer.rebalance(List.of(partition.name())),
         () -> deliver(0));
 
-    assertThat(recorder.errors.countAfterWarmUp()).isEqualTo(1);
-    assertThat(recorder.rebalances.countAfterWarmUp()).isEqualTo(1);
+    assertThat(countAfterWarmUp(recorder.errors.list())).isEqualTo(1);
+    assertThat(countAfterWarmUp(recorder.rebalances.list())).isEqualTo(1);
     assertThat(recorder.read.sum()).isEqualTo(1);
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.bench.client;
 
+import static dev.baton.bench.timing.Incidents.countAfterWarmUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.bench.check.PartitionLedger;
@@ -53,7 +54,9 @@ class SenderTest {
 
     assertThat(recorder.ackWaits.worstOn(0).nanos()).isEqualTo(Latencies.INFINITE);
     assertThat(recorder.ackWaits.latencies().summary().p50Ms()).isInfinite();
-    assertThat(recorder.errors.countAfterWarmUp()).isPositive().isEqualTo(recorder.sent.sum());
+    assertThat(countAfterWarmUp(recorder.errors.list()))
+        .isPositive()
+        .isEqualTo(recorder.sent.sum());
   }
 
   @Test

@@ -26,7 +26,8 @@ class PlanTest {
       @ForAll @IntRange(min = 1, max = 20) int groups) {
     Plan plan =
         Plan.fresh(
-            Load.small()
+            Preset.SMALL
+                .load()
                 .with(new Load.Topics(topics, 53, 1))
                 .with(new Load.Groups(groups, 2, 1, Protocol.MIXED, CommitStyle.MIXED, 100)));
     Recorder recorder = new Recorder(plan.partitionsByTopic());
@@ -39,7 +40,7 @@ class PlanTest {
 
   @Example
   void depotTrafficHasItsRateSizesAndSkew() {
-    Schedule schedule = firstSchedule(Load.depot());
+    Schedule schedule = firstSchedule(Preset.DEPOT.load());
     List<Schedule.Send> sends = Stream.generate(schedule::nextSend).limit(20_000).toList();
     double gapNanos = LongStream.generate(schedule::nextGapNanos).limit(20_000).sum() / 20_000.0;
     var byKey = sends.stream().collect(groupingBy(Schedule.Send::key, counting()));
@@ -53,11 +54,12 @@ class PlanTest {
   @Example
   void theSeedFixesTheTrafficButNotTheNames() {
     assertThat(keys(1)).isEqualTo(keys(1)).isNotEqualTo(keys(2));
-    assertThat(Plan.fresh(Load.small()).run()).isNotEqualTo(Plan.fresh(Load.small()).run());
+    assertThat(Plan.fresh(Preset.SMALL.load()).run())
+        .isNotEqualTo(Plan.fresh(Preset.SMALL.load()).run());
   }
 
   private static List<String> keys(long seed) {
-    Schedule schedule = firstSchedule(Load.small().withSeed(seed));
+    Schedule schedule = firstSchedule(Preset.SMALL.load().withSeed(seed));
     return Stream.generate(() -> schedule.nextSend().key()).limit(20).toList();
   }
 

@@ -26,7 +26,8 @@ public final class Deadline {
   /** Sleeps until the next try, or fails with what is in the way if there is no time for one. */
   public void pauseOrFail(String obstacle) throws InterruptedException {
     if (limit != null && hasPassed()) {
-      throw new Failure("gave up after " + Quantities.format(limit) + ": " + obstacle);
+      String time = limit.toMillisPart() == 0 ? limit.toSeconds() + " s" : limit.toMillis() + " ms";
+      throw new Failure("gave up after " + time + ": " + obstacle);
     }
     Thread.sleep(POLL_INTERVAL);
   }

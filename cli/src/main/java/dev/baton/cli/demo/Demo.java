@@ -1,6 +1,7 @@
 package dev.baton.cli.demo;
 
 import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.report.Progress;
 import dev.baton.bench.report.Report;
 import dev.baton.bench.run.Bench;
@@ -53,16 +54,9 @@ public final class Demo {
 
   /** The bench's small load, slowed down on a machine with few cores. */
   public static Load smallLoad() {
-    Load.Producers usual = Load.small().producers();
-    return Load.small()
-        .with(
-            new Load.Producers(
-                usual.count(),
-                Math.min(usual.messagesPerSecond(), CORES * MESSAGES_PER_CORE_SECOND),
-                usual.minValueBytes(),
-                usual.maxValueBytes(),
-                usual.compression(),
-                usual.lingerMs()));
+    Load small = Preset.SMALL.load();
+    int rate = Math.min(small.producers().messagesPerSecond(), CORES * MESSAGES_PER_CORE_SECOND);
+    return small.with(Load.Producers.usual(small.producers().count(), rate));
   }
 
   /** Tells the story on {@code out}, and leaves nothing running however it ends. */

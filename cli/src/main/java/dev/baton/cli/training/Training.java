@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.run.Bench;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
@@ -139,16 +140,10 @@ public final class Training {
   }
 
   private static Load load() {
-    return Load.small()
+    return Preset.SMALL
+        .load()
         .with(new Load.Topics(4, PARTITIONS, Load.Topics.DEFAULT_REPLICAS))
-        .with(
-            new Load.Producers(
-                4 * CORES,
-                MESSAGES_PER_SECOND,
-                200,
-                1_000,
-                "none",
-                Load.Producers.DEFAULT_LINGER_MS));
+        .with(Load.Producers.usual(4 * CORES, MESSAGES_PER_SECOND));
   }
 
   private static Deadline deadline() {

@@ -2,7 +2,7 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.report.Limits;
 import dev.baton.bench.report.Report;
 import dev.baton.bench.run.Bench;
@@ -20,7 +20,7 @@ class CrashIT {
     realm.up("main", 3, "--store", store);
     String brokers = realm.bootstrap("main");
 
-    try (Bench bench = Bench.start(Load.small(), brokers)) {
+    try (Bench bench = Bench.start(Preset.SMALL.load(), brokers)) {
       bench.awaitWarm();
       for (NodeListing node : realm.nodes()) {
         realm.signal(node.id(), "KILL");

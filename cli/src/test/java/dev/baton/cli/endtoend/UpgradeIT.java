@@ -2,7 +2,7 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.report.Limits;
 import dev.baton.bench.report.Report;
 import dev.baton.bench.run.Bench;
@@ -20,7 +20,7 @@ class UpgradeIT {
     realm.up("main", 3);
     Long before = realm.node(1001).pid();
 
-    try (Bench bench = Bench.start(Load.small(), realm.bootstrap("main"))) {
+    try (Bench bench = Bench.start(Preset.SMALL.load(), realm.bootstrap("main"))) {
       bench.awaitWarm();
       try (Program failing =
           Program.start(

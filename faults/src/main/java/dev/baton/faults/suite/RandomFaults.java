@@ -1,6 +1,6 @@
 package dev.baton.faults.suite;
 
-import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.faults.rig.Realm;
 import dev.baton.faults.trial.Aim;
 import dev.baton.faults.trial.Fault;
@@ -66,7 +66,7 @@ public final class RandomFaults {
               dice.nextInt(3, 5),
               dice.nextInt(3, 6),
               dice.nextInt(3, 5),
-              Load.small().withSeed(seed),
+              Preset.SMALL.load().withSeed(seed),
               storage);
       session.run("seed-" + seed, setup, seed, trial -> new RandomFaults(trial).play(each));
     }

@@ -3,6 +3,7 @@ package dev.baton.faults.suite;
 import static dev.baton.faults.trial.Setup.SMALL;
 
 import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.faults.rig.Broken;
 import dev.baton.faults.rig.Node;
@@ -31,7 +32,8 @@ public final class Scenarios {
 
   private static final Setup CROWDED =
       SMALL.with(
-          Load.small()
+          Preset.SMALL
+              .load()
               .with(new Load.Topics(4, 3_000, Load.Topics.DEFAULT_REPLICAS))
               .with(new Load.Keys(100_000, 1, 5_000)));
 

@@ -1,10 +1,11 @@
 package dev.baton.faults.trial;
 
 import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 
 /** The realm and the load of a trial. */
 public record Setup(int oldNodes, int newNodes, int zones, Load load, Storage storage) {
-  public static final Setup SMALL = new Setup(3, 3, 3, Load.small(), Storage.DEFAULT);
+  public static final Setup SMALL = new Setup(3, 3, 3, Preset.SMALL.load(), Storage.DEFAULT);
 
   /** How the nodes keep their data. */
   public enum Storage {

@@ -1,6 +1,7 @@
 package dev.baton.cli.command.local;
 
 import dev.baton.bench.load.Load;
+import dev.baton.bench.load.Preset;
 import dev.baton.bench.report.Limits;
 import dev.baton.bench.report.Report;
 import dev.baton.bench.timing.Latencies;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Option;
     name = "demo",
     description = "Move a loaded cluster on this machine, and check that nothing was lost.")
 public final class DemoCommand implements Callable<Integer> {
-  enum Preset {
+  enum Choice {
     SMALL,
     DEPOT
   }
@@ -28,7 +29,7 @@ public final class DemoCommand implements Callable<Integer> {
       names = "--load",
       paramLabel = "LOAD",
       description = "small (default) suits two cores; depot needs about thirty.")
-  Preset preset = Preset.SMALL;
+  Choice preset = Choice.SMALL;
 
   @Option(names = "--keep", description = "Leave the folder, with the nodes' logs, afterwards.")
   boolean keep;
@@ -43,7 +44,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Load load = preset == Preset.DEPOT ? Load.depot() : Demo.smallLoad();
+    Load load = preset == Choice.DEPOT ? Preset.DEPOT.load() : Demo.smallLoad();
     Report report = Demo.run(load, keep, output.commentary());
     var limits = new Limits(true, maxWait);
     output.printEither(report.toJson(limits), "\n" + report.toText(limits).stripTrailing());
