@@ -1,12 +1,15 @@
 package dev.baton.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.cli.console.Failure;
+import dev.baton.server.net.SmallFiles;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Properties;
 
 /** A node of a local realm, as its folder describes it. Addresses are HOST:PORT. */
@@ -38,19 +41,33 @@ public record LocalNode(
     Properties config = load(folder);
     return new LocalNode(
         folder,
-        setting(folder, config, "cluster"),
-        Integer.parseInt(setting(folder, config, "node.id")),
+        nameOf(requireNonNull(folder.getParent()), folder, config, "cluster"),
+        Integer.parseInt(nameOf(folder, folder, config, "node.id")),
         setting(folder, config, "store"),
         setting(folder, config, "kafka.listen"),
         setting(folder, config, "peer.listen"),
         setting(folder, config, "admin.listen"));
   }
 
-  private static Properties load(Path folder) throws IOException {
-    Properties config = new Properties();
-    try (Reader reader = Files.newBufferedReader(folder.resolve(CONFIG))) {
-      config.load(reader);
+  /** A node that disagreed with its place would drop out of its cluster's commands in silence. */
+  private static String nameOf(Path place, Path folder, Properties config, String name) {
+    String value = setting(folder, config, name);
+    if (!value.equals(String.valueOf(place.getFileName()))) {
+      throw new Failure(
+          "%s has %s=%s, but lies in a folder named %s"
+              .formatted(folder.resolve(CONFIG), name, value, place.getFileName()));
     }
+    return value;
+  }
+
+  /**
+   * It lets mistakes in other settings pass, so that they cannot keep a node from being stopped.
+   */
+  private static Properties load(Path folder) throws IOException {
+    Properties written = new Properties();
+    written.load(new StringReader(SmallFiles.read(folder.resolve(CONFIG))));
+    Properties config = new Properties();
+    written.forEach((key, value) -> config.put(key.toString().toLowerCase(Locale.ROOT), value));
     return config;
   }
 

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterLayoutTest {
   private static final int BASE_PORT = 31_000;
@@ -75,6 +77,29 @@ class ClusterLayoutTest {
     assertThat(realm.secretFile()).hasContent(secret);
     assertThat(create("old", 3, null, false)).isEqualTo(first);
     assertThatThrownBy(() -> create("old", 4, null, false)).hasMessageContaining("--nodes 3");
+  }
+
+  @Test
+  void commandsReadAnEditedConfigAsItsNodeDoes() throws Exception {
+    List<LocalNode> nodes = create("old", 1, null, false);
+    Path file = nodes.getFirst().folder().resolve(LocalNode.CONFIG);
+
+    Files.writeString(file, "\uFEFF" + Files.readString(file).replace("cluster=", "Cluster = "));
+
+    assertThat(configs(nodes)).map(NodeConfig::cluster).containsExactly("old");
+    assertThat(realm.nodes()).isEqualTo(nodes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cluster=old, cluster=Old, old", "node.id=1002, node.id=\"1002\", 1002"})
+  void aConfigThatDisagreesWithItsFolderIsNamed(String right, String wrong, String folder)
+      throws IOException {
+    Path file = create("old", 3, null, false).get(1).folder().resolve(LocalNode.CONFIG);
+
+    Files.writeString(file, Files.readString(file).replace(right, wrong));
+
+    assertThatThrownBy(() -> realm.cluster("old"))
+        .hasMessage("%s has %s, but lies in a folder named %s", file, wrong, folder);
   }
 
   @Test
