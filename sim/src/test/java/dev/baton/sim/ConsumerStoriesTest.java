@@ -213,6 +213,19 @@ class ConsumerStoriesTest extends Stories {
     assertThat(kept).isBetween(10_000, 30_000);
   }
 
+  @Test
+  void aLastWriteThatANewLeaderInheritsStillExpires() {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 5_000);
+    scenario.runFor(1_000);
+    scenario.write(partition, 1);
+    depose(Machine::kill);
+
+    scenario.runFor(10_000);
+
+    assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
   private List<Batch> lookUp(long time) {
     return scenario
         .<Reading>insist(

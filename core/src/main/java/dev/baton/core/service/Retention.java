@@ -43,6 +43,8 @@ final class Retention {
     this.replica = replica;
     this.term = term;
     term.whenEnded(this::cancelExpiry);
+    // The last records of an idle partition may be among the inherited entries.
+    term.whenOpen(this::onAppended);
   }
 
   /** Until this is called, everything is kept. */
