@@ -94,6 +94,29 @@ class DrainStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void theOnlyNodeOfASourceIsNotSafeToStopWhileItsHistoryIsCopied() {
+    start(1, 3);
+    scenario.write(partition, 5);
+    Machine source = leader();
+    drainIf(Change.HANDOFF);
+
+    assertThat(reasonsNotToStop(source)).anyMatch(reason -> reason.contains("copy their history"));
+  }
+
+  @Test
+  void theHoldersOfAHistoryAreNeverAllSafeToStop() {
+    start(3, 3);
+    scenario.write(partition, 5);
+    List<Machine> holders = members();
+    drainIf(Change.HANDOFF);
+
+    drain(holders.toArray(Machine[]::new));
+
+    assertThat(reasonsNotToStop(holders.getLast()))
+        .anyMatch(reason -> reason.contains("copy their history"));
+  }
+
+  @Test
   void aSignalDrainsOneNodeButDoesNotHoldUpAWholeCluster() {
     start(3, 0, 20);
     List<Machine> ready = new ArrayList<>();

@@ -49,10 +49,6 @@ final class Inspection {
     return reasons;
   }
 
-  /**
-   * Other drained nodes count as stopped, since their operator may have been told that they are
-   * safe to stop.
-   */
   Optional<String> quorumAtRisk(List<Integer> nodes) {
     Predicate<Route> atRisk =
         route ->
@@ -60,7 +56,7 @@ final class Inspection {
                 && !Quorum.isReached(
                     route.getLeg(),
                     node ->
-                        nodes.contains(node) || directory.isDraining(node)
+                        mayStop(node, nodes)
                             ? null
                             : directory.participant(node, Routes.partition(route)));
     List<String> causes =
@@ -172,12 +168,20 @@ final class Inspection {
         : Optional.of("node " + node + " is not yet renewed");
   }
 
-  /** After a move, none of the present members need have the history yet. */
+  /** After a move, or several repairs, none of the present members need have the history yet. */
   private boolean holdAllHistory(List<Integer> nodes, Route route) {
     List<Integer> former = Routes.formerNodes(route);
-    return former.size() > route.getLeg().getMembersCount() / 2
+    boolean moved =
+        route.getFormerList().stream()
+            .anyMatch(seats -> !seats.getCluster().equals(route.getLeg().getCluster()));
+    return (moved || former.size() > route.getLeg().getMembersCount() / 2)
         && !Collections.disjoint(nodes, former)
-        && former.stream().allMatch(node -> nodes.contains(node) || !directory.isUp(node));
+        && former.stream().allMatch(node -> mayStop(node, nodes) || !directory.isUp(node));
+  }
+
+  /** Any drained node counts, since its operator may have been told that it is safe to stop. */
+  private boolean mayStop(int node, List<Integer> asked) {
+    return asked.contains(node) || directory.isDraining(node);
   }
 
   private Stream<Route> routes() {
