@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.sim.client.Producer;
+import dev.baton.sim.world.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Leaders are spread by load. */
+/** Seats and leaders are spread. */
 class BalanceStoriesTest extends MaintenanceStories {
   @Test
   void twoBusyPartitionsOnOneNodeArePartedAndGrowLightAgain() {
@@ -34,5 +35,52 @@ class BalanceStoriesTest extends MaintenanceStories {
     assertThat(busy).map(scenario::leader).hasSize(2).doesNotHaveDuplicates();
     scenario.runFor(100_000);
     assertThat(busy).allMatch(id -> Routes.weight(scenario.route(id)) == 1);
+  }
+
+  @Test
+  void aNodeThatIsNearlyOutOfDiskIsGivenNoSeats() {
+    start(5, 0, 30);
+    Machine full = realm.machine(1);
+    Machine dead = realm.machine(2);
+    full.kill();
+    scenario.runUntil("it is replaced", () -> dataSeatsOf(full) == 0);
+    scenario.runFor(5_000);
+    full.start();
+    full.process().reportDiskSpace(1, 1L << 40);
+
+    scenario.runFor(20_000);
+    assertThat(dataSeatsOf(full)).as("by balancing").isZero();
+
+    dead.kill();
+    scenario.runUntil("it is replaced", () -> dataSeatsOf(dead) == 0);
+    assertThat(dataSeatsOf(full)).as("by repair").isZero();
+  }
+
+  @Test
+  void membersThatShareAHostAfterARepairArePartedOnceTheLostHostIsBack() {
+    start(6, 0, 30);
+    for (Machine machine : realm.machines()) {
+      machine.moveToZone("only");
+      machine.moveToHost("host" + machine.id() % 3);
+      machine.kill();
+      machine.start();
+      scenario.recover();
+    }
+    List<Machine> lost = List.of(realm.machine(3), realm.machine(6));
+    lost.forEach(Machine::kill);
+    scenario.runUntil(
+        "they are replaced", () -> lost.stream().allMatch(it -> dataSeatsOf(it) == 0));
+
+    scenario.recover();
+    scenario.runFor(60_000);
+
+    assertThat(partitions())
+        .allSatisfy(each -> assertThat(each.members()).map(node -> node % 3).contains(0, 1, 2));
+  }
+
+  private long dataSeatsOf(Machine machine) {
+    return partitions().stream()
+        .filter(each -> each.name().startsWith("orders") && each.members().contains(machine.id()))
+        .count();
   }
 }

@@ -61,7 +61,7 @@ final class Balancer {
 
   /** Begins a round, in which that many partitions are being copied already. */
   void begin(int copiesUnderWay, Placer placer) {
-    lightestNodes = placer.lightestOfEachZone(this::isFit);
+    lightestNodes = placer.lightestOfEachZone(this::mayTakeSeats);
     copies = copiesUnderWay;
     steps = 0;
   }
@@ -140,7 +140,7 @@ final class Balancer {
   }
 
   private List<Integer> returnedHolders(Route route) {
-    return Routes.formerNodes(route).stream().filter(this::isFit).toList();
+    return Routes.formerNodes(route).stream().filter(this::mayTakeSeats).toList();
   }
 
   private boolean isUp(int node) {
@@ -149,6 +149,10 @@ final class Balancer {
 
   private boolean isFit(int node) {
     return isUp(node) && isSettled(host, node) && !host.directory().isDraining(node);
+  }
+
+  private boolean mayTakeSeats(int node) {
+    return isFit(node) && !HealthGate.isDiskLow(host.directory(), node);
   }
 
   static boolean isCopying(Route route) {

@@ -42,6 +42,7 @@ public final class Placer {
   // What speaks against a node, beyond its seats. Each outweighs all that are below it.
   private static final long COST_OF_SHARED_ZONE = 1L << 48;
   private static final long COST_OF_SHARED_HOST = 1L << 36;
+  private static final long COST_OF_A_FULL_DISK = 1L << 35;
   private static final long COST_OF_BEING_DOWN = 1L << 34;
   private static final long COST_OF_COPYING = 1L << 33;
   private static final long COST_OF_DISTANCE = 1L << 32;
@@ -50,6 +51,7 @@ public final class Placer {
   private final Directory directory;
   private final List<NodeInfo> nodes;
   private final Map<String, Integer> zoneSizes = new HashMap<>();
+  private final long hosts;
   private final Int2IntHashMap ringPlaces = new Int2IntHashMap(-1);
   private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
@@ -61,6 +63,7 @@ public final class Placer {
         directory.nodesOf(cluster).stream()
             .filter(node -> !directory.duties().isLeaving(node.getId()))
             .toList();
+    hosts = hostsOf(nodes);
     var placeInZone = new HashMap<NodeInfo, Integer>();
     nodes.forEach(node -> placeInZone.put(node, zoneSizes.merge(node.getZone(), 1, Integer::sum)));
     Comparator<NodeInfo> aroundRing =
@@ -192,23 +195,35 @@ public final class Placer {
         || members.contains(taker)) {
       return false;
     }
-    List<NodeInfo> staying =
-        members.stream()
-            .filter(node -> node != giver)
-            .flatMap(node -> Stream.ofNullable(directory.info(node)))
-            .toList();
+    List<NodeInfo> staying = known(members.stream().filter(node -> node != giver).toList());
     return sharing(staying, joining, NodeInfo::getZone)
             <= sharing(staying, leaving, NodeInfo::getZone)
         && sharing(staying, joining, NodeInfo::getHost)
             <= sharing(staying, leaving, NodeInfo::getHost);
   }
 
-  /** Whether a zone has more of the members than it need have. */
+  /** Whether a zone has more of the members than it need have, or some share a host needlessly. */
   boolean isCrowded(List<Integer> members) {
-    List<NodeInfo> known =
-        members.stream().flatMap(node -> Stream.ofNullable(directory.info(node))).toList();
+    List<NodeInfo> known = known(members);
+    return crowdAZone(known) || hostsOf(known) < Math.min(known.size(), hosts);
+  }
+
+  /** Zones come first, so the best choice may still share a host, and be no better than before. */
+  boolean isBetterSpread(List<Integer> chosen, List<Integer> members) {
+    return crowdAZone(known(members)) || hostsOf(known(chosen)) > hostsOf(known(members));
+  }
+
+  private boolean crowdAZone(List<NodeInfo> members) {
     int perZone = membersPerZone(members.size());
-    return known.stream().anyMatch(node -> sharing(known, node, NodeInfo::getZone) > perZone);
+    return members.stream().anyMatch(node -> sharing(members, node, NodeInfo::getZone) > perZone);
+  }
+
+  private List<NodeInfo> known(List<Integer> ids) {
+    return ids.stream().flatMap(node -> Stream.ofNullable(directory.info(node))).toList();
+  }
+
+  private static long hostsOf(List<NodeInfo> some) {
+    return some.stream().map(NodeInfo::getHost).distinct().count();
   }
 
   /** The evenest spread that the zones allow. It is kept even while a whole zone is down. */
@@ -245,6 +260,9 @@ public final class Placer {
       cost +=
           inZone * COST_OF_SHARED_ZONE
               + sharing(chosen, node, NodeInfo::getHost) * COST_OF_SHARED_HOST
+              + (!holders.contains(id) && HealthGate.isDiskLow(directory, id)
+                  ? COST_OF_A_FULL_DISK
+                  : 0)
               + (directory.isUp(id) ? 0 : COST_OF_BEING_DOWN);
       if (cost < bestCost && inZone < perZone && !ids.contains(id) && fit.test(id)) {
         best = node;

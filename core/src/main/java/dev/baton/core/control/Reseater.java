@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Moves seats that are in the wrong place, a few at a time: those of a node that is being
- * decommissioned, and those that share a zone needlessly, as after a zone has been added.
+ * decommissioned, and those that share a zone or a host needlessly, as after a repair, or once a
+ * zone has been added.
  */
 final class Reseater {
   private final Host host;
@@ -40,8 +41,8 @@ final class Reseater {
     List<Integer> members = Routes.nodes(route.getLeg());
     List<Integer> staying =
         members.stream().filter(node -> !host.directory().duties().isLeaving(node)).toList();
-    boolean misplaced =
-        staying.size() < members.size() || (!route.getUnreleased() && placer.isCrowded(members));
+    boolean leaving = staying.size() < members.size();
+    boolean misplaced = leaving || (!route.getUnreleased() && placer.isCrowded(members));
     if (!misplaced || !staying.stream().allMatch(node -> isUp(item, node))) {
       return false;
     }
@@ -53,7 +54,9 @@ final class Reseater {
             List.of(),
             staying,
             node -> staying.contains(node) || (isUp(item, node) && Balancer.isSettled(host, node)));
-    if (chosen.size() < count || chosen.isEmpty()) {
+    if (chosen.size() < count
+        || chosen.isEmpty()
+        || !(leaving || placer.isBetterSpread(chosen, members))) {
       return false;
     }
     host.observer().on(Observer.Event.RESEATED, item.id());

@@ -94,6 +94,11 @@ public final class Machine {
     info = info.toBuilder().setZone(zone).build();
   }
 
+  /** The next process says that it is on this host. */
+  public void moveToHost(String host) {
+    info = info.toBuilder().setHost(host).build();
+  }
+
   /** Why an installed build last refused to run, if it has. */
   public String lastRefusal() {
     return lastRefusal;
