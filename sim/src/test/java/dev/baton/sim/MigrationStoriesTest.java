@@ -17,6 +17,7 @@ import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
+import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
@@ -216,6 +217,34 @@ class MigrationStoriesTest extends Stories {
     assertThat(found.verdict()).isEqualTo(Verdict.DAMAGED);
     assertThat(found.flaws()).singleElement().asString().contains("node " + victim.id());
     scenario.recover();
+  }
+
+  @Test
+  void verifyingFindsAMemberThatLags() {
+    start(3, 0);
+    scenario.write(partition, 3);
+    Machine laggard = follower(1);
+    wires.drop((_, to, message) -> to == laggard.id() && isOurs(message) && message.hasAppend());
+    scenario.write(partition, 3);
+
+    Inspection.Partition found = scenario.inspect(Depth.ALL).orElseThrow().getFirst();
+
+    assertThat(found.verdict()).isEqualTo(Verdict.BEHIND);
+    assertThat(found.flaws()).singleElement().asString().contains("node " + laggard.id(), "behind");
+    scenario.recover();
+  }
+
+  @Test
+  void verifyingUnderLoadCallsNoMemberBehind() {
+    start(3, 0);
+    var producer = new Producer(scenario.clients(), partition);
+    for (int ms = 0; ms < 3_000; ms++) {
+      realm.timeline().afterMs(ms, () -> producer.produce(1));
+    }
+
+    for (int run = 0; run < 5; run++) {
+      assertThat(scenario.inspect(Depth.ALL).orElseThrow().getFirst().flaws()).isEmpty();
+    }
   }
 
   private static MoveRequest request(int percent, boolean copyFirst) {

@@ -37,6 +37,8 @@ public record Inspection(List<Partition> partitions, long next, int remaining) {
     INTACT,
     /** A handoff has yet to bring some history. */
     COPYING,
+    /** A member lacks entries that had committed before it was asked. */
+    BEHIND,
     /** All is as it should be, but for what an abandoned cluster took with it. */
     LOST,
     /** A node that should have been examined gave no answer. */

@@ -25,6 +25,11 @@ public final class Examiner {
   private static final int MAX_WAITING = 10_000;
   private static final int MAX_FLAWS = 10;
 
+  /** A sound member hears of a commit a moment after its leader. */
+  private static final long CATCH_UP_MS = 1_000;
+
+  private static final long CATCH_UP_POLL_MS = 50;
+
   private final Host host;
   private final Replicas replicas;
   private final Keeper keeper;
@@ -42,12 +47,26 @@ public final class Examiner {
 
   /** Finds nothing if there is no replica here, or too much is waiting to be read. */
   public void examine(PartitionId partition, Examine request, Consumer<Finding.Builder> done) {
+    examine(partition, request, CATCH_UP_MS, done);
+  }
+
+  private void examine(
+      PartitionId partition, Examine request, long patienceMs, Consumer<Finding.Builder> done) {
     Replica replica = replicas.get(partition);
     if (replica == null || !partition.isData() || waiting.size() >= MAX_WAITING) {
       done.accept(Finding.newBuilder());
       return;
     }
+    long behind = Math.max(0, request.getCommittedIndex() - replica.state().index());
+    if (behind > 0 && patienceMs > 0) {
+      host.scheduler()
+          .after(
+              CATCH_UP_POLL_MS,
+              () -> examine(partition, request, patienceMs - CATCH_UP_POLL_MS, done));
+      return;
+    }
     var job = new Job(replica, request.getReading(), done);
+    job.found.setEntriesBehind(behind);
     if (request.getReading() == Examine.Reading.NOTHING) {
       job.pieces.stream().filter(job::isHeld).forEach(piece -> job.count(piece, piece.chunk()));
       job.finish();

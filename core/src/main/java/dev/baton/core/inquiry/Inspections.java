@@ -1,11 +1,13 @@
 package dev.baton.core.inquiry;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.control.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Selection;
 import dev.baton.core.proto.Examination;
@@ -47,12 +49,14 @@ public final class Inspections {
 
   private final Host host;
   private final CatalogCopy catalog;
+  private final Calls calls;
   private final Inquiries inquiries;
   private final Map<Long, Run> runs = new HashMap<>();
 
-  public Inspections(Host host, CatalogCopy catalog, Inquiries inquiries) {
+  public Inspections(Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries) {
     this.host = host;
     this.catalog = catalog;
+    this.calls = calls;
     this.inquiries = inquiries;
   }
 
@@ -131,8 +135,17 @@ public final class Inspections {
       this.request = request;
     }
 
+    /** By its own state, a member that lags would be whole. So a quorum says what it must have. */
     void examine() {
       attempts++;
+      if (request.depth() == Inspection.Depth.ALL) {
+        calls.call(item.id(), Requests.BARRIER, this::ask);
+      } else {
+        ask(Replies.OK);
+      }
+    }
+
+    private void ask(Reply end) {
       Route route = host.routes().get(item.id());
       if (route == null || route.getDeleted()) {
         finished = true;
@@ -148,21 +161,27 @@ public final class Inspections {
         inquiries.ask(
             node,
             item.id(),
-            Inquiry.newBuilder().setExamine(question()),
+            Inquiry.newBuilder().setExamine(question().setCommittedIndex(end.getIndex())),
             finding -> {
               if (finding.hasExamination()) {
                 found.put(node, finding.getExamination());
               }
               if (unanswered.remove(node) && unanswered.isEmpty()) {
-                conclude(route, List.copyOf(nodes), found);
+                conclude(
+                    Verdicts.of(
+                        item.name(),
+                        request.depth(),
+                        route,
+                        Replies.isOk(end),
+                        List.copyOf(nodes),
+                        found));
               }
             });
       }
     }
 
     /** Damage is repaired once it is found, so another attempt could hide it. */
-    private void conclude(Route route, List<Integer> nodes, Map<Integer, Examination> found) {
-      Inspection.Partition judged = Verdicts.of(item.name(), request.depth(), route, nodes, found);
+    private void conclude(Inspection.Partition judged) {
       if (judged.verdict() == Inspection.Verdict.UNANSWERED && attempts < ATTEMPTS) {
         host.scheduler().after(RETRY_MS, this::examine);
       } else {

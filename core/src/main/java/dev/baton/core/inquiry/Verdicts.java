@@ -21,14 +21,22 @@ final class Verdicts {
 
   private Verdicts() {}
 
-  /** The figures are those of the first node that answered. */
+  /**
+   * The figures are those of the first node that answered.
+   *
+   * @param endIsKnown whether the nodes could be told how far their logs must reach
+   */
   static Inspection.Partition of(
       String name,
       Inspection.Depth depth,
       Route asked,
+      boolean endIsKnown,
       List<Integer> nodes,
       Map<Integer, Examination> found) {
     var verdicts = new Verdicts();
+    if (!endIsKnown) {
+      verdicts.note(Verdict.UNANSWERED, "no leader confirmed where the log ends");
+    }
     for (int node : nodes) {
       Examination examination = found.get(node);
       if (examination == null) {
@@ -64,6 +72,11 @@ final class Verdicts {
   }
 
   private void judge(int node, Examination found) {
+    if (found.getEntriesBehind() > 0) {
+      note(
+          Verdict.BEHIND,
+          "node %s is behind by %s entries of the log".formatted(node, found.getEntriesBehind()));
+    }
     // A node that is not a member yet, or no longer, need not hold anything either.
     boolean copying =
         found.getRoute().getUnreleased() || Routes.member(found.getRoute().getLeg(), node) == null;

@@ -39,7 +39,7 @@ public final class NodeOperator implements Operator {
     this.inquiries = inquiries;
     this.moves = new Moves(host, catalog, inquiries);
     this.moveWatch = new MoveWatch(host, catalog, inquiries);
-    this.inspections = new Inspections(host, catalog, inquiries);
+    this.inspections = new Inspections(host, catalog, calls, inquiries);
     this.retirement = new Retirement(host, catalog, inquiries);
   }
 
