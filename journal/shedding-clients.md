@@ -45,6 +45,8 @@ A consumer has one fetch in flight to each broker. Sent to a new leader, it cann
 partition until its fetch that is already waiting there returns. So for 1.5 s after a node gains a
 partition, it ends waiting fetches every 25 ms if they read that topic, and after 150 ms otherwise.
 Ending them all at 25 ms would multiply the idle fetches of 9,000 groups by twenty during a move.
+Even 150 ms tripled them, since in a large move every target is always within 1.5 s of a gain. So that wait now grows with the
+node's number of polls, and cuts at most 500 short in a second.
 
 Worst delivery wait across a move for a Java 4.4 consumer, on the tests' in-memory broker, in
 alternating runs on a busy machine:

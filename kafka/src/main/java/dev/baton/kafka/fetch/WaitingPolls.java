@@ -1,6 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.port.Scheduler;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -19,6 +20,9 @@ final class WaitingPolls {
 
   private static final long SAME_TOPIC_WAIT_MS = 25;
   private static final long OTHER_TOPIC_WAIT_MS = 150;
+
+  /** Each poll that is cut short comes straight back, so many of them are given longer. */
+  private static final int OTHER_TOPIC_POLLS_PER_SECOND = 500;
 
   private final Scheduler scheduler;
   private final Set<LongPoll> polls = new HashSet<>();
@@ -45,8 +49,10 @@ final class WaitingPolls {
 
   private void hurry() {
     long nowMs = scheduler.nowMs();
+    long waitMs =
+        Math.max(OTHER_TOPIC_WAIT_MS, 1000L * polls.size() / OTHER_TOPIC_POLLS_PER_SECOND);
     for (LongPoll poll : polls) {
-      if (nowMs - poll.startedAtMs() >= OTHER_TOPIC_WAIT_MS || readsGainedTopic(poll)) {
+      if (nowMs - poll.startedAtMs() >= waitMs || readsGainedTopic(poll)) {
         poll.end();
       }
     }
@@ -57,6 +63,6 @@ final class WaitingPolls {
   }
 
   private boolean readsGainedTopic(LongPoll poll) {
-    return poll.topicNumbers().stream().anyMatch(gainedAtMsByTopic::containsKey);
+    return !Collections.disjoint(gainedAtMsByTopic.keySet(), poll.topicNumbers());
   }
 }
