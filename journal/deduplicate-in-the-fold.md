@@ -19,7 +19,9 @@ For the gap, answering "not the leader" is safe, but costs franz-go up to 5 s an
 
 ## Choice
 
-Judge in the fold. A retry storm writes up to five batches a producer to the journal twice, and never to the store.
+Judge in the fold. At first every retry went through the log, so a storm of 40,000 producers replicated 200,000 batches again, and
+each producer waited for five commits in a row. But "it is stored" never stops being true. So the leader now looks in the folded
+table first, and acknowledges what it finds there. That needs no second table, and every other verdict still comes from the fold.
 
 A batch that the fold finds ahead of its sequence is parked for 500 ms, and appended again when its predecessor is in. After
 that it gets a retriable code, and only a gap that has lasted 10 s is called out of order.

@@ -42,6 +42,18 @@ class ProducerStoriesTest extends Stories {
     assertThat(scenario.readAll(partition)).hasSize(25);
   }
 
+  @Test
+  void aRetryOfACommittedBatchIsAnsweredWithoutAnotherTripThroughTheLog() {
+    start(3, 0);
+    var producer = new ScriptedProducer(scenario, partition);
+    List<Long> offsets = IntStream.range(0, 5).mapToObj(producer::store).toList();
+
+    drop(appending(Entry::hasRecords));
+
+    assertThat(IntStream.range(0, 5).mapToObj(producer::store)).isEqualTo(offsets);
+    assertThat(producer.send(5, leader()).filter(Replies::isOk)).isEmpty();
+  }
+
   @ParameterizedTest // 2
   @EnumSource
   void aSecondBatchCannotTakeThePlaceOfAFirstThatWasRefusedWhileThePartitionOpened(Change change) {

@@ -63,7 +63,10 @@ final class DataService implements Service {
 
   private void produce(Records records, Consumer<Reply> done) {
     scales.onProduced(records.getPayload().size());
-    if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
+    Reply stored = replica.state().data().acknowledgeRetry(records);
+    if (stored != null) {
+      done.accept(stored);
+    } else if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
       done.accept(Replies.of(Status.OVERLOADED, "the partition's members cannot keep up"));
     } else if (records.getScheduledCount() > 0 && !scheduleBudget.hasRoom(replica)) {
       done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));

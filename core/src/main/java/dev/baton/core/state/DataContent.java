@@ -13,6 +13,7 @@ import dev.baton.core.proto.Trim;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a user's partition: offsets, digests, producers, commits and the schedule. */
 public final class DataContent implements Content {
@@ -74,6 +75,15 @@ public final class DataContent implements Content {
 
   public CommitTable commits() {
     return commits;
+  }
+
+  /**
+   * The answer to a retry whose original has been folded in, or null. That a batch is stored stays
+   * true, so even a deposed leader may say so. Every other verdict can change, and needs the log.
+   */
+  public @Nullable Reply acknowledgeRetry(Records sent) {
+    Reply stored = sent.hasProducerId() ? producers.acknowledgement(sent) : null;
+    return stored == null ? null : stored.toBuilder().setStartOffset(startOffset).build();
   }
 
   /**

@@ -78,6 +78,16 @@ final class ProducerTable {
     return verdict;
   }
 
+  /** The acknowledgement of a batch that is stored already, or null. It changes nothing. */
+  @Nullable Reply acknowledgement(Records batch) {
+    byte[] stored = producers.get(batch.getProducerId());
+    if (stored == null) {
+      return null;
+    }
+    var known = new Sequences(stored);
+    return known.epoch == batch.getProducerEpoch() ? known.acknowledgement(batch) : null;
+  }
+
   void writeTo(DataState.Builder state) {
     state.setWeek(week).setWeekStartMs(weekStartMs);
     ids().forEach(id -> state.addProducers(of(id).stored().setId(id)));

@@ -112,6 +112,12 @@ final class Sequences {
     return ahead < HALF_RANGE ? mismatch(Status.SEQUENCE_GAP, batch) : original(batch);
   }
 
+  /** The answer for a batch that is stored already, or null if it is not. */
+  @Nullable Reply acknowledgement(Records batch) {
+    Reply verdict = wrap(batch.getFirstSequence() - next) < HALF_RANGE ? null : original(batch);
+    return verdict != null && Replies.isOk(verdict) ? verdict : null;
+  }
+
   void add(Records batch, long offset) {
     int second = (int) (batch.getAppendTimeMs() / 1000);
     int index = needless(batch.getReceivedBy());
