@@ -8,7 +8,6 @@ import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import dev.baton.server.AdminException.Kind;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,20 +30,12 @@ public record Admin(AdminClient client) {
     T send(AdminClient client) throws AdminException;
   }
 
-  /** Gives the answer, asking as often as {@link #insist} does. */
+  /** Asks again for a while if nodes say to try again, as when a leader changes. */
   public <T> T obtain(Question<T> question) throws AdminException, InterruptedException {
-    var answers = new ArrayList<T>();
-    insist(client -> answers.add(question.send(client)));
-    return answers.getFirst();
-  }
-
-  /** Repeats the request for a while if nodes say to try again, as when a leader changes. */
-  public void insist(Request request) throws AdminException, InterruptedException {
     Deadline deadline = Deadline.after(RETRY_TIMEOUT);
     while (true) {
       try {
-        request.send(client);
-        return;
+        return question.send(client);
       } catch (AdminException failure) {
         if (failure.kind() != Kind.TRY_AGAIN) {
           throw failure;
@@ -52,6 +43,15 @@ public record Admin(AdminClient client) {
         deadline.pauseOrFail(Failure.describe(failure));
       }
     }
+  }
+
+  /** The same for a request with no answer. */
+  public void insist(Request request) throws AdminException, InterruptedException {
+    obtain(
+        client -> {
+          request.send(client);
+          return true;
+        });
   }
 
   /** Returns once every partition of the latest move has reached the phase. */

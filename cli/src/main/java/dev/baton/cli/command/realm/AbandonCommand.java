@@ -4,25 +4,21 @@ import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Table;
 import dev.baton.cli.operate.Admin;
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "abandon",
     description = "Carry on without a cluster that is lost for good. This gives up data.")
-public final class AbandonCommand implements Callable<Integer> {
+public final class AbandonCommand extends RealmCommand {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Parameters(paramLabel = "CLUSTER", description = "The cluster whose disks are gone.")
@@ -32,9 +28,6 @@ public final class AbandonCommand implements Callable<Integer> {
       names = "--accept-loss",
       description = "Do it. Without this, only list what would be lost.")
   boolean acceptLoss;
-
-  @Mixin final Target target = new Target();
-  @Mixin final Output output = new Output();
 
   @Override
   public Integer call() throws IOException, InterruptedException, AdminException {

@@ -1,24 +1,18 @@
 package dev.baton.cli.command.realm;
 
 import dev.baton.cli.console.Table;
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.core.api.Audit;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 
 @Command(
     name = "audit",
     description = "List who asked for which change, when, and what came of it.")
-public final class AuditCommand implements Callable<Integer> {
-  @Mixin final Target target = new Target();
-  @Mixin final Output output = new Output();
+public final class AuditCommand extends RealmCommand {
 
   @Override
   public Integer call() throws IOException, AdminException {

@@ -1,15 +1,11 @@
 package dev.baton.cli.command.realm;
 
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 
 @Command(
     name = "init",
@@ -17,9 +13,7 @@ import picocli.CommandLine.Mixin;
       "Start a new cluster on the nodes that are connected now.",
       "Send it to the cluster's first seed. Repeating it is harmless."
     })
-public final class InitCommand implements Callable<Integer> {
-  @Mixin final Target target = new Target();
-  @Mixin final Output output = new Output();
+public final class InitCommand extends RealmCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException, AdminException {

@@ -5,13 +5,10 @@ import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.InspectionReport;
 import dev.baton.cli.operate.InspectionText;
 import dev.baton.cli.option.MoveOptions;
-import dev.baton.cli.option.Output;
 import dev.baton.cli.option.Size;
-import dev.baton.cli.option.Target;
 import dev.baton.core.api.Inspection;
 import dev.baton.server.AdminException;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -19,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Inspects partitions, prints what was found, and fails unless all of them are intact. */
-public abstract class InspectionCommand implements Callable<Integer> {
+public abstract class InspectionCommand extends RealmCommand {
   @Mixin final MoveOptions.Topics topics = new MoveOptions.Topics();
 
   @Option(
@@ -27,9 +24,6 @@ public abstract class InspectionCommand implements Callable<Integer> {
       paramLabel = "SIZE",
       description = "The most that each node reads in a second. Default: 100MB.")
   @Nullable Size readRate;
-
-  @Mixin final Target target = new Target();
-  @Mixin final Output output = new Output();
 
   abstract Inspection.Depth depth();
 

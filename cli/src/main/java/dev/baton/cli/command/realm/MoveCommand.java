@@ -7,8 +7,6 @@ import dev.baton.cli.operate.Admin;
 import dev.baton.cli.operate.MoveText;
 import dev.baton.cli.operate.Phase;
 import dev.baton.cli.option.MoveOptions;
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator.MoveLimits;
@@ -18,7 +16,6 @@ import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -45,9 +42,7 @@ public final class MoveCommand {
   private MoveCommand() {}
 
   /** Does something to the move, and then prints its status. */
-  abstract static class Step implements Callable<Integer> {
-    @Mixin final Target target = new Target();
-    @Mixin final Output output = new Output();
+  abstract static class Step extends RealmCommand {
 
     abstract void apply(Admin admin) throws AdminException, InterruptedException;
 
@@ -79,10 +74,8 @@ public final class MoveCommand {
   }
 
   @Command(name = "plan", description = "Check and estimate a move. Changes nothing.")
-  static final class Plan implements Callable<Integer> {
+  static final class Plan extends RealmCommand {
     @Mixin final MoveOptions options = new MoveOptions();
-    @Mixin final Target target = new Target();
-    @Mixin final Output output = new Output();
 
     @Override
     public Integer call() throws IOException, InterruptedException, AdminException {
@@ -132,7 +125,7 @@ public final class MoveCommand {
   }
 
   @Command(name = "wait", description = "Wait until every partition has reached a phase.")
-  static final class Wait implements Callable<Integer> {
+  static final class Wait extends RealmCommand {
     @Option(
         names = "--phase",
         paramLabel = "PHASE",
@@ -147,9 +140,6 @@ public final class MoveCommand {
         paramLabel = "TIME",
         description = "Give up after this long, as in 90s or 2h. Default: never.")
     @Nullable Duration timeout;
-
-    @Mixin final Target target = new Target();
-    @Mixin final Output output = new Output();
 
     @Override
     public Integer call() throws IOException, InterruptedException, AdminException {

@@ -5,8 +5,6 @@ import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.operate.NodeDuties;
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.core.api.Maintenance.StopCheck;
 import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
@@ -14,23 +12,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that take nodes out of service and put them back. */
-public abstract class NodeDutyCommand implements Callable<Integer> {
+public abstract class NodeDutyCommand extends RealmCommand {
   record Result(List<Integer> nodes, String state) {}
 
   @Parameters(arity = "1..*", paramLabel = "NODE", description = "Node ids.")
   List<Integer> nodes = new ArrayList<>();
-
-  @Mixin final Target target = new Target();
-  @Mixin final Output output = new Output();
 
   abstract void run(Admin admin) throws IOException, AdminException, InterruptedException;
 

@@ -3,23 +3,19 @@ package dev.baton.cli.command.realm;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "retire",
     description = "Retire a cluster. Succeeds only when it may be switched off for good.")
-public final class RetireCommand implements Callable<Integer> {
+public final class RetireCommand extends RealmCommand {
   @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
 
@@ -31,9 +27,6 @@ public final class RetireCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description = "With --wait, give up after this long, as in 90s or 2h. Default: never.")
   @Nullable Duration timeout;
-
-  @Mixin final Target target = new Target();
-  @Mixin final Output output = new Output();
 
   record Result(String cluster, boolean retired) {}
 

@@ -1,23 +1,17 @@
 package dev.baton.cli.command.realm;
 
 import dev.baton.cli.operate.StatusText;
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show the clusters, their nodes, and what is wrong.")
-public final class StatusCommand implements Callable<Integer> {
-  @Mixin final Target target = new Target();
-  @Mixin final Output output = new Output();
+public final class StatusCommand extends RealmCommand {
 
   @Option(names = "--partitions", description = "List every partition instead.")
   boolean partitions;

@@ -1,8 +1,6 @@
 package dev.baton.cli.command.realm;
 
 import dev.baton.cli.operate.Admin;
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.cli.option.UpgradeOptions;
 import dev.baton.cli.upgrade.RestartCommand;
 import dev.baton.cli.upgrade.UpgradeText;
@@ -12,7 +10,6 @@ import dev.baton.server.MaintenanceClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -33,9 +30,7 @@ public final class UpgradeCommand {
   private UpgradeCommand() {}
 
   /** Does something to the upgrade, and then shows how it stands. */
-  abstract static class Step implements Callable<Integer> {
-    @Mixin final Target target = new Target();
-    @Mixin final Output output = new Output();
+  abstract static class Step extends RealmCommand {
 
     abstract UpgradeStatus apply(Admin admin) throws AdminException, InterruptedException;
 
@@ -100,12 +95,9 @@ public final class UpgradeCommand {
   @Command(
       name = "raise-level",
       description = "Switch on a build's new features. Older builds can then never come back.")
-  static final class RaiseLevel implements Callable<Integer> {
+  static final class RaiseLevel extends RealmCommand {
     @Parameters(paramLabel = "LEVEL", description = "A feature level that every node supports.")
     int level;
-
-    @Mixin final Target target = new Target();
-    @Mixin final Output output = new Output();
 
     record Result(int featureLevel) {}
 

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.Table;
 import dev.baton.cli.operate.Admin;
-import dev.baton.cli.option.Output;
-import dev.baton.cli.option.Target;
 import dev.baton.server.AdminException;
 import dev.baton.server.admin.Users;
 import java.io.IOException;
@@ -14,10 +12,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,7 +24,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {UserCommand.Add.class, UserCommand.Remove.class, UserCommand.ListAll.class})
 public final class UserCommand {
   @Command(name = "add", description = "Create a user, or replace its password and standing.")
-  static final class Add implements Callable<Integer> {
+  static final class Add extends RealmCommand {
     private static final int MAX_FILE_BYTES = 4_096;
 
     @Parameters(paramLabel = "NAME", description = "The name that ACLs know as User:NAME.")
@@ -43,9 +39,6 @@ public final class UserCommand {
 
     @Option(names = "--super", description = "Let it do everything, whatever the ACLs say.")
     boolean superUser;
-
-    @Mixin final Target target = new Target();
-    @Mixin final Output output = new Output();
 
     @Override
     public Integer call() throws IOException, InterruptedException, AdminException {
@@ -72,12 +65,9 @@ public final class UserCommand {
   }
 
   @Command(name = "remove", description = "Remove a user, and close its connections.")
-  static final class Remove implements Callable<Integer> {
+  static final class Remove extends RealmCommand {
     @Parameters(paramLabel = "NAME", description = "The user. ACLs that name it are kept.")
     String name = "";
-
-    @Mixin final Target target = new Target();
-    @Mixin final Output output = new Output();
 
     @Override
     public Integer call() throws IOException, InterruptedException, AdminException {
@@ -94,9 +84,7 @@ public final class UserCommand {
   }
 
   @Command(name = "list", description = "List the users.")
-  static final class ListAll implements Callable<Integer> {
-    @Mixin final Target target = new Target();
-    @Mixin final Output output = new Output();
+  static final class ListAll extends RealmCommand {
 
     @Override
     public Integer call() throws IOException, AdminException {
