@@ -136,13 +136,8 @@ public final class Founding {
         PartitionId.CATALOG,
         Requests.write(
             Entry.newBuilder().setCatalogChange(CatalogChange.newBuilder().setJoin(cluster()))),
-        reply -> {
-          if (Replies.isOk(reply)) {
-            foundControl(realm.getAsLong(), (int) reply.getAssigned(), done);
-          } else {
-            done.accept(reply);
-          }
-        });
+        Replies.then(
+            reply -> foundControl(realm.getAsLong(), (int) reply.getAssigned(), done), done));
   }
 
   private void foundControl(long realmId, int clusterNumber, Consumer<Reply> done) {

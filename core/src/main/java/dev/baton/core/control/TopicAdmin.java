@@ -85,13 +85,7 @@ public final class TopicAdmin implements Broker.Topics {
     long deadlineMs = host.scheduler().nowMs() + DELETE_TIMEOUT_MS;
     catalog.change(
         CatalogChange.newBuilder().setDeleteTopic(topic.getNumber()),
-        reply -> {
-          if (Replies.isOk(reply)) {
-            awaitPurge(topic, deadlineMs, done);
-          } else {
-            done.accept(reply);
-          }
-        });
+        Replies.then(_ -> awaitPurge(topic, deadlineMs, done), done));
   }
 
   @Override

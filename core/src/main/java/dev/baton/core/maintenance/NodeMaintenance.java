@@ -135,14 +135,7 @@ public final class NodeMaintenance implements Maintenance {
       failed.accept(Replies.of(Status.NOT_YET, "node " + host.node() + " is not serving"));
       return;
     }
-    catalog.confirm(
-        reply -> {
-          if (Replies.isOk(reply)) {
-            action.run();
-          } else {
-            failed.accept(reply);
-          }
-        });
+    catalog.confirm(Replies.then(_ -> action.run(), failed));
   }
 
   private Inspection inspect() {

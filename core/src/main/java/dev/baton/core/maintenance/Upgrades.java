@@ -79,15 +79,7 @@ final class Upgrades {
           case Verdict.Halt(String reason) -> halted(current, reason);
           case Verdict.Wait _ -> current.toBuilder();
         };
-    write(
-        next,
-        reply -> {
-          if (Replies.isOk(reply)) {
-            done.accept(status(next.build(), verdict));
-          } else {
-            failed.accept(reply);
-          }
-        });
+    write(next, Replies.then(_ -> done.accept(status(next.build(), verdict)), failed));
   }
 
   void halt(String driver, String reason, Consumer<Reply> done) {

@@ -2,6 +2,7 @@ package dev.baton.core.model;
 
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import java.util.function.Consumer;
 
 /** The common kinds of {@link Reply}. */
 public final class Replies {
@@ -19,6 +20,11 @@ public final class Replies {
 
   public static Reply refused(String reason) {
     return of(Status.REFUSED, reason);
+  }
+
+  /** Takes the next step after a reply that is OK, and passes on any other. */
+  public static Consumer<Reply> then(Consumer<Reply> next, Consumer<Reply> failed) {
+    return reply -> (isOk(reply) ? next : failed).accept(reply);
   }
 
   public static boolean isOk(Reply reply) {

@@ -252,13 +252,6 @@ final class Moves {
   }
 
   private void confirmed(Consumer<Reply> failed, Consumer<Move> action) {
-    catalog.confirm(
-        reply -> {
-          if (Replies.isOk(reply)) {
-            action.accept(catalog.content().move());
-          } else {
-            failed.accept(reply);
-          }
-        });
+    catalog.confirm(Replies.then(_ -> action.accept(catalog.content().move()), failed));
   }
 }

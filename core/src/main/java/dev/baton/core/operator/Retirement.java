@@ -39,34 +39,25 @@ final class Retirement {
   }
 
   void retire(String cluster, Consumer<Reply> done) {
-    Consumer<Reply> recorded =
-        reply -> {
-          if (Replies.isOk(reply)) {
-            awaitNodes(cluster, POLLS, done);
-          } else {
-            done.accept(reply);
-          }
-        };
     if (catalog.content().isRetired(cluster)) {
-      recorded.accept(Replies.OK);
+      awaitNodes(cluster, POLLS, done);
+    } else {
+      catalog.confirm(Replies.then(_ -> checkAndRecord(cluster, done), done));
+    }
+  }
+
+  private void checkAndRecord(String cluster, Consumer<Reply> done) {
+    Reply verdict = checkMove(cluster);
+    if (!Replies.isOk(verdict)) {
+      done.accept(verdict);
       return;
     }
-    catalog.confirm(
-        confirmed -> {
-          Reply verdict = Replies.isOk(confirmed) ? checkMove(cluster) : confirmed;
-          if (Replies.isOk(verdict)) {
-            // Taken before the checks, so that a change while they run voids them.
-            var retire =
-                CatalogChange.Retire.newBuilder()
-                    .setCluster(cluster)
-                    .setCheckedVersion(catalog.version());
-            Runnable record =
-                () -> catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
-            checkData(cluster, () -> checkClients(cluster, record, done), done);
-          } else {
-            done.accept(verdict);
-          }
-        });
+    // Taken before the checks, so that a change while they run voids them.
+    var retire =
+        CatalogChange.Retire.newBuilder().setCluster(cluster).setCheckedVersion(catalog.version());
+    Consumer<Reply> recorded = Replies.then(_ -> awaitNodes(cluster, POLLS, done), done);
+    Runnable record = () -> catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
+    checkData(cluster, () -> checkClients(cluster, record, done), done);
   }
 
   private Reply checkMove(String cluster) {

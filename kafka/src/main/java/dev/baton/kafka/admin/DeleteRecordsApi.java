@@ -70,13 +70,7 @@ public final class DeleteRecordsApi {
       broker.call(
           partition,
           Requests.BARRIER,
-          reply -> {
-            if (Replies.isOk(reply)) {
-              trim(partition, reply.getOffset(), done);
-            } else {
-              done.accept(reply);
-            }
-          });
+          Replies.then(reply -> trim(partition, reply.getOffset(), done), done));
     } else if (beforeOffset < 0) {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     } else {
