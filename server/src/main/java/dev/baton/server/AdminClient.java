@@ -34,7 +34,7 @@ import java.util.Optional;
  * caller to decide, by {@link AdminException#kind}. Any thread may use a client.
  */
 public final class AdminClient {
-  private static final byte[] NO_BODY = {};
+  static final byte[] NO_BODY = {};
 
   /** After this many nodes have said "try again", the rest would only say the same. */
   private static final int MAX_OPINIONS = 3;
@@ -72,23 +72,23 @@ public final class AdminClient {
   }
 
   public RealmStatus status() throws AdminException {
-    return read(call(Route.STATUS, NO_BODY), RealmStatus.class);
+    return ask(Route.STATUS, NO_BODY, RealmStatus.class);
   }
 
   public List<PartitionStatus> partitions() throws AdminException {
-    return read(call(Route.PARTITIONS, NO_BODY), PartitionStatus.All.class).partitions();
+    return ask(Route.PARTITIONS, NO_BODY, PartitionStatus.All.class).partitions();
   }
 
   public Audit.Trail audit() throws AdminException {
-    return read(call(Route.AUDIT, NO_BODY), Audit.Trail.class);
+    return ask(Route.AUDIT, NO_BODY, Audit.Trail.class);
   }
 
   public Inspection inspect(Inspection.Request request) throws AdminException {
-    return read(call(Route.INSPECT, Bodies.write(request)), Inspection.class);
+    return ask(Route.INSPECT, Bodies.write(request), Inspection.class);
   }
 
   public MovePlan planMove(MoveRequest request) throws AdminException {
-    return read(call(Route.PLAN_MOVE, Bodies.write(request)), MovePlan.class);
+    return ask(Route.PLAN_MOVE, Bodies.write(request), MovePlan.class);
   }
 
   public void limitMove(Operator.MoveLimits limits) throws AdminException {
@@ -123,7 +123,7 @@ public final class AdminClient {
   }
 
   public Users.All users() throws AdminException {
-    return read(call(Route.USERS, NO_BODY), Users.All.class);
+    return ask(Route.USERS, NO_BODY, Users.All.class);
   }
 
   /** Creates a Kafka user, or replaces its password and standing. */
@@ -136,11 +136,15 @@ public final class AdminClient {
   }
 
   public Losses abandon(Operator.AbandonRequest request) throws AdminException {
-    return read(call(Route.ABANDON, Bodies.write(request)), Losses.class);
+    return ask(Route.ABANDON, Bodies.write(request), Losses.class);
   }
 
   public void retire(String cluster) throws AdminException {
     call(Route.RETIRE, Bodies.write(new Bodies.Retire(cluster)));
+  }
+
+  <T extends Record> T ask(Route route, byte[] body, Class<T> answer) throws AdminException {
+    return read(call(route, body), answer);
   }
 
   Response call(Route route, byte[] body) throws AdminException {
@@ -207,7 +211,7 @@ public final class AdminClient {
     }
   }
 
-  static <T extends Record> T read(Response answer, Class<T> type) throws AdminException {
+  private static <T extends Record> T read(Response answer, Class<T> type) throws AdminException {
     try {
       return Bodies.readAnswer(answer.body(), type);
     } catch (IOException _) {

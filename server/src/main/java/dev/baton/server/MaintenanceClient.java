@@ -1,5 +1,7 @@
 package dev.baton.server;
 
+import static dev.baton.server.AdminClient.NO_BODY;
+
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Maintenance.StopCheck;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
@@ -29,8 +31,7 @@ public final class MaintenanceClient {
   }
 
   public StopCheck checkStop(List<Integer> nodes) throws AdminException {
-    return AdminClient.read(
-        client.call(Route.CHECK_STOP, Bodies.write(new Nodes(nodes))), StopCheck.class);
+    return client.ask(Route.CHECK_STOP, Bodies.write(new Nodes(nodes)), StopCheck.class);
   }
 
   public void decommission(List<Integer> nodes) throws AdminException {
@@ -46,9 +47,8 @@ public final class MaintenanceClient {
   }
 
   public UpgradeStatus advanceUpgrade(String driver, boolean restarting) throws AdminException {
-    return AdminClient.read(
-        client.call(Route.ADVANCE_UPGRADE, Bodies.write(new Advance(driver, restarting))),
-        UpgradeStatus.class);
+    return client.ask(
+        Route.ADVANCE_UPGRADE, Bodies.write(new Advance(driver, restarting)), UpgradeStatus.class);
   }
 
   public void haltUpgrade(String driver, String reason) throws AdminException {
@@ -56,10 +56,10 @@ public final class MaintenanceClient {
   }
 
   public void cancelUpgrade() throws AdminException {
-    client.call(Route.CANCEL_UPGRADE, new byte[0]);
+    client.call(Route.CANCEL_UPGRADE, NO_BODY);
   }
 
   public UpgradeStatus upgradeStatus() throws AdminException {
-    return AdminClient.read(client.call(Route.UPGRADE_STATUS, new byte[0]), UpgradeStatus.class);
+    return client.ask(Route.UPGRADE_STATUS, NO_BODY, UpgradeStatus.class);
   }
 }

@@ -42,8 +42,7 @@ public record Overview(
       long copiedBytes,
       long missingBytes,
       long consumerLag,
-      Lag worstLag,
-      int loopLagMs) {}
+      Lag worstLag) {}
 
   /** How far a group is behind on a partition. */
   public record Lag(String group, String partition, long records) {}
@@ -79,7 +78,6 @@ public record Overview(
         vitals.getCopiedBytes(),
         vitals.getMissingBytes(),
         vitals.getConsumerLagRecords(),
-        new Lag(worst.getGroup(), worst.getPartition(), worst.getRecords()),
-        vitals.getLoopLagMs());
+        new Lag(worst.getGroup(), worst.getPartition(), worst.getRecords()));
   }
 }
