@@ -10,14 +10,12 @@ import dev.baton.core.maintenance.Wave.Verdict;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.MaintenanceChange;
-import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Upgrade;
 import dev.baton.core.proto.Upgrade.State;
-import dev.baton.core.proto.Upgrade.Step;
 import dev.baton.core.state.MaintenanceTable;
 import java.util.List;
 import java.util.Locale;
@@ -49,7 +47,7 @@ final class Upgrades {
     } else if (Replies.isOk(verdict)) {
       // The version pins the move that was found to be at rest.
       write(
-          begin(request, current),
+          steps().begin(request, current),
           MaintenanceChange.newBuilder().setCheckedVersion(catalog.version()),
           done);
     } else {
@@ -75,8 +73,8 @@ final class Upgrades {
     }
     Upgrade.Builder next =
         switch (verdict) {
-          case Verdict.Proceed _ -> proceed(current);
-          case Verdict.Halt(String reason) -> halted(current, reason);
+          case Verdict.Proceed _ -> steps().proceed(current);
+          case Verdict.Halt(String reason) -> UpgradeSteps.halted(current, reason);
           case Verdict.Wait _ -> current.toBuilder();
         };
     write(next, Replies.then(_ -> done.accept(status(next.build(), verdict)), failed));
@@ -85,7 +83,7 @@ final class Upgrades {
   void halt(String driver, String reason, Consumer<Reply> done) {
     Upgrade current = table().upgrade();
     if (current.getDriver().equals(driver) && current.getState() == State.RUNNING) {
-      write(halted(current, reason), done);
+      write(UpgradeSteps.halted(current, reason), done);
     } else {
       done.accept(Replies.OK);
     }
@@ -93,7 +91,7 @@ final class Upgrades {
 
   void cancel(Consumer<Reply> done) {
     if (table().isUpgrading()) {
-      write(ended(table().upgrade().toBuilder(), State.CANCELLED), done);
+      write(UpgradeSteps.ended(table().upgrade().toBuilder(), State.CANCELLED), done);
     } else {
       done.accept(Replies.OK);
     }
@@ -137,99 +135,6 @@ final class Upgrades {
                     scope.selects(item) && scope.phase(item.route()) != MoveScope.Phase.RELEASED);
   }
 
-  /**
-   * An unfinished upgrade's wave comes first, even with another build, for its nodes may be down.
-   * That is how an operator goes back from a build that does not start.
-   */
-  private Upgrade.Builder begin(UpgradeRequest request, Upgrade current) {
-    boolean same = table().isUpgrading() && current.getBuild().equals(request.build());
-    List<NodeInfo> nodes = table().activeNodesOf(request.cluster());
-    List<Integer> wave =
-        table().isUpgrading() && current.getStep() != Step.CHECKING
-            ? nodes.stream().map(NodeInfo::getId).filter(current.getWaveList()::contains).toList()
-            : List.of();
-    Upgrade.Builder next =
-        Upgrade.newBuilder()
-            .setRevision(current.getRevision())
-            .setState(State.RUNNING)
-            .setDriver(request.driver())
-            .setCluster(request.cluster())
-            .setBuild(request.build())
-            .setByZone(request.byZone())
-            .setStepTimeoutMs(request.stepTimeoutMs())
-            .addAllWave(wave);
-    for (NodeInfo node : nodes) {
-      boolean isDone =
-          request.build().isEmpty()
-              ? same && current.getDoneList().contains(node.getId())
-              : request.build().equals(node.getBuild());
-      if (!wave.contains(node.getId())) {
-        var _ = isDone ? next.addDone(node.getId()) : next.addPending(node.getId());
-      }
-    }
-    if (wave.isEmpty()) {
-      return nextWave(next);
-    }
-    boolean restarted =
-        same
-            && wave.stream().allMatch(host.directory()::isUp)
-            && switch (current.getStep()) {
-              case RESTARTING -> new Wave(host, catalog.content()).isRestarted();
-              case RENEWING, RETURNING -> true;
-              default -> false;
-            };
-    return enter(next, restarted ? Step.RENEWING : Step.DRAINING);
-  }
-
-  private Upgrade.Builder proceed(Upgrade current) {
-    Upgrade.Builder next = current.toBuilder();
-    return current.getStep() == Step.RETURNING
-        ? nextWave(next.addAllDone(current.getWaveList()).clearWave())
-        : enter(next, Step.forNumber(current.getStepValue() + 1));
-  }
-
-  private Upgrade.Builder nextWave(Upgrade.Builder next) {
-    List<NodeInfo> pending =
-        table().activeNodes().stream()
-            .filter(node -> next.getPendingList().contains(node.getId()))
-            .toList();
-    if (pending.isEmpty()) {
-      return ended(next.clearPending(), State.FINISHED);
-    }
-    next.clearPending();
-    NodeInfo first = pending.getFirst();
-    for (NodeInfo node : pending) {
-      if (node.equals(first) || (next.getByZone() && node.getZone().equals(first.getZone()))) {
-        next.addWave(node.getId());
-      } else {
-        next.addPending(node.getId());
-      }
-    }
-    return enter(next, Step.CHECKING);
-  }
-
-  private Upgrade.Builder enter(Upgrade.Builder next, Step step) {
-    for (NodeInfo node : table().activeNodesOf(next.getCluster())) {
-      Member present = host.directory().incarnation(node.getId());
-      if (present != null) {
-        next.putIncarnations(node.getId(), present.getIncarnation());
-      }
-    }
-    return next.setStep(step).setStepStartedMs(host.scheduler().wallClockMs());
-  }
-
-  private static Upgrade.Builder halted(Upgrade current, String reason) {
-    return current.toBuilder().setState(State.HALTED).setHaltReason(reason);
-  }
-
-  private static Upgrade.Builder ended(Upgrade.Builder next, State state) {
-    return next.setState(state)
-        .addAllPending(next.getWaveList())
-        .clearWave()
-        .clearIncarnations()
-        .clearHaltReason();
-  }
-
   private void write(Upgrade.Builder next, Consumer<Reply> done) {
     write(next, MaintenanceChange.newBuilder(), done);
   }
@@ -262,6 +167,10 @@ final class Upgrades {
   /** Nodes' clocks differ, and a time far in the future must not hold the upgrade for ever. */
   private long silenceMs(Upgrade upgrade) {
     return Math.abs(host.scheduler().wallClockMs() - upgrade.getDriverHeardMs());
+  }
+
+  private UpgradeSteps steps() {
+    return new UpgradeSteps(host, catalog.content());
   }
 
   private MaintenanceTable table() {

@@ -12,7 +12,6 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Selection;
 import dev.baton.core.proto.CatalogChange;
-import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.MoveOrBuilder;
 import dev.baton.core.proto.Reply;
@@ -145,17 +144,7 @@ final class Moves {
               ? "no topic matches " + move.getTopicsList()
               : "no partition is in that share of those topics");
     }
-    List<String> clusters = catalog.content().clusters().stream().map(Cluster::getName).toList();
-    return Stream.of(move.getFrom(), move.getTo())
-        .filter(name -> !clusters.contains(name) || catalog.content().isRetired(name))
-        .findFirst()
-        .map(
-            name ->
-                Replies.refused(
-                    clusters.contains(name)
-                        ? "cluster " + name + " is retired"
-                        : "no cluster is named " + name + "; the realm has " + clusters))
-        .orElse(Replies.OK);
+    return catalog.content().checkEnds(move);
   }
 
   private void check(

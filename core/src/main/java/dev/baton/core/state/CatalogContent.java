@@ -105,6 +105,20 @@ public final class CatalogContent implements Content {
     return move;
   }
 
+  /** Refuses a move from or to a cluster that is unknown or retired. */
+  public Reply checkEnds(Move next) {
+    for (String name : List.of(next.getFrom(), next.getTo())) {
+      if (!clusters.containsKey(name)) {
+        return Replies.refused(
+            "no cluster is named " + name + "; the realm has " + clusters.keySet());
+      }
+      if (isRetired(name)) {
+        return Replies.refused("cluster " + name + " is retired");
+      }
+    }
+    return Replies.OK;
+  }
+
   Reply apply(CatalogChange change) {
     // Nothing depends on the audit trail, so nothing need look again when it grows.
     version += change.hasAction() ? 0 : 1;
@@ -195,14 +209,9 @@ public final class CatalogContent implements Content {
     if (change.getReplacesId() != move.getId()) {
       return Replies.refused("someone else has just changed the move; look at its status first");
     }
-    for (String name : List.of(next.getFrom(), next.getTo())) {
-      if (!clusters.containsKey(name)) {
-        return Replies.refused(
-            "no cluster is named " + name + "; the realm has " + clusters.keySet());
-      }
-      if (isRetired(name)) {
-        return Replies.refused("cluster " + name + " is retired");
-      }
+    Reply ends = checkEnds(next);
+    if (!Replies.isOk(ends)) {
+      return ends;
     }
     if (maintenance.isUpgrading()
         && next.getState() == Move.State.RUNNING
