@@ -61,9 +61,14 @@ public final class GroupApi {
    *     to shed it
    */
   public record Client(
-      String host, String user, long connectionId, long connectedAtMs, boolean spared) {
+      String host,
+      String user,
+      long connectionId,
+      long connectedAtMs,
+      boolean isJava,
+      boolean spared) {
     public Client(String host, long connectionId, long connectedAtMs) {
-      this(host, "", connectionId, connectedAtMs, false);
+      this(host, "", connectionId, connectedAtMs, false, false);
     }
   }
 
@@ -232,6 +237,7 @@ public final class GroupApi {
         .setClientId(Objects.requireNonNullElse(header.clientId(), ""))
         .setClientHost(client.host())
         .setUser(client.user())
+        .setJava(client.isJava())
         .build();
   }
 

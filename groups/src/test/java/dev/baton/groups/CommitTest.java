@@ -11,6 +11,7 @@ import dev.baton.groups.request.TopicIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -65,6 +66,28 @@ final class CommitTest extends RealmFixture {
   }
 
   @Test
+  void aRepeatedCommitThatQueuesBehindANewerOneDoesNotTakeItsPlace() {
+    Member member = client.join();
+    var outcomes = Stream.of(1, 3, 2).map(offset -> client.sendCommit(member, offset)).toList();
+
+    assertThat(outcomes.stream().map(client::await))
+        .containsExactly(Errors.NONE, Errors.NONE, OffsetWriter.REWIND_REFUSED);
+    assertThat(client.committed()).isEqualTo(3);
+  }
+
+  @Test
+  void aCommitWithHugeMetadataFailsAloneInAQueue() {
+    Member member = client.join();
+    var requests =
+        Stream.of(1, 2, 3, 4).map(offset -> Connection.commitRequest(member, 0, offset)).toList();
+    requests.get(2).topics().get(0).partitions().get(0).setCommittedMetadata("m".repeat(5_000));
+    var outcomes = requests.stream().map(client::sendCommit).toList();
+
+    assertThat(outcomes.stream().map(client::await))
+        .containsExactly(Errors.NONE, Errors.NONE, Errors.OFFSET_METADATA_TOO_LARGE, Errors.NONE);
+  }
+
+  @Test
   void aReadWaitsForCommitsInFlight() {
     client.commit(Member.NONE, 1);
     realm.one.dataDelayMs = 500;
@@ -116,6 +139,14 @@ final class CommitTest extends RealmFixture {
     shard.handOff(realm.two);
     assertThat(new Connection(realm.two).commit(Member.NONE, 20)).isEqualTo(Errors.NONE);
     assertThat(new Connection(realm.two).commit(Member.NONE, 10)).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(10);
+  }
+
+  @Test
+  void aJavaAdminsResetAppliesThoughItsLastOneWasForwarded() {
+    shard.handOff(realm.two);
+    assertThat(Connection.ofJava(realm.one).commit(Member.NONE, 20)).isEqualTo(Errors.NONE);
+    assertThat(Connection.ofJava(realm.two).commit(Member.NONE, 10)).isEqualTo(Errors.NONE);
     assertThat(client.committed()).isEqualTo(10);
   }
 

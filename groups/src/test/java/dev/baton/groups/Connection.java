@@ -51,10 +51,19 @@ final class Connection {
   private final GroupApi.Client client;
 
   Connection(FakeNode node) {
+    this(node, false);
+  }
+
+  static Connection ofJava(FakeNode node) {
+    return new Connection(node, true);
+  }
+
+  private Connection(FakeNode node, boolean isJava) {
     this.node = node;
     clock = (FakeClock) node.scheduler();
     clock.advance(1);
-    client = new GroupApi.Client("127.0.0.1", clock.nowMs(), clock.wallClockMs());
+    client =
+        new GroupApi.Client("127.0.0.1", "", clock.nowMs(), clock.wallClockMs(), isJava, false);
   }
 
   <R extends ApiMessage> CompletableFuture<R> send(ApiMessage request, int version, Class<R> type) {

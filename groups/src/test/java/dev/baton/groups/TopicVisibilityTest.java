@@ -48,7 +48,7 @@ class TopicVisibilityTest extends RealmFixture {
   private ConsumerGroupHeartbeatResponseData send(ConsumerGroupHeartbeatRequestData request) {
     var answers = new ArrayList<ConsumerGroupHeartbeatResponseData>();
     realm.one.api.handle(
-        new GroupApi.Client("127.0.0.1", "ann", 1, 0, false),
+        new GroupApi.Client("127.0.0.1", "ann", 1, 0, false, false),
         new RequestHeader(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1, "app", 0),
         request,
         answer -> answers.add((ConsumerGroupHeartbeatResponseData) answer));

@@ -69,8 +69,9 @@ public final class ReplayGuard {
         if (isAbandoned(sender.origin(), last)) {
           return Verdict.ABANDONED_CONNECTION;
         }
-        // An admin's resets must apply, and no admin is shed from a node that forwarded for it.
-        if (sender.member() || previous.getNode() != node) {
+        // An admin's resets must apply, so a non-member is suspected only when it has changed
+        // nodes. Java's never is: without a heartbeat thread, its commits cannot pass each other.
+        if (sender.member() || (previous.getNode() != node && !sender.origin().getJava())) {
           guardedUntilMs = nowMs + GUARD_MS;
         }
       }

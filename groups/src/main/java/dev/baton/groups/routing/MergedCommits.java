@@ -38,7 +38,24 @@ final class MergedCommits {
     return next.groupId().equals(first.groupId())
         && next.memberId().equals(first.memberId())
         && next.generationIdOrMemberEpoch() == first.generationIdOrMemberEpoch()
-        && Objects.equals(next.groupInstanceId(), first.groupInstanceId());
+        && Objects.equals(next.groupInstanceId(), first.groupInstanceId())
+        && next.topics().stream().allMatch(this::onlyAdvances);
+  }
+
+  /**
+   * A lower offset may be an old commit that the client repeats, and other metadata may be too
+   * long. Either would be judged differently from the commit whose place it took.
+   */
+  private boolean onlyAdvances(OffsetCommitRequestTopic topic) {
+    var earlier = latest.getOrDefault(new TopicKey(topic.name(), topic.topicId()), Map.of());
+    for (var next : topic.partitions()) {
+      var last = earlier.getOrDefault(next.partitionIndex(), next);
+      if (next.committedOffset() < last.committedOffset()
+          || !Objects.equals(next.committedMetadata(), last.committedMetadata())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void add(OffsetCommitRequestData request, Consumer<ApiMessage> done) {

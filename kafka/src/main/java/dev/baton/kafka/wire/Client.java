@@ -92,7 +92,7 @@ public final class Client {
 
   public GroupApi.Client identity(boolean spared) {
     return new GroupApi.Client(
-        host, login == null ? "" : login.user(), id, connectedAtWallMs, spared);
+        host, login == null ? "" : login.user(), id, connectedAtWallMs, usage.isJava, spared);
   }
 
   /** For the log. The client's own id is cut short, and keeps only printable characters. */
