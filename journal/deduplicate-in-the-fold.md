@@ -32,3 +32,15 @@ Kafka remembers a producer's last five batches, and so did this table. But the J
 With five stuck at an old leader that had forwarded them, it sent any number to the new one. The retries then fell outside the
 table: a cut between the clusters failed stored sends in three runs of three, and a retry storm in a move stored six batches twice.
 The table now keeps five for each node that the producer has sent to, and acknowledges anything older with no offset.
+
+## Nor are five for each node
+
+One run on starved nodes acknowledged 13 retries with offset -1. Four more, with storms and with nodes frozen or pinned to one core, gave none in
+about 3 million messages, so the cause is by reading. The five that a client has yet to hear of need not be its last five. When a batch fails alone,
+Java sends four new ones behind its retry, and if those overtake it or it fails again, it has been pushed out. A fourth leader does the same.
+
+| Option | Verdict |
+|---|---|
+| Remember ten | Every batch pays, in the fold and in memory, and a third failure still gets past it |
+| Fail the batches in flight behind a failed one | It keeps the five together, but not against overtaking or a fourth leader |
+| Find the first copy in the log | Chosen. It holds the producer's id and sequence, and the index by time leads close to it. Nothing else pays |

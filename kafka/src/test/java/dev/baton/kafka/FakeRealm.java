@@ -204,10 +204,17 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
         return Replies.of(Status.OFFSET_OUT_OF_RANGE);
       }
       log.startOffset = Math.max(log.startOffset, before);
+    } else if (isRetry(log, request.getWrite().getRecords())) {
+      reply.setOffset(-1); // As from a partition that has forgotten where.
     } else if (request.hasWrite() && !append(log, request.getWrite().getRecords())) {
       return Replies.of(Status.SEQUENCE_GAP);
     }
     return reply.setStartOffset(log.startOffset).build();
+  }
+
+  private static boolean isRetry(Log log, Records records) {
+    int next = log.nextSequences.getOrDefault(records.getProducerId(), 0);
+    return records.hasProducerId() && records.getFirstSequence() < next;
   }
 
   private static boolean append(Log log, Records records) {

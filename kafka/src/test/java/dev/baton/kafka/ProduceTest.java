@@ -34,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProduceTest extends OnFakeRealm {
   @Test
@@ -65,6 +66,44 @@ class ProduceTest extends OnFakeRealm {
 
     assertThat(answer.errorCode()).isEqualTo(code);
     assertThat(answer.baseOffset()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void findsTheFirstOffsetsOfRetriesThatThePartitionHasForgotten(int partition) throws IOException {
+    for (int sequence = 0; sequence < 10; sequence++) {
+      write(client, partition, sentAt(sequence / 4, 8, sequence));
+      write(client, partition, sentAt(sequence / 4, 7, sequence));
+    }
+    for (int sequence = 0; sequence < 10; sequence++) {
+      client.send(produce(partition, sentAt(sequence / 4, 7, sequence)), BY_NAME);
+    }
+
+    for (int sequence = 0; sequence < 10; sequence++) {
+      var answer = only(client.receive(ProduceResponseData.class));
+      assertThat(answer.baseOffset()).isEqualTo(2L * sequence + 1);
+    }
+    assertThat(endOffset(partition)).isEqualTo(20);
+  }
+
+  @Test
+  void acknowledgesAForgottenRetryWithNoOffsetRatherThanSearchFarForIt() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      var later = new SimpleRecord(2, new byte[1_000_000]);
+      write(client, 0, MemoryRecords.withRecords(Compression.NONE, later));
+    }
+    write(client, 0, sentAt(1, 7, 0));
+
+    var answer = write(client, 0, sentAt(1, 7, 0));
+
+    assertThat(answer.errorCode()).isZero();
+    assertThat(answer.baseOffset()).isEqualTo(-1);
+  }
+
+  private static MemoryRecords sentAt(long timestamp, long producer, int sequence) {
+    var record = new SimpleRecord(timestamp, new byte[50_000]);
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE, producer, (short) 0, sequence, record);
   }
 
   static Stream<Arguments> badBatches() {

@@ -41,12 +41,14 @@ public final class ProduceApi {
   private final Directory directory;
   private final Redirects redirects;
   private final ProducerTraffic traffic;
+  private final FirstOffsets firstOffsets;
 
   public ProduceApi(Broker broker, Directory directory, Redirects redirects) {
     this.broker = broker;
     this.directory = directory;
     this.redirects = redirects;
     this.traffic = new ProducerTraffic(broker, redirects);
+    this.firstOffsets = new FirstOffsets(broker);
   }
 
   /** Checks and copies the batches on the client's loop, and gives the step that writes them. */
@@ -196,6 +198,9 @@ public final class ProduceApi {
     private void written(Write write, PartitionId partition, Reply reply) {
       if (Replies.isOk(reply)) {
         write.answer.setBaseOffset(reply.getOffset()).setLogStartOffset(reply.getStartOffset());
+        if (reply.getOffset() < 0 && write.records().getScheduledCount() == 0) {
+          findFirstOffset(write, partition);
+        }
       } else {
         Errors error = errorOf(reply.getStatus());
         fail(write.answer, error, reply.getReason().isEmpty() ? null : reply.getReason());
@@ -205,6 +210,18 @@ public final class ProduceApi {
         }
       }
       gather.partDone();
+    }
+
+    private void findFirstOffset(Write write, PartitionId partition) {
+      gather.partStarted();
+      firstOffsets.find(
+          exchange.client(),
+          partition,
+          write.records(),
+          offset -> {
+            write.answer.setBaseOffset(offset);
+            gather.partDone();
+          });
     }
 
     private boolean takesHints() {
