@@ -84,6 +84,10 @@ machine, failed 7 commits among its 30 asynchronous members.
 With the close, two more such moves and one at 20,000 a second failed no commit. A member that
 commits more often than every 250 ms has no safe moment, and is refused after 10 s as before.
 
+At first the close followed the answer at once, which is just when a consumer that is closing sends LeaveGroup. Java then drops the request and
+does not repeat it, so the member stayed for 45 s. With 20 groups that join, commit, leave and are reset once a second, four moves had 343 resets
+refused. With the close 50 ms later, and a leave that crosses it passed on, they had none (one run each).
+
 It does not work for a consumer that uses `assign`. That one looks at its coordinator's connection only
 when it commits, and has by then forgotten the close, so it connects to the same address again.
 

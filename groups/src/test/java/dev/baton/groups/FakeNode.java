@@ -90,6 +90,8 @@ final class FakeNode implements Broker {
     if (partition.isData()) {
       dataCalls++;
       scheduler().after(dataDelayMs, () -> done.accept(realm.apply(partition, request)));
+    } else if (realm.shardsDown) {
+      scheduler().after(2_000, () -> done.accept(Replies.of(Status.NO_LEADER)));
     } else {
       term(partition)
           .coordinator

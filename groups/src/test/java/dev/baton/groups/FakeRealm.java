@@ -26,6 +26,7 @@ final class FakeRealm {
   long catalogVersion;
   boolean catalogDown;
   boolean partitionsDown;
+  boolean shardsDown;
 
   private final Map<PartitionId, FakePartition> partitions = new HashMap<>();
   private final Map<PartitionId, FakeShard> shards = new HashMap<>();

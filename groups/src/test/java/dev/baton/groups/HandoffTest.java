@@ -165,6 +165,19 @@ final class HandoffTest extends RealmFixture {
   }
 
   @Test
+  void aLeaveOutlastsASlowFailoverSoThatTheGroupCanBeReset() {
+    Member member = client.join();
+    realm.shardsDown = true;
+    var leave = new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(member.id());
+    var left = client.send(leave, 1, LeaveGroupResponseData.class);
+    realm.clock.advance(7_000);
+    realm.shardsDown = false;
+
+    assertThat(client.await(left).errorCode()).isZero();
+    assertThat(new Connection(realm.two).commit(Member.NONE, 1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void aDeposedCoordinatorGivesNoAnswerFromItsMemory() {
     realm.one.staleTerm = shard.elect(realm.two);
     var elsewhere = new Connection(realm.two);

@@ -22,12 +22,14 @@ import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -37,6 +39,8 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -219,9 +223,26 @@ class SheddingTest extends OnFakeRealm {
     client.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
     assertThat(realm.get(() -> realm.old.calls)).as("forwarded").isOne();
     Thread.sleep(2_000);
+    long committedAtMs = realm.nowMs();
     client.call(new OffsetCommitRequestData(), 8, OffsetCommitResponseData.class);
 
     assertThat(client.isClosedByBroker()).isTrue();
+    assertThat(realm.nowMs() - committedAtMs).as("time to leave").isGreaterThanOrEqualTo(50);
+  }
+
+  @Test
+  void passesOnALeaveThatCrossesTheCloseButNoCommit() throws Exception {
+    realm.run(() -> realm.old.callStatus = Status.REFUSED);
+    client.call(new SaslHandshakeRequestData(), 1, SaslHandshakeResponseData.class);
+    assertThat(client.isClosedByBroker()).isTrue();
+
+    client.send(new OffsetCommitRequestData(), 8);
+    client.send(new LeaveGroupRequestData(), 1);
+    client.send(new ConsumerGroupHeartbeatRequestData().setMemberEpoch(-1), 1);
+    client.close();
+
+    realm.await(() -> realm.connections(realm.old) == 0 && realm.old.calls >= 2);
+    assertThat(realm.get(() -> realm.old.calls)).isEqualTo(2);
   }
 
   @Test

@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.Origin;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -15,6 +17,15 @@ import org.apache.kafka.common.requests.AbstractRequest;
 /** A client's request with its origin, and its form between nodes. */
 public record ClientCall(Origin origin, short version, ApiMessage request) {
   public static final int FORMAT = 1;
+
+  /**
+   * Whether the request leaves a group. No client sends one twice, and while a lost one's session
+   * lasts, its partitions go unread and the group's offsets cannot be reset.
+   */
+  public static boolean isFarewell(ApiMessage request) {
+    return request instanceof LeaveGroupRequestData
+        || (request instanceof ConsumerGroupHeartbeatRequestData beat && beat.memberEpoch() < 0);
+  }
 
   public ApiKeys key() {
     return ApiKeys.forId(request.apiKey());

@@ -39,6 +39,9 @@ public final class Lanes {
   /** How long after its first loss a request is still repeated. */
   static final long REPEAT_FOR_MS = 2_000;
 
+  /** Within the 30 s that clients wait for an answer, so a member cannot have joined again. */
+  private static final long REPEAT_FAREWELL_FOR_MS = 20_000;
+
   private static final long REPEAT_PAUSE_MS = 10;
 
   private record Key(long connection, PartitionId shard) {}
@@ -111,7 +114,7 @@ public final class Lanes {
           Consumer<ApiMessage> done = part -> job.done().accept(fenced.complete(part));
           repeat(new Job(call.with(fenced.request()), done), giveUpMs);
         }
-      } else if (reply.getStatus() == Status.OUTCOME_UNKNOWN && isRepeatable(call)) {
+      } else if (deservesAnotherTry(call, reply.getStatus())) {
         repeat(job, giveUpMs);
       } else {
         finish(job, call.failure(tryAgain(call.key())));
@@ -121,7 +124,9 @@ public final class Lanes {
     private void repeat(Job job, long giveUpMs) {
       Scheduler scheduler = broker.scheduler();
       if (scheduler.nowMs() < giveUpMs) {
-        long limitMs = Math.min(giveUpMs, scheduler.nowMs() + REPEAT_FOR_MS);
+        boolean farewell = ClientCall.isFarewell(job.call().request());
+        long spanMs = farewell ? REPEAT_FAREWELL_FOR_MS : REPEAT_FOR_MS;
+        long limitMs = Math.min(giveUpMs, scheduler.nowMs() + spanMs);
         scheduler.after(REPEAT_PAUSE_MS, () -> attempt(job, limitMs));
       } else {
         finish(job, job.call().failure(tryAgain(job.call().key())));
@@ -173,6 +178,14 @@ public final class Lanes {
     return call.request() instanceof HeartbeatRequestData
         || (call.request() instanceof ConsumerGroupHeartbeatRequestData beat
             && beat.memberEpoch() > 0);
+  }
+
+  private static boolean deservesAnotherTry(ClientCall call, Status status) {
+    return switch (status) {
+      case OUTCOME_UNKNOWN -> isRepeatable(call);
+      case NO_LEADER, OVERLOADED -> ClientCall.isFarewell(call.request());
+      default -> false;
+    };
   }
 
   /**

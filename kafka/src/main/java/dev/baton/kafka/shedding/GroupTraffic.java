@@ -21,7 +21,13 @@ import org.apache.kafka.common.protocol.ApiMessage;
  */
 public final class GroupTraffic {
   /** An application that is busy leaves the socket to a thread that looks every 100 ms. */
-  private static final long NOTICE_MS = 250;
+  private static final long NOTICE_MS = 200;
+
+  /**
+   * A member that is closing commits and then leaves. Had it lost its coordinator in between, it
+   * would not say so, and would keep its partitions until its session expired.
+   */
+  private static final long FAREWELL_MS = 50;
 
   private final Broker broker;
   private final Scheduler scheduler;
@@ -87,10 +93,13 @@ public final class GroupTraffic {
   }
 
   private void committed(Client client, String group) {
-    Usage usage = client.usage();
-    if (isClassicJavaMember(usage)
-        && groups.isServedElsewhere(group)
-        && usage.commits.isClearFor(NOTICE_MS, scheduler.nowMs())) {
+    if (isClassicJavaMember(client.usage()) && groups.isServedElsewhere(group)) {
+      scheduler.after(FAREWELL_MS, () -> closeBetweenCommits(client));
+    }
+  }
+
+  private void closeBetweenCommits(Client client) {
+    if (client.usage().commits.isClearFor(NOTICE_MS, scheduler.nowMs())) {
       client.closeIfQuiet();
     }
   }

@@ -29,8 +29,9 @@ import org.apache.kafka.common.protocol.ApiMessage;
  * MUTE      -> GONE       it has closed, and no whole request is left to start
  * </pre>
  *
- * A mute connection still starts requests that want no answer, since their sender will not repeat
- * them. It drops the others unstarted, so that repeating them cannot store anything twice.
+ * A mute connection still starts writes with {@code acks=0} and departures from groups, since their
+ * sender will not repeat them. It drops the others unstarted, so that repeating them cannot store
+ * anything twice.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class Connection extends ChannelInboundHandlerAdapter {
@@ -258,7 +259,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Exchange exchange;
     try {
       Frames.Parsed request = Frames.parse(frame, apis, phase);
-      if (state == State.MUTE && request.wantsAnswer()) {
+      if (state == State.MUTE && !request.isSentOnce()) {
         allowance.release(size);
         return;
       }

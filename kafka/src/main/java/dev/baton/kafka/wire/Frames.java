@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.baton.groups.request.ClientCall;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -27,8 +28,10 @@ import org.apache.kafka.common.utils.Utils;
 final class Frames {
   /** A request, which may still refer to the bytes that it came from. */
   record Parsed(RequestHeader header, ApiMessage body, Api api, int fields) {
-    boolean wantsAnswer() {
-      return !(body instanceof ProduceRequestData produce && produce.acks() == 0);
+    /** Whether its sender will not repeat it, even with no answer. */
+    boolean isSentOnce() {
+      return (body instanceof ProduceRequestData produce && produce.acks() == 0)
+          || ClientCall.isFarewell(body);
     }
   }
 
