@@ -95,7 +95,7 @@ final class Balancer {
     for (int taker : takers) {
       for (int giver : members) {
         if (isGap(placer.seats(giver), placer.seats(taker), tolerance)
-            && placer.mayReplace(members, giver, taker)) {
+            && placer.spread().mayReplace(members, giver, taker)) {
           List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
           int leader = item.route().getLeader();
           replan(

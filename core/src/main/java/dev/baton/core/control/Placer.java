@@ -15,12 +15,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
@@ -50,8 +47,7 @@ public final class Placer {
   private final String cluster;
   private final Directory directory;
   private final List<NodeInfo> nodes;
-  private final Map<String, Integer> zoneSizes = new HashMap<>();
-  private final long hosts;
+  private final Spread spread;
   private final Int2IntHashMap ringPlaces = new Int2IntHashMap(-1);
   private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
@@ -63,14 +59,13 @@ public final class Placer {
         directory.nodesOf(cluster).stream()
             .filter(node -> !directory.duties().isLeaving(node.getId()))
             .toList();
-    hosts = hostsOf(nodes);
+    spread = new Spread(cluster, directory, nodes);
+    var seenInZone = new HashMap<String, Integer>();
     var placeInZone = new HashMap<NodeInfo, Integer>();
-    nodes.forEach(node -> placeInZone.put(node, zoneSizes.merge(node.getZone(), 1, Integer::sum)));
+    nodes.forEach(node -> placeInZone.put(node, seenInZone.merge(node.getZone(), 1, Integer::sum)));
     Comparator<NodeInfo> aroundRing =
         Comparator.comparingDouble(
-            node ->
-                (placeInZone.getOrDefault(node, 0) - 0.5)
-                    / zoneSizes.getOrDefault(node.getZone(), 1));
+            node -> (placeInZone.getOrDefault(node, 0) - 0.5) / spread.zoneSize(node.getZone()));
     nodes.stream()
         .sorted(aroundRing)
         .forEach(node -> ringPlaces.put(node.getId(), ringPlaces.size()));
@@ -107,7 +102,7 @@ public final class Placer {
     var chosen =
         new ArrayList<>(nodes.stream().filter(node -> kept.contains(node.getId())).toList());
     var ids = new ArrayList<>(kept);
-    int perZone = membersPerZone(count);
+    int perZone = spread.membersPerZone(count);
     while (ids.size() < count) {
       NodeInfo best = best(chosen, ids, perZone, preferred, fit);
       if (best == null) {
@@ -165,6 +160,10 @@ public final class Placer {
     return seat(chosen, leader);
   }
 
+  Spread spread() {
+    return spread;
+  }
+
   int seats(int node) {
     return seats.get(node);
   }
@@ -183,56 +182,6 @@ public final class Placer {
                 lightest.merge(
                     node.getZone(), node.getId(), (a, b) -> seats(a) <= seats(b) ? a : b));
     return List.copyOf(lightest.values());
-  }
-
-  /** Whether the taker is of this cluster, and leaves the members spread as well as the giver. */
-  boolean mayReplace(List<Integer> members, int giver, int taker) {
-    NodeInfo leaving = directory.info(giver);
-    NodeInfo joining = directory.info(taker);
-    if (leaving == null
-        || joining == null
-        || !joining.getCluster().equals(cluster)
-        || members.contains(taker)) {
-      return false;
-    }
-    List<NodeInfo> staying = known(members.stream().filter(node -> node != giver).toList());
-    return sharing(staying, joining, NodeInfo::getZone)
-            <= sharing(staying, leaving, NodeInfo::getZone)
-        && sharing(staying, joining, NodeInfo::getHost)
-            <= sharing(staying, leaving, NodeInfo::getHost);
-  }
-
-  /** Whether a zone has more of the members than it need have, or some share a host needlessly. */
-  boolean isCrowded(List<Integer> members) {
-    List<NodeInfo> known = known(members);
-    return crowdAZone(known) || hostsOf(known) < Math.min(known.size(), hosts);
-  }
-
-  /** Zones come first, so the best choice may still share a host, and be no better than before. */
-  boolean isBetterSpread(List<Integer> chosen, List<Integer> members) {
-    return crowdAZone(known(members)) || hostsOf(known(chosen)) > hostsOf(known(members));
-  }
-
-  private boolean crowdAZone(List<NodeInfo> members) {
-    int perZone = membersPerZone(members.size());
-    return members.stream().anyMatch(node -> sharing(members, node, NodeInfo::getZone) > perZone);
-  }
-
-  private List<NodeInfo> known(List<Integer> ids) {
-    return ids.stream().flatMap(node -> Stream.ofNullable(directory.info(node))).toList();
-  }
-
-  private static long hostsOf(List<NodeInfo> some) {
-    return some.stream().map(NodeInfo::getHost).distinct().count();
-  }
-
-  /** The evenest spread that the zones allow. It is kept even while a whole zone is down. */
-  private int membersPerZone(int count) {
-    int perZone = 1;
-    while (perZone < count && capacity(perZone) < count) {
-      perZone++;
-    }
-    return perZone;
   }
 
   /** This runs for every seat of every partition, so it rules most nodes out by load alone. */
@@ -256,10 +205,10 @@ public final class Placer {
       if (cost >= bestCost) {
         continue;
       }
-      int inZone = sharing(chosen, node, NodeInfo::getZone);
+      int inZone = Spread.sharing(chosen, node, NodeInfo::getZone);
       cost +=
           inZone * COST_OF_SHARED_ZONE
-              + sharing(chosen, node, NodeInfo::getHost) * COST_OF_SHARED_HOST
+              + Spread.sharing(chosen, node, NodeInfo::getHost) * COST_OF_SHARED_HOST
               + (!holders.contains(id) && HealthGate.isDiskLow(directory, id)
                   ? COST_OF_A_FULL_DISK
                   : 0)
@@ -280,19 +229,6 @@ public final class Placer {
       }
     }
     return true;
-  }
-
-  private int capacity(int perZone) {
-    return zoneSizes.values().stream().mapToInt(size -> Math.min(size, perZone)).sum();
-  }
-
-  private static int sharing(
-      List<NodeInfo> chosen, NodeInfo node, Function<NodeInfo, String> place) {
-    int sharing = 0;
-    for (NodeInfo other : chosen) {
-      sharing += place.apply(other).equals(place.apply(node)) ? 1 : 0;
-    }
-    return sharing;
   }
 
   private void count(Collection<Integer> members, int leader, int change, int weight) {

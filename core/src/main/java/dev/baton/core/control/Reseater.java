@@ -42,7 +42,7 @@ final class Reseater {
     List<Integer> staying =
         members.stream().filter(node -> !host.directory().duties().isLeaving(node)).toList();
     boolean leaving = staying.size() < members.size();
-    boolean misplaced = leaving || (!route.getUnreleased() && placer.isCrowded(members));
+    boolean misplaced = leaving || (!route.getUnreleased() && placer.spread().isCrowded(members));
     if (!misplaced || !staying.stream().allMatch(node -> isUp(item, node))) {
       return false;
     }
@@ -56,7 +56,7 @@ final class Reseater {
             node -> staying.contains(node) || (isUp(item, node) && Balancer.isSettled(host, node)));
     if (chosen.size() < count
         || chosen.isEmpty()
-        || !(leaving || placer.isBetterSpread(chosen, members))) {
+        || !(leaving || placer.spread().isBetterSpread(chosen, members))) {
       return false;
     }
     host.observer().on(Observer.Event.RESEATED, item.id());

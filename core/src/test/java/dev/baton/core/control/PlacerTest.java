@@ -54,8 +54,8 @@ class PlacerTest {
     Placer placer = placer(realm, List.of(0, 1, 2, 0, 1));
 
     assertThat(placer.choose(3, List.of(1, 2), List.of(), node -> node != 3)).containsExactly(1, 2);
-    assertThat(placer.mayReplace(List.of(1, 2, 3), 3, 4)).isFalse();
-    assertThat(placer.mayReplace(List.of(1, 2, 3), 1, 4)).isTrue();
+    assertThat(placer.spread().mayReplace(List.of(1, 2, 3), 3, 4)).isFalse();
+    assertThat(placer.spread().mayReplace(List.of(1, 2, 3), 1, 4)).isTrue();
   }
 
   @Test
