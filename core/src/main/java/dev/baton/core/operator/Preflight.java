@@ -1,7 +1,5 @@
 package dev.baton.core.operator;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.baton.core.api.MovePlan;
@@ -17,11 +15,9 @@ import dev.baton.core.control.Placer;
 import dev.baton.core.control.Survey;
 import dev.baton.core.inquiry.Inquiries;
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.Sizes;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,7 +27,6 @@ import java.util.TreeSet;
 
 /** Checks a move that has not started, and estimates it, from what its nodes have counted. */
 final class Preflight {
-  private static final int ZONES_OF_A_LEG = 3;
 
   /** A copy is followed by a flush and a check of its digests. */
   private static final double COPY_OVERHEAD = 1.25;
@@ -44,8 +39,7 @@ final class Preflight {
   private final List<Survey.Item> items;
   private final List<Survey.Item> moving;
   private final List<NodeInfo> targets;
-  private final Map<String, Long> zoneSizes;
-  private final long replicaBytes;
+  private final TargetRoom room;
 
   Preflight(
       Host host,
@@ -62,14 +56,13 @@ final class Preflight {
     items = Survey.of(catalog.content(), host.routes());
     moving = items.stream().filter(item -> scope.selects(item) && scope.isOnSource(item)).toList();
     targets = host.directory().nodesOf(move.getTo());
-    zoneSizes = targets.stream().collect(groupingBy(NodeInfo::getZone, counting()));
-    replicaBytes = counts.values().stream().mapToLong(NodeCount::getUnsentReplicaBytes).sum();
+    room = new TargetRoom(move.getTo(), targets, counts);
   }
 
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
   MovePlan plan(Optional<String> conflict) {
     long handoffSeconds = MovePace.secondsFor(moving.size(), move);
-    long busiestBytes = targets.stream().mapToLong(this::shareOf).max().orElse(0);
+    long busiestBytes = room.busiestNodesBytes();
     long copySeconds =
         (long) Math.ceil(COPY_OVERHEAD * busiestBytes / MoveScope.copyBytesPerSecond(move));
     long seconds = Math.max(handoffSeconds, copySeconds);
@@ -79,7 +72,7 @@ final class Preflight {
         move.getTo(),
         moving.size(),
         counts.values().stream().mapToLong(NodeCount::getUnsentBytes).sum(),
-        replicaBytes,
+        room.replicaBytes(),
         move.getCopyFirst() ? seconds : handoffSeconds,
         seconds,
         List.of(
@@ -169,67 +162,18 @@ final class Preflight {
     }
     long sourceZones =
         host.directory().nodesOf(move.getFrom()).stream().map(NodeInfo::getZone).distinct().count();
-    return zoneSizes.size() < Math.min(sourceZones, ZONES_OF_A_LEG)
+    return room.zones() < Math.min(sourceZones, TargetRoom.ZONES_OF_A_LEG)
         ? new Check(
             "replication",
             Result.WARNING,
             "%s has %s zones where %s has %s, so the loss of one would stop partitions"
-                .formatted(move.getTo(), zoneSizes.size(), move.getFrom(), sourceZones))
+                .formatted(move.getTo(), room.zones(), move.getFrom(), sourceZones))
         : new Check("replication", Result.OK, "every partition keeps its number of replicas");
   }
 
   private Check disk() {
-    List<NodeInfo> measured = targets.stream().filter(node -> roomOn(node).isPresent()).toList();
-    if (measured.isEmpty()) {
-      return new Check("disk", Result.WARNING, "no node of " + move.getTo() + " gave its room");
-    }
-    NodeInfo tightest = measured.getFirst();
-    for (NodeInfo node : measured) {
-      long room = roomOn(node).orElseThrow();
-      if (shareOf(node) > room) {
-        return risk(Risk.DISK, need(node, shareOf(node), ""));
-      }
-      if (room - shareWithAZoneDown(node)
-          < roomOn(tightest).orElseThrow() - shareWithAZoneDown(tightest)) {
-        tightest = node;
-      }
-    }
-    long bytes = shareWithAZoneDown(tightest);
-    return new Check(
-        "disk",
-        bytes > roomOn(tightest).orElseThrow() ? Result.WARNING : Result.OK,
-        need(tightest, bytes, " with a zone down"));
-  }
-
-  private String need(NodeInfo node, long bytes, String when) {
-    return "node %s needs %s%s, and has room for %s"
-        .formatted(node.getId(), Sizes.text(bytes), when, Sizes.text(roomOn(node).orElseThrow()));
-  }
-
-  private Optional<Long> roomOn(NodeInfo node) {
-    return Optional.ofNullable(counts.get(node.getId()))
-        .filter(count -> count.getDiskBytes() > 0)
-        .map(
-            count ->
-                Math.max(
-                    0,
-                    count.getDiskFreeBytes()
-                        - HealthGate.reserveBytes(count.getDiskBytes())
-                        - count.getMissingBytes()));
-  }
-
-  /** With up to three zones each takes an equal part, however few its nodes. */
-  private long shareOf(NodeInfo node) {
-    long inZone = zoneSizes.getOrDefault(node.getZone(), 1L);
-    return replicaBytes
-        / (zoneSizes.size() <= ZONES_OF_A_LEG ? zoneSizes.size() * inZone : targets.size());
-  }
-
-  /** A zone that is down keeps its share, unless there are zones to spare. */
-  private long shareWithAZoneDown(NodeInfo node) {
-    return zoneSizes.size() <= ZONES_OF_A_LEG
-        ? shareOf(node)
-        : replicaBytes / (targets.size() - Collections.max(zoneSizes.values()));
+    Check found = room.check();
+    return found.result() == Result.BLOCKED ? risk(Risk.DISK, found.detail()) : found;
   }
 
   private static Check clients(List<MovePlan.Client> atRisk) {
