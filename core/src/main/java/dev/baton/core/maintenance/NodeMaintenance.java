@@ -53,7 +53,7 @@ public final class NodeMaintenance implements Maintenance {
           if (unknown.isPresent()) {
             failed.accept(Replies.refused("the realm has no node " + unknown.get()));
           } else {
-            List<String> reasons = inspect().reasonsNotToStop(nodes);
+            List<String> reasons = survey().reasonsNotToStop(nodes);
             done.accept(new StopCheck(reasons.isEmpty(), reasons));
           }
         });
@@ -115,12 +115,12 @@ public final class NodeMaintenance implements Maintenance {
 
   /** The version shuts out a topic that was placed on the nodes during the check. */
   private void remove(List<Integer> nodes, Consumer<Reply> done) {
-    Inspection inspection = inspect();
+    StopSurvey survey = survey();
     Optional<String> obstacle =
-        inspection
+        survey
             .seatsOf(nodes)
-            .or(() -> inspection.doubtfulRoutes(nodes))
-            .or(() -> nodes.stream().flatMap(node -> inspection.workOf(node).stream()).findFirst());
+            .or(() -> survey.doubtfulRoutes(nodes))
+            .or(() -> nodes.stream().flatMap(node -> survey.workOf(node).stream()).findFirst());
     if (obstacle.isPresent()) {
       done.accept(Replies.of(Status.NOT_YET, obstacle.get()));
     } else {
@@ -138,8 +138,8 @@ public final class NodeMaintenance implements Maintenance {
     catalog.confirm(Replies.then(_ -> action.run(), failed));
   }
 
-  private Inspection inspect() {
-    return new Inspection(host.directory(), host.routes(), catalog.content());
+  private StopSurvey survey() {
+    return new StopSurvey(host.directory(), host.routes(), catalog.content());
   }
 
   private void write(MaintenanceChange.Builder change, Consumer<Reply> done) {

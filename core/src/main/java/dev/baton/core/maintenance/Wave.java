@@ -48,7 +48,7 @@ final class Wave {
   private final Upgrade upgrade;
   private final List<Integer> wave;
   private final List<NodeInfo> cluster;
-  private final Inspection inspection;
+  private final StopSurvey survey;
   private final long stepAgeMs;
 
   Wave(Host host, CatalogContent catalog) {
@@ -56,7 +56,7 @@ final class Wave {
     upgrade = catalog.maintenance().upgrade();
     wave = upgrade.getWaveList();
     cluster = catalog.maintenance().activeNodesOf(upgrade.getCluster());
-    inspection = new Inspection(directory, host.routes(), catalog);
+    survey = new StopSurvey(directory, host.routes(), catalog);
     stepAgeMs = host.scheduler().wallClockMs() - upgrade.getStepStartedMs();
   }
 
@@ -68,7 +68,7 @@ final class Wave {
     Verdict verdict =
         switch (upgrade.getStep()) {
           case CHECKING -> check();
-          case DRAINING -> await(inspection.reasonsNotToStop(wave).stream().findFirst());
+          case DRAINING -> await(survey.reasonsNotToStop(wave).stream().findFirst());
           case RESTARTING -> awaitRestart(restarting);
           case RENEWING -> await(weakness());
           case RETURNING, UNRECOGNIZED -> await(missingLoad());
@@ -95,7 +95,7 @@ final class Wave {
       return await(weakness);
     }
     // All is well, so waiting would not help.
-    return inspection
+    return survey
         .quorumAtRisk(wave)
         .<Verdict>map(Verdict.Halt::new)
         .orElseGet(Verdict.Proceed::new);
@@ -110,7 +110,7 @@ final class Wave {
       return await(notServing());
     }
     List<Integer> ids = due.stream().map(NodeInfo::getId).toList();
-    return inspection
+    return survey
         .quorumAtRisk(wave)
         .map(risk -> new Verdict.Wait(risk, List.of()))
         .orElseGet(() -> new Verdict.Wait("nodes " + ids + " have yet to come back", due));
@@ -142,7 +142,7 @@ final class Wave {
   }
 
   private Optional<String> weakness() {
-    return notServing().or(() -> inspection.belowStrength(upgrade.getCluster()));
+    return notServing().or(() -> survey.belowStrength(upgrade.getCluster()));
   }
 
   private Optional<String> notServing() {
@@ -160,7 +160,7 @@ final class Wave {
   }
 
   private Optional<String> missingLoad() {
-    double share = wave.stream().mapToDouble(inspection::shareOfLeads).min().orElse(1);
+    double share = wave.stream().mapToDouble(survey::shareOfLeads).min().orElse(1);
     boolean waits =
         share < ENOUGH_LEADS
             && stepAgeMs < Math.min(MAX_RETURNING_MS, upgrade.getStepTimeoutMs() / 2);

@@ -19,12 +19,12 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** One look at the realm's routes and links, for what stands in the way of stopping nodes. */
-final class Inspection {
+final class StopSurvey {
   private final Directory directory;
   private final List<Survey.Item> items;
   private final List<String> unheardClusters;
 
-  Inspection(Directory directory, RouteTable routes, CatalogContent catalog) {
+  StopSurvey(Directory directory, RouteTable routes, CatalogContent catalog) {
     this.directory = directory;
     List<String> clusters =
         catalog.maintenance().activeNodes().stream().map(NodeInfo::getCluster).distinct().toList();
