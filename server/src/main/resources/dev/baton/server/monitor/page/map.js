@@ -32,7 +32,8 @@ const phaseOf = (cell) => PHASES[(cell >> 13) - 1] ?? 'outside';
 const healthOf = (cell) => (cell >> 11) & 3;
 const leaderOf = (cell) => cell & 0x7ff;
 const hasMemberDown = (cell) => HEALTHS[healthOf(cell)] === 'a member is down';
-const shadeOf = (cell) => (HEALTHS[healthOf(cell)] === 'unavailable' ? 'unavailable' : phaseOf(cell));
+const shadeOf = (cell) =>
+  HEALTHS[healthOf(cell)] === 'unavailable' ? 'unavailable' : phaseOf(cell);
 
 /** Fills bands from left to right. A topic that is wider than a band continues in the next. */
 function layOut(topics, width, size) {
