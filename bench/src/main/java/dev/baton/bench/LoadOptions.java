@@ -8,7 +8,7 @@ import dev.baton.bench.load.Load.Protocol;
 import dev.baton.bench.load.Preset;
 import dev.baton.bench.run.BenchException;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -171,8 +171,9 @@ final class LoadOptions {
   private Map<String, String> allClientProperties() {
     Properties file = new Properties();
     if (clientConfig != null) {
-      try (Reader reader = Files.newBufferedReader(clientConfig)) {
-        file.load(reader);
+      try {
+        // A byte order mark would become part of the first name, which clients would then ignore.
+        file.load(new StringReader(Files.readString(clientConfig).replaceFirst("^\uFEFF", "")));
       } catch (IOException e) {
         throw new BenchException("cannot read --client-config: " + e);
       }

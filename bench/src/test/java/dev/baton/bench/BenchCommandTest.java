@@ -37,7 +37,8 @@ class BenchCommandTest {
 
   @Test
   void clientPropertiesComeFromAFileAndFlagsAndAreNeverShown() throws IOException {
-    Path file = Files.writeString(folder.resolve("client"), "ssl.key.password=hush\nretries=1");
+    Path file =
+        Files.writeString(folder.resolve("client"), "\uFEFFssl.key.password=hush\nretries=1");
     Load load = parse("--client-config", file.toString(), "-X", "retries=2").load();
 
     assertThat(load.clientProperties())
