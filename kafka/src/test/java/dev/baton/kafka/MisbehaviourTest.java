@@ -109,10 +109,10 @@ class MisbehaviourTest extends OnFakeRealm {
   void aConnectionRestsAfterRecordsThatExpandHugely() throws Exception {
     var zeros = new SimpleRecord[Limits.DECOMPRESSED_BYTES / (1 << 20) + 2];
     Arrays.fill(zeros, new SimpleRecord(new byte[1 << 20]));
+    var huge = produce(0, MemoryRecords.withRecords(Compression.zstd().build(), zeros));
     RawClient offender = offender();
-    offender.send(
-        produce(0, MemoryRecords.withRecords(Compression.zstd().build(), zeros)), BY_NAME);
     long sentAtMs = realm.nowMs();
+    offender.send(huge, BY_NAME);
     offender.send(produce(0, batch(1)), BY_NAME);
 
     assertThat(only(offender.receive(ProduceResponseData.class)).errorCode())

@@ -20,7 +20,7 @@ class KafkaToolsIT {
   /** At the move's pace, this many last for longer than any tool may take. */
   private static final int PARTITIONS = 400;
 
-  private static final int HANDOFFS_PER_SECOND = 3;
+  private static final int HANDOFFS_PER_SECOND = 2;
   private static final int LINES = 30;
 
   @RegisterExtension final TestRealm realm = new TestRealm();
