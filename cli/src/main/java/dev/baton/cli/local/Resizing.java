@@ -29,22 +29,8 @@ public record Resizing(LocalRealm realm) {
     if (zone != null && !ZONE.matcher(zone).matches()) {
       throw new Failure("a zone's name is 1 to 63 letters, digits, '.', '-' and '_'");
     }
-    RealmFolder folder = realm.folder();
     try (Ports ports = new Ports()) {
-      try (var _ = folder.lock()) {
-        int present = folder.cluster(cluster).size();
-        if (size < present || size > ClusterSpec.MAX_NODES) {
-          throw new Failure(
-              "--nodes must be from the %d that cluster %s has now to %d"
-                  .formatted(present, cluster, ClusterSpec.MAX_NODES));
-        }
-        folder.nodes().forEach(ports::avoid);
-        for (; present < size; present++) {
-          List<LocalNode> nodes = folder.cluster(cluster);
-          create(nodes.getLast(), zone == null ? smallestZone(nodes) : zone, ports);
-        }
-      }
-      List<LocalNode> nodes = folder.cluster(cluster);
+      List<LocalNode> nodes = createMissing(cluster, size, zone, ports);
       realm.start(nodes, deadline);
       return nodes;
     }
@@ -60,8 +46,27 @@ public record Resizing(LocalRealm realm) {
     }
   }
 
-  /** The new node is a copy of the model in all but its id, zone and addresses. */
-  private static void create(LocalNode model, String zone, Ports ports) throws IOException {
+  List<LocalNode> createMissing(String cluster, int size, @Nullable String zone, Ports ports)
+      throws IOException {
+    RealmFolder folder = realm.folder();
+    try (var _ = folder.lock()) {
+      int present = folder.cluster(cluster).size();
+      if (size < present || size > ClusterSpec.MAX_NODES) {
+        throw new Failure(
+            "--nodes must be from the %d that cluster %s has now to %d"
+                .formatted(present, cluster, ClusterSpec.MAX_NODES));
+      }
+      folder.nodes().forEach(ports::avoid);
+      for (; present < size; present++) {
+        List<LocalNode> nodes = folder.cluster(cluster);
+        create(nodes.getLast(), zone == null ? smallestZone(nodes) : zone, ports);
+      }
+      return folder.cluster(cluster);
+    }
+  }
+
+  /** The new node is a copy of the model in all but its id, zone, addresses and certificate. */
+  private void create(LocalNode model, String zone, Ports ports) throws IOException {
     int id = model.id() + 1;
     while (Files.exists(removedFolder(model, id))) {
       id++;
@@ -92,6 +97,7 @@ public record Resizing(LocalRealm realm) {
     Files.write(draft.resolve(LocalNode.CONFIG), config);
     Files.copy(model.folder().resolve(LocalNode.JVM_OPTIONS), draft.resolve(LocalNode.JVM_OPTIONS));
     Builds.copy(model, draft);
+    realm.folder().security().equip(draft, id, host);
     Files.move(
         draft, model.folder().resolveSibling(Integer.toString(id)), StandardCopyOption.ATOMIC_MOVE);
   }
