@@ -1,7 +1,4 @@
-/**
- * The {@code baton} command. Its subcommands are under {@code command}, and the work they do beside
- * it.
- */
+/** The {@code baton} command. Subcommands are under {@code command}, and their work beside it. */
 @NullMarked
 package dev.baton.cli;
 

@@ -60,8 +60,7 @@ final class WorkerPart implements Part {
   /** The job goes through standard input, because client properties may be secret. */
   WorkerPart(Job job) {
     name = "worker %d of %d".formatted(job.share().index() + 1, job.share().count());
-    // Linux shares the CPU among sessions first. In one, all workers would weigh as much as one
-    // broker.
+    // Linux shares the CPU among sessions first. In one, all workers would weigh as one broker.
     List<String> command = new ArrayList<>(List.of("setsid", "--wait"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_FLAGS);

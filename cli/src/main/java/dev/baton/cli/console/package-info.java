@@ -1,4 +1,4 @@
-/** What a user types and reads: quantities, tables, progress, deadlines and failures. */
+/** What a user reads: tables, progress, deadlines and failures. */
 @NullMarked
 package dev.baton.cli.console;
 

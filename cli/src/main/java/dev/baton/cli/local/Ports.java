@@ -4,6 +4,7 @@ import static dev.baton.cli.local.LocalNode.ADMIN_OFFSET;
 import static dev.baton.cli.local.LocalNode.PEER_OFFSET;
 
 import dev.baton.cli.console.Failure;
+import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
@@ -34,7 +35,7 @@ final class Ports implements AutoCloseable {
   /** Keeps clear of a node's ports, which look free while it is stopped. */
   void avoid(LocalNode node) {
     for (String address : List.of(node.kafka(), node.peer(), node.admin())) {
-      assigned.add(Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)));
+      assigned.add(Address.parse(address).port());
     }
   }
 

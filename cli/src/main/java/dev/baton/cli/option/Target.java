@@ -44,7 +44,7 @@ public final class Target {
   public Admin connect() throws IOException {
     if (local != null) {
       RealmFolder realm = RealmFolder.existing(local);
-      return Admin.connect(addresses == null ? addressesIn(realm) : addresses, realm.access());
+      return addresses == null ? connect(realm) : Admin.connect(addresses, realm.access());
     }
     if (addresses == null) {
       throw new Failure("name the realm with --admin HOST:PORT or --local DIR");
@@ -56,7 +56,8 @@ public final class Target {
   }
 
   /** The newest cluster comes first, as the one least likely to be on its way out. */
-  private static List<String> addressesIn(RealmFolder realm) throws IOException {
-    return realm.awakeNodes().reversed().stream().map(LocalNode::admin).toList();
+  public static Admin connect(RealmFolder realm) throws IOException {
+    return Admin.connect(
+        realm.awakeNodes().reversed().stream().map(LocalNode::admin).toList(), realm.access());
   }
 }

@@ -54,8 +54,7 @@ public final class Reader {
     } else if (offset == data.endOffset()) {
       done.accept(reading(replica, Status.OK, List.of()));
     } else {
-      // This replica may only be behind, and a false "out of range" makes a consumer skip or
-      // rewind.
+      // This replica may only be behind. A false "out of range" makes a consumer skip or rewind.
       calls.call(
           partition,
           Requests.BARRIER,
@@ -108,8 +107,7 @@ public final class Reader {
             offset,
             maxBytes,
             stored -> {
-              // Consumers check what they read, but a delivery would hand a wrong payload to every
-              // replica.
+              // Consumers check what they read, but a delivery would spread a wrong payload.
               List<Batch> batches =
                   key.equals(replica.id()) ? stored : Digests.intactPrefix(stored);
               if (batches.isEmpty()) {

@@ -40,8 +40,7 @@ final class Ledger {
   private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
 
-  // Derived from the state and the vote. Every message asks for them, and should touch little
-  // memory.
+  // Derived from the state and the vote. Every message reads them, so they lie close at hand.
   private long legNumber;
   private long term;
   private boolean isMember;
@@ -147,8 +146,7 @@ final class Ledger {
   void commit(long index, Outcomes outcomes) {
     Route before = state.route();
     fold(index, outcomes);
-    // Other commit points can wait for the next entry. A vote in a new leg must not outlive its
-    // seal.
+    // A vote in a new leg must not outlive its seal. Other commit points wait for an entry.
     if (state.route().getVersion() != before.getVersion()) {
       write(
           JournalRecord.newBuilder()

@@ -32,10 +32,9 @@ abstract class LocalMaintenance extends LocalCommand.Step {
 
   @Override
   List<LocalNode> apply(LocalRealm realm) throws IOException, InterruptedException {
-    var target = new Target();
-    target.local = dir;
+
     try {
-      return apply(realm, target.connect());
+      return apply(realm, Target.connect(realm.folder()));
     } catch (AdminException failure) {
       throw new Failure(Failure.describe(failure));
     }
