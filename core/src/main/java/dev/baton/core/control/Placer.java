@@ -52,6 +52,9 @@ public final class Placer {
   private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
 
+  /** What a partition that is seated here adds to a node's counts. */
+  private int step = 1;
+
   public Placer(String cluster, Directory directory) {
     this.cluster = cluster;
     this.directory = directory;
@@ -82,6 +85,17 @@ public final class Placer {
     } else if (!route.getDeleted() && route.getLeg().getCluster().equals(cluster)) {
       count(Routes.nodes(route.getLeg()), route.getLeader(), 1, Routes.weight(route));
     }
+  }
+
+  /**
+   * From now on seats are dealt out evenly, and what has been counted only says who comes first.
+   * Many nodes may be creating topics at once, from the same counts. If each filled up the lightest
+   * nodes, those would end as the heaviest by far.
+   */
+  void dealEvenly() {
+    replaceByRanks(seats);
+    replaceByRanks(leads);
+    step = nodes.size();
   }
 
   /** How many members a partition gets here, given the replication factor that was asked for. */
@@ -128,7 +142,7 @@ public final class Placer {
   public Seats seat(List<Integer> chosen, int leader) {
     var ordered = new LinkedHashSet<>(chosen);
     ordered.addFirst(leader);
-    count(ordered, leader, 1, 1);
+    count(ordered, leader, step, 1);
     return Seats.newBuilder().setCluster(cluster).addAllNodes(ordered).build();
   }
 
@@ -229,6 +243,15 @@ public final class Placer {
       }
     }
     return true;
+  }
+
+  private void replaceByRanks(Int2IntCounterMap counts) {
+    List<Integer> ascending =
+        nodes.stream().map(NodeInfo::getId).sorted(Comparator.comparingInt(counts::get)).toList();
+    counts.clear();
+    for (int rank = 0; rank < ascending.size(); rank++) {
+      counts.addAndGet(ascending.get(rank), rank);
+    }
   }
 
   private void count(Collection<Integer> members, int leader, int change, int weight) {

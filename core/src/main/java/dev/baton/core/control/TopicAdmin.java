@@ -121,6 +121,7 @@ public final class TopicAdmin implements Broker.Topics {
     if (placer == null || creating == 0) {
       placer = new Placer(home, host.directory());
       host.routes().all().forEach(placer::count);
+      placer.dealEvenly();
     }
     var anyData = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
     int count = placer.replicas(anyData, replicas);

@@ -1,10 +1,13 @@
 package dev.baton.core.control;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.testing.Samples;
 import dev.baton.core.testing.TestNode;
@@ -47,6 +50,24 @@ class PlacerTest {
     IntStream.range(0, 30).forEach(_ -> placer.firstLeg(3, Samples::member));
 
     assertThat(IntStream.of(1, 2, 3).map(placer::leads)).containsOnly(10);
+  }
+
+  @Test
+  void creationsThatCannotSeeEachOtherDoNotAllFillTheSameNodes() {
+    List<Integer> zones = List.of(0, 1, 2, 0, 1, 2);
+    Placer placer = placer(realm, zones);
+    IntStream.range(0, 100).forEach(_ -> placer.seat(List.of(1, 2, 3), 1));
+    placer.dealEvenly();
+
+    List<Leg> legs =
+        IntStream.range(0, 60)
+            .mapToObj(_ -> requireNonNull(placer.firstLeg(3, Samples::member)))
+            .toList();
+
+    assertThat(Routes.nodes(legs.getFirst())).containsExactlyInAnyOrder(4, 5, 6);
+    assertThat(legs.stream().collect(groupingBy(leg -> leg.getMembers(0), counting())).values())
+        .hasSize(zones.size())
+        .containsOnly(10L);
   }
 
   @Test
