@@ -8,8 +8,8 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class RouteTable {
   private static final long ANNOUNCE_DELAY_MS = 10;
 
+  /** The pace at which a node whose links are all reset at once sends routes, and is sent them. */
+  private static final int RETOLD_ROUTES_PER_MS = 100;
+
   private final Directory directory;
   private final Peers peers;
   private final Scheduler scheduler;
@@ -41,7 +44,7 @@ public final class RouteTable {
 
   private final List<Consumer<Route>> listeners = new ArrayList<>();
   private final Map<PartitionId, Route> unannounced = new LinkedHashMap<>();
-  private final Set<Integer> uninformed = new LinkedHashSet<>();
+  private final Set<Integer> uninformed = new HashSet<>();
   private IntPredicate purgedTopics = _ -> false;
   private BiConsumer<Route, Route> replacementListener = (_, _) -> {};
   private boolean announceDue;
@@ -124,8 +127,9 @@ public final class RouteTable {
   }
 
   public void onReset(int node) {
-    uninformed.add(node);
-    announceSoon();
+    if (uninformed.add(node)) {
+      scheduler.after(ANNOUNCE_DELAY_MS + turnMs(node), () -> inform(node));
+    }
   }
 
   public static PeerMessage message(Route route) {
@@ -147,11 +151,22 @@ public final class RouteTable {
       unannounced.clear();
     }
     urgent = false;
-    if (!uninformed.isEmpty()) {
-      List<PeerMessage> all = messages(spokenFor.values());
-      uninformed.forEach(node -> peers.tell(node, all, true));
-      uninformed.clear();
-    }
+  }
+
+  /**
+   * A node that was taken for down has all its links reset. If all routes then crossed them at
+   * once, it would miss its heartbeats and be taken for down again. So its links take turns, which
+   * both ends work out alike.
+   */
+  private long turnMs(int node) {
+    int turns = directory.nodes().size();
+    long turn = Math.floorMod((long) directory.self().getNode() + node, turns);
+    return turn * all().size() / turns / RETOLD_ROUTES_PER_MS;
+  }
+
+  private void inform(int node) {
+    uninformed.remove(node);
+    peers.tell(node, messages(spokenFor.values()), true);
   }
 
   private static List<PeerMessage> messages(Collection<Route> batch) {
