@@ -42,6 +42,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   Request lastRequest;
   RuntimeException callFailure;
   int endOffsetLookups;
+  int reads;
 
   /** Answers every call, unless it is OK. */
   Status callStatus = Status.OK;
@@ -157,6 +158,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   /** Even partitions answer at once, as from memory, and odd ones later, as from a disk. */
   @Override
   public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+    reads++;
     FakeRealm.Log log = realm.logs.get(partition);
     List<Batch> batches = new ArrayList<>();
     int bytes = 0;

@@ -111,6 +111,18 @@ class FetchTest extends OnFakeRealm {
   }
 
   @Test
+  void stopsReadingOnceAnotherBatchWouldNotFit() throws IOException {
+    realm.run(() -> realm.grow(realm.topic(TOPIC), 20));
+    for (int partition = 0; partition < 20; partition++) {
+      write(producer, partition, batch(1_000));
+    }
+    realm.run(() -> realm.old.reads = 0);
+
+    assertThat(records(ask(fetch(new long[20]).setMaxBytes(2_500)))).containsExactly("0@0", "1@0");
+    assertThat(realm.get(() -> realm.old.reads)).isEqualTo(2);
+  }
+
+  @Test
   void looksOnlyAtWhatChangedInASession() throws IOException {
     realm.run(() -> realm.grow(realm.topic(TOPIC), 1_000));
     var full = ask(next(0, 0, new long[1_000]).setMaxWaitMs(0));

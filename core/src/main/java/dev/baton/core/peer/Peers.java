@@ -50,6 +50,7 @@ public final class Peers {
   private final Directory directory;
   private final Introductions introductions;
   private final Lateness lateness = new Lateness();
+  private final Pieces.Parser piecesParser = new Pieces.Parser();
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
   private IntPredicate needed = _ -> true;
@@ -196,7 +197,7 @@ public final class Peers {
       }
     }
     for (Piece piece : envelope.getPiecesList()) {
-      PeerMessage message = link.pieces.add(piece);
+      PeerMessage message = link.pieces.add(piece, piecesParser);
       if (message != null) {
         listener.onMessage(from, message);
       }

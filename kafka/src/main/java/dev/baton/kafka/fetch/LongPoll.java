@@ -45,6 +45,7 @@ final class LongPoll {
   private Scheduler.@Nullable Timer deadline;
   private int readsInProgress;
   private long bytesBeingRead;
+  private int largestBatchBytes;
 
   /** The answer goes out as soon as no read is in progress. */
   private boolean due;
@@ -106,7 +107,7 @@ final class LongPoll {
 
   private void advance() {
     advancing = true;
-    while (answer.bytes() + bytesBeingRead < maxBytes) {
+    while (isWorthReadingMore()) {
       Cursor cursor = session.nextChanged();
       if (cursor == null) {
         break;
@@ -114,11 +115,24 @@ final class LongPoll {
       examine(cursor);
     }
     advancing = false;
-    if (readsInProgress == 0 && (due || answer.bytes() >= minBytes)) {
+    if (readsInProgress == 0 && mayAnswer()) {
       respond();
     } else if (deadline == null) {
       deadline = broker.scheduler().after(maxWaitMs, this::end);
     }
+  }
+
+  private boolean mayAnswer() {
+    return due || answer.bytes() >= minBytes;
+  }
+
+  /**
+   * A read gives at least one batch, however little room there is. To fill an answer's last bytes,
+   * a batch of every partition would be read from the disk and thrown away.
+   */
+  private boolean isWorthReadingMore() {
+    long room = roomLeft() - bytesBeingRead;
+    return room > 0 && (room >= largestBatchBytes || !mayAnswer());
   }
 
   private void examine(Cursor cursor) {
@@ -250,6 +264,7 @@ final class LongPoll {
     cursor.endOffset = Math.max(cursor.endOffset, reading.endOffset());
     for (Batch batch : reading.batches()) {
       int size = batch.getPayload().size();
+      largestBatchBytes = Math.max(largestBatchBytes, size);
       // A response's first batch may break both limits, or a consumer could never get past it.
       if (answer.bytes() > 0 && (size > roomLeft() || size > cursor.maxBytes - share.bytes)) {
         break;

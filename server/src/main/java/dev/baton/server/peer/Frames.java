@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -21,29 +22,30 @@ final class Frames {
 
   private static final int MAX_SCRATCH_BYTES = 16 << 20;
 
+  /** Such a body is mostly payloads, so it is written straight into the socket's buffer. */
+  private static final int MIN_UNSTAGED_BYTES = 128 << 10;
+
   private byte[] scratch = new byte[256 << 10];
   private final CRC32C crc = new CRC32C();
 
   ByteBuf encode(Envelope envelope, ByteBufAllocator allocator) {
     int length = envelope.getSerializedSize();
-    byte[] body = arrayFor(length);
-    try {
-      envelope.writeTo(CodedOutputStream.newInstance(body, 0, length));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    ByteBuf frame = allocator.ioBuffer(HEADER_BYTES + length).writeInt(length);
+    if (length < MIN_UNSTAGED_BYTES) {
+      byte[] body = arrayFor(length);
+      write(envelope, CodedOutputStream.newInstance(body, 0, length));
+      return frame.writeInt(checksum(ByteBuffer.wrap(body, 0, length))).writeBytes(body, 0, length);
     }
-    return allocator
-        .ioBuffer(HEADER_BYTES + length)
-        .writeInt(length)
-        .writeInt(checksum(body, length))
-        .writeBytes(body, 0, length);
+    ByteBuffer body = frame.nioBuffer(HEADER_BYTES, length);
+    write(envelope, CodedOutputStream.newInstance(body.duplicate()));
+    return frame.writeInt(checksum(body)).writerIndex(HEADER_BYTES + length);
   }
 
   /** Consumes a body. The envelope's byte strings are copies, so keeping one pins nothing else. */
   Envelope decode(ByteBuf in, int length, int checksum) throws PeerException {
     byte[] body = arrayFor(length);
     in.readBytes(body, 0, length);
-    if (checksum(body, length) != checksum) {
+    if (checksum(ByteBuffer.wrap(body, 0, length)) != checksum) {
       throw new PeerException("a frame has a wrong checksum");
     }
     try {
@@ -61,9 +63,18 @@ final class Frames {
     return length <= scratch.length ? scratch : new byte[length];
   }
 
-  private int checksum(byte[] body, int length) {
+  private static void write(Envelope envelope, CodedOutputStream out) {
+    try {
+      envelope.writeTo(out);
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private int checksum(ByteBuffer body) {
     crc.reset();
-    crc.update(body, 0, length);
+    crc.update(body);
     return (int) crc.getValue();
   }
 }
