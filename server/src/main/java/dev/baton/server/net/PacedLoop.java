@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * to gather, such as one that serves a single client in lockstep, does not wait.
  */
 class PacedLoop extends SingleThreadIoEventLoop {
-  /** Netty's default lets a stream of tasks keep sockets and batches waiting for a second. */
-  private static final long TASKS_PER_TURN_MS = 1;
-
   /** Tasks lead to others, such as a flush and then a send, which should not wait for a beat. */
   private static final int TASK_ROUNDS_PER_TURN = 4;
 
@@ -36,19 +32,22 @@ class PacedLoop extends SingleThreadIoEventLoop {
   private boolean pacing;
 
   PacedLoop(@Nullable IoEventLoopGroup parent, Executor thread) {
-    super(
-        parent,
-        thread,
-        Sockets.ioHandlers(),
-        DEFAULT_MAX_PENDING_TASKS,
-        RejectedExecutionHandlers.reject(),
-        TASKS_PER_TURN_MS);
+    super(parent, thread, Sockets.ioHandlers());
+  }
+
+  /**
+   * Runs what is queued or due, and little more. A limit in time would either let a stream of tasks
+   * keep the sockets waiting, or let busy sockets keep heartbeats and finished syncs waiting.
+   */
+  @Override
+  protected boolean runAllTasks(long unusedTimeoutNanos) {
+    return runScheduledAndExecutorTasks(TASK_ROUNDS_PER_TURN);
   }
 
   @Override
   protected int runIo() {
     for (int round = 0; pacing && round < TASK_ROUNDS_PER_TURN && hasTasks(); round++) {
-      runAllTasks(MILLISECONDS.toNanos(TASKS_PER_TURN_MS));
+      runScheduledAndExecutorTasks(1);
     }
     if (pacing) {
       LockSupport.parkNanos(turnNanos + BEAT_NANOS - System.nanoTime());
