@@ -38,4 +38,7 @@ That did less than the last row suggests: the waits now came late in the ramp, a
 fixed 123 a second, on a busy host, one move with no fault still made a write wait 3.3 s. So nodes now report how late their
 heartbeats run, and the mover slows down while they lag. At that pace, on 16 + 10 cores, the worst wait went from 1.63 s to 0.99 s.
 
+The mark for "lagging" was first a fixed 4 ms. On real machines that were 70% busy, nodes lagged by 8 to 15 ms with no move at all, so
+a move ran at its floor of a tenth throughout. The mark is now twice the lag at the move's start, from 4 to 25 ms.
+
 What is left comes in the first seconds, while targets load classes. [A training run](training-and-memory.md) takes most of that away.

@@ -1,8 +1,7 @@
 package dev.baton.core.control;
 
-import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Move;
-import dev.baton.core.proto.Standing;
 
 /** How many handoffs a move may start, and when. */
 public final class MovePace {
@@ -18,20 +17,26 @@ public final class MovePace {
   private static final double FULL_HANDOFFS_PER_SECOND = 400;
   private static final double DOUBLING_MS = 3_000;
 
-  /** A move yields to live traffic: it slows down while nodes lag by more than this. */
-  private static final double EASY_LAG_MS = 4;
+  /**
+   * A move yields to live traffic: it slows down while nodes lag by more than twice what they did
+   * at its start. That mark stays within these bounds, as a realm may be idle or swamped then.
+   */
+  private static final double MIN_EASY_LAG_MS = 4;
 
+  private static final double MAX_EASY_LAG_MS = 25;
   private static final double SLOWEST_SHARE = 0.1;
 
-  private final Host host;
+  /**
+   * A group shard takes the members of a thirty-second of all groups with it, so it counts as one
+   * more handoff for each so many partitions. Together the shards then get an eighth of the time.
+   */
+  private static final int PARTITIONS_PER_SHARD_HANDOFF = 8 * PartitionId.GROUP_SHARDS;
+
   private double allowance;
   private long allowanceAtMs;
   private long pacedMoveId;
   private long pacedSinceMs;
-
-  MovePace(Host host) {
-    this.host = host;
-  }
+  private double easyLagMs;
 
   /** How long a move takes to hand over that many partitions, if nothing slows it. */
   public static long secondsFor(int partitions, Move move) {
@@ -42,13 +47,16 @@ public final class MovePace {
     return seconds;
   }
 
-  void refill(Move move) {
-    long nowMs = host.scheduler().nowMs();
+  /** {@code lagMs} is how late the nodes of the busier cluster run. */
+  void refill(Move move, long nowMs, double lagMs) {
     if (pacedMoveId != move.getFirstId()) {
       pacedMoveId = move.getFirstId();
       pacedSinceMs = nowMs;
+      easyLagMs = Math.clamp(2 * lagMs, MIN_EASY_LAG_MS, MAX_EASY_LAG_MS);
     }
-    double perMs = handoffsPerSecond(move, nowMs - pacedSinceMs) * yielding(move) / 1000.0;
+    double ease = easyLagMs / Math.max(easyLagMs, lagMs);
+    double share = Math.max(SLOWEST_SHARE, ease * ease);
+    double perMs = handoffsPerSecond(move, nowMs - pacedSinceMs) * share / 1000.0;
     double burst = Math.max(1, perMs * 2 * STEP_MS);
     allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
     allowanceAtMs = nowMs;
@@ -58,24 +66,14 @@ public final class MovePace {
     return allowance >= 1;
   }
 
-  void spend() {
-    allowance--;
+  void spend(PartitionId moved, int partitionsInRealm) {
+    boolean shard = moved.topic() == PartitionId.GROUPS_TOPIC;
+    allowance -= shard ? 1 + partitionsInRealm / PARTITIONS_PER_SHARD_HANDOFF : 1;
   }
 
   private static double handoffsPerSecond(Move move, long ageMs) {
     double ramp = FIRST_HANDOFFS_PER_SECOND * StrictMath.pow(2, (double) ageMs / DOUBLING_MS);
     int asked = move.getHandoffsPerSecond();
     return asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND);
-  }
-
-  /** The share of its pace that the move may use now. */
-  private double yielding(Move move) {
-    double lagMs =
-        Math.max(EASY_LAG_MS, Math.max(meanLagMs(move.getFrom()), meanLagMs(move.getTo())));
-    return Math.max(SLOWEST_SHARE, (EASY_LAG_MS / lagMs) * (EASY_LAG_MS / lagMs));
-  }
-
-  private double meanLagMs(String cluster) {
-    return host.directory().standingsOf(cluster).mapToInt(Standing::getLagMs).average().orElse(0);
   }
 }

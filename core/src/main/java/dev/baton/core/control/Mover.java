@@ -6,6 +6,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mover {
   /** Bounds the partitions that shadow at once, and so those that a cut can catch at their seal. */
-  private static final int MAX_SHADOWING = 128;
+  private static final int SHADOWING_PER_NODE = 4;
+
+  private static final int MIN_SHADOWING = 128;
 
   private final Host host;
   private final Steering steering;
-  private final MovePace pace;
+  private final MovePace pace = new MovePace();
   private Scheduler.@Nullable Timer nextStep;
 
   private long completeMoveId;
@@ -32,7 +35,6 @@ final class Mover {
   Mover(Host host, Steering steering) {
     this.host = host;
     this.steering = steering;
-    this.pace = new MovePace(host);
   }
 
   /** What a survey finds left of a move. */
@@ -108,8 +110,11 @@ final class Mover {
   private void step(Backlog left, Placer placer) {
     MoveScope scope = left.scope;
     left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
-    pace.refill(scope.move());
-    while (!left.waiting.isEmpty() && pace.allows() && left.shadowing.size() < MAX_SHADOWING) {
+    double lagMs = Math.max(meanLagMs(scope.move().getFrom()), meanLagMs(host.cluster()));
+    pace.refill(scope.move(), host.scheduler().nowMs(), lagMs);
+    int nodes = host.directory().nodesOf(host.cluster()).size();
+    int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
+    while (!left.waiting.isEmpty() && pace.allows() && left.shadowing.size() < maxShadowing) {
       Survey.Item item = afresh(left.waiting.remove());
       if (!scope.isOnSource(item) || !isLed(item)) {
         continue;
@@ -118,7 +123,7 @@ final class Mover {
       if (isUnderWay(item, scope.move())) {
         left.shadowing.add(item);
       } else if (plan(item, scope.move(), placer)) {
-        pace.spend();
+        pace.spend(item.id(), host.routes().all().size());
         left.shadowing.add(item);
       }
     }
@@ -126,6 +131,10 @@ final class Mover {
         left.waiting.isEmpty()
             ? null
             : host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer));
+  }
+
+  private double meanLagMs(String cluster) {
+    return host.directory().standingsOf(cluster).mapToInt(Standing::getLagMs).average().orElse(0);
   }
 
   private Survey.Item afresh(Survey.Item item) {
