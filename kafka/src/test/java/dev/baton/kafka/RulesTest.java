@@ -89,7 +89,7 @@ class RulesTest extends OnSecuredRealm {
           default -> CLUSTER_AUTHORIZATION_FAILED;
         };
     // This realm has no coordinators. Whatever passes is told to try again, which is enough here.
-    realm.run(() -> realm.old.callStatus = Status.NO_LEADER);
+    realm.run(() -> realm.old.callStatus = Status.REFUSED);
     if (api.resource() == TOPIC) {
       allow(Acl.Operation.ALL, GROUP, RuleCases.GROUP_ID);
     }
