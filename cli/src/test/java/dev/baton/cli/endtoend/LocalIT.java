@@ -20,7 +20,9 @@ class LocalIT {
   void managesRunningFrozenAndEmptiedNodes() throws Exception {
     realm.up("main", 3, "--own-addresses");
     List<NodeListing> nodes = realm.nodes();
-    assertThat(nodes).filteredOn(NodeListing::controller).hasSize(1);
+    Program.await(
+        "one node is listed as the controller",
+        () -> realm.nodes().stream().filter(NodeListing::controller).count() == 1);
 
     realm.up("main", 3, "--own-addresses");
     assertThat(pids()).isEqualTo(nodes.stream().map(NodeListing::pid).toList());

@@ -36,7 +36,7 @@ class UpgradeIT {
         assertThat(failing.awaitExit()).isOne();
         assertThat(failing.err()).contains("the restart of node 1001 failed");
       }
-      assertThat(realm.baton("safe-to-stop", 1001)).contains("are safe to stop");
+      Program.await("the node that stays drained is safe to stop", () -> isSafeToStop(1001));
 
       try (Program resumed =
           Program.start(Program.BATON, "local", "upgrade", realm.dir(), "--cluster", "main")) {
@@ -52,5 +52,12 @@ class UpgradeIT {
     assertThat(realm.node(1001).pid()).isNotNull().isNotEqualTo(before);
     assertThat(realm.status().clusters().getFirst().nodes())
         .allMatch(node -> node.build().contains("+"));
+  }
+
+  /** Any client that goes back to its bootstrap addresses makes it unsafe for a moment. */
+  private boolean isSafeToStop(int node) throws Exception {
+    try (var check = Program.start(Program.BATON, "safe-to-stop", node, "--local", realm.dir())) {
+      return check.awaitExit() == 0 && check.out().contains("are safe to stop");
+    }
   }
 }
