@@ -47,6 +47,22 @@ class DrainStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void consumersWhoStillReadAtTheFormerLeaderSeeEachRecordAtOnce() {
+    start(3, 0);
+    Machine former = leader();
+    drain(former);
+    scenario.runUntil("another node leads", () -> !leader().equals(former));
+
+    for (int write = 0; write < 3; write++) {
+      scenario.write(partition, 1);
+      scenario.runFor(50);
+
+      assertThat(former.process().broker().endOffset(partition))
+          .isEqualTo(leader().process().broker().endOffset(partition));
+    }
+  }
+
+  @Test
   void loadReturnsGradually() {
     start(3, 0, 200);
     scenario.runFor(16_000);

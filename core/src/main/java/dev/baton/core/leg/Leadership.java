@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One term at the head of a leg: it appends entries, commits them, and confirms reads. */
 public final class Leadership {
+  /** Longer than a former leader goes on serving its consumers. */
+  private static final long NEW_FOR_MS = 1_000;
+
   private record Waiter(long position, Consumer<Reply> done) {}
 
   private final Replica replica;
@@ -44,6 +47,7 @@ public final class Leadership {
   private long lastPlanIndex;
   private boolean sealing;
   private boolean ended;
+  private boolean isNew = true;
 
   Leadership(Replica replica) {
     this.replica = replica;
@@ -127,10 +131,16 @@ public final class Leadership {
     return term;
   }
 
+  /** Whether consumers may still be reading at the former leader. */
+  boolean isNew() {
+    return isNew;
+  }
+
   /**
    * An inherited seal may have committed and started the next leg, so it must be carried through.
    */
   void start() {
+    host.scheduler().after(NEW_FOR_MS, () -> isNew = false);
     Log log = ledger.log();
     sealing =
         log.slice(ledger.commitIndex(), log.lastIndex(), Long.MAX_VALUE).stream()

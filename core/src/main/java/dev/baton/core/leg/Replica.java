@@ -238,8 +238,7 @@ public final class Replica {
     if (leadership != null) {
       leadership.sync();
     }
-    // Nodes act on routes, control and the catalog, so they hear of those commits at once.
-    boolean newsLeft = feeds.pump(newsDue || changed || Audience.isEveryone(id));
+    boolean newsLeft = feeds.pump(newsDue || isNewsAwaited());
     newsDue = false;
     if (newsLeft && newsWaitsAtIndex < 0) {
       newsWaitsAtIndex = ledger.log().lastIndex();
@@ -350,6 +349,14 @@ public final class Replica {
       noteChange();
     }
     replicas.listener().onAdvanced(this);
+  }
+
+  /**
+   * Nodes act on routes, control and the catalog, and a former leader shows its consumers only what
+   * it knows to have committed. So they hear of those commits at once.
+   */
+  private boolean isNewsAwaited() {
+    return changed || Audience.isEveryone(id) || (leadership != null && leadership.isNew());
   }
 
   private void endTerm() {
