@@ -9,10 +9,10 @@ baton_local() {
 
 # servers_up [spare]: starts the old nodes, and with `spare` the new ones too. Sets `bootstrap`.
 servers_up() {
-  baton_local up "$work/realm" --heap "$HEAP" --base-port "$BASE_PORT" --cluster old --nodes "$OLD_NODES" --store segments ${SECURE:+--secure}
+  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster old --nodes "$OLD_NODES" --store segments ${SECURE:+--secure}
   bootstrap=$(sed -n 's/^kafka.listen=//p' "$work"/realm/old/*/node.properties | paste -sd,)
   [[ ${1:-} == spare ]] || return 0
-  baton_local up "$work/realm" --heap "$HEAP" --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" --store packs --link old
+  baton_local up "$work/realm" ${HEAP:+--heap "$HEAP"} --base-port "$BASE_PORT" --cluster new --nodes "$NEW_NODES" --store packs --link old
 }
 
 servers_down() { "$baton" local down "$work/realm" &>/dev/null || true; }

@@ -98,9 +98,10 @@ job_backlog() {
   echo "The reader took $reading_s s for $BACKLOG_MB MB, and $(report backlog verdict)"
 }
 
+# A heap that is named is touched whole, which would hide what a node needs.
 job_idle() {
   local pid address=() resident heap n socket
-  servers_up
+  HEAP='' servers_up
   sleep 20
   pid=$(server_pids | sed -n 1p)
   echo "$system idle, a node: $(memory_of "$pid"), $(idle_use)"

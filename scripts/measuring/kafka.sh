@@ -9,7 +9,7 @@ new_brokers() { seq -s, "$OLD_NODES" $((OLD_NODES + NEW_NODES - 1)); }
 # Network threads, fetch sessions and the accept queue are sized for thousands of clients.
 brokers_up() {
   local cores=$(($(taskset -c "$SERVER_CORES" nproc) / OLD_NODES)) setting
-  local options=(--port "$KAFKA_PORT" --heap "$HEAP" "$@")
+  local options=(--port "$KAFKA_PORT" ${HEAP:+--heap "$HEAP"} "$@")
   for setting in num.network.threads=$((cores > 3 ? cores : 3)) socket.listen.backlog.size=4096 \
     max.incremental.fetch.session.cache.slots=100000 log.segment.delete.delay.ms=1000 $KAFKA_SETTINGS; do
     options+=(--set "$setting")

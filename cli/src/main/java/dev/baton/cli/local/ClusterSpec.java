@@ -25,7 +25,6 @@ public record ClusterSpec(
 
   public static final int DEFAULT_ZONES = 3;
   public static final int DEFAULT_BASE_PORT = 9092;
-  public static final long DEFAULT_HEAP_BYTES = 1L << 30;
 
   /** A node's index must fit in the last byte of its address. */
   static final int MAX_NODES = 250;

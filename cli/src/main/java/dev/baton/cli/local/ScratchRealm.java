@@ -36,7 +36,7 @@ public final class ScratchRealm implements AutoCloseable {
 
   /** A cluster of this realm with the default zones and heap. */
   public ClusterSpec spec(String name, int nodes, String store, @Nullable String link) {
-    var jvm = JvmOptions.sharing(nodes, ClusterSpec.DEFAULT_HEAP_BYTES);
+    var jvm = JvmOptions.sharing(nodes, /* heapBytes= */ null);
     return new ClusterSpec(
         name,
         nodes,

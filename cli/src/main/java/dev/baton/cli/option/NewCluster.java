@@ -1,6 +1,5 @@
 package dev.baton.cli.option;
 
-import dev.baton.cli.local.ClusterSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -15,6 +14,13 @@ public final class NewCluster {
   @Option(names = "--link", paramLabel = "CLUSTER", description = "Join this cluster's realm.")
   public @Nullable String link;
 
-  @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap. Default: 1g.")
-  public Size heap = new Size(ClusterSpec.DEFAULT_HEAP_BYTES);
+  @Option(
+      names = "--heap",
+      paramLabel = "SIZE",
+      description = "Each node's heap, taken at the start. Default: up to 1g, as needed.")
+  @Nullable Size heap;
+
+  public @Nullable Long heapBytes() {
+    return heap == null ? null : heap.bytes();
+  }
 }

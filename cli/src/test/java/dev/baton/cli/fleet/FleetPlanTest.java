@@ -125,7 +125,7 @@ class FleetPlanTest {
         3,
         false,
         basePort,
-        new JvmOptions(1 << 30, null),
+        JvmOptions.onHost(1, /* heapBytes= */ null, /* cores= */ null),
         settings);
   }
 }

@@ -133,7 +133,7 @@ class ClusterLayoutTest {
             3,
             ownAddresses,
             BASE_PORT,
-            JvmOptions.sharing(nodes, 1 << 30));
+            JvmOptions.sharing(nodes, /* heapBytes= */ null));
     try (Ports ports = new Ports()) {
       return new ClusterLayout(realm, spec).createIfMissing(ports);
     }

@@ -109,7 +109,7 @@ public final class FleetCommand {
               zones,
               listenByName,
               basePort,
-              new JvmOptions(cluster.heap.bytes(), cores),
+              JvmOptions.onHost(nodesPerHost, cluster.heapBytes(), cores),
               settings));
       List<Integer> ids = fleet.folder().cluster(cluster.name).stream().map(LocalNode::id).toList();
       output.print(ids, "Planned nodes " + ids.getFirst() + " to " + ids.getLast() + ".");

@@ -118,7 +118,7 @@ public final class LocalCommand {
               zones,
               ownAddresses,
               basePort,
-              JvmOptions.sharing(nodes, cluster.heap.bytes())),
+              JvmOptions.sharing(nodes, cluster.heapBytes())),
           Deadline.after(timeout));
     }
   }
