@@ -106,3 +106,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damaged records"
           action: It copies them again from its peers. Check the disk.
+
+      - alert: BatonCertificateExpiring
+        expr: baton_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}"
+          action: Replace its files. After that time, no client or node can connect to it.

@@ -36,3 +36,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 52m
         exp_samples: [{labels: '{alertname="BatonFailoversRecur"}', value: 1}]
+
+  - name: a certificate is reported two weeks before its end
+    interval: 1m
+    input_series:
+      - {series: 'baton_certificate_expiry_seconds{job="baton",instance="a"}', values: 1210200x20}
+      - {series: 'baton_certificate_expiry_seconds{job="baton",instance="plain"}', values: NaN NaN NaN}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="BatonCertificateExpiring"}', value: 1}]

@@ -34,6 +34,7 @@ final class NodeSecurity implements AutoCloseable {
   private final ScheduledExecutorService watcher =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("security-files", /* daemon= */ true));
+  private @Nullable Watched<Certificates> certificates;
   private @Nullable Watched<Operators> operators;
 
   NodeSecurity(NodeConfig config) throws StartupException {
@@ -41,8 +42,10 @@ final class NodeSecurity implements AutoCloseable {
     try {
       if (config.security().tls().isPresent()) {
         TlsFiles files = config.security().tls().get();
-        var certificates = keepWatching(Certificates.watch(files, hosts(config, files)));
-        files.ports().forEach(port -> encryption.put(port, new Tls(port, certificates)));
+        certificates = keepWatching(Certificates.watch(files, hosts(config, files)));
+        for (Port port : files.ports()) {
+          encryption.put(port, new Tls(port, certificates));
+        }
       }
       if (config.security().operatorsFile().isPresent()) {
         operators = keepWatching(Operators.watch(config.security().operatorsFile().get()));
@@ -59,6 +62,13 @@ final class NodeSecurity implements AutoCloseable {
 
   Encryption on(Port port) {
     return encryption.getOrDefault(port, Encryption.NONE);
+  }
+
+  /** In epoch seconds, or NaN without TLS. */
+  double certificateExpiry() {
+    return certificates == null
+        ? Double.NaN
+        : certificates.get().own().getNotAfter().toInstant().getEpochSecond();
   }
 
   /** Once operators have names, the realm's secret only reads, so that no change is anonymous. */

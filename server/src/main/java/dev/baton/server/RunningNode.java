@@ -186,6 +186,7 @@ final class RunningNode implements AutoCloseable {
             node.broker().self(),
             config.dataDir(),
             meters,
+            security::certificateExpiry,
             node.lookout(),
             () -> whyNotReady(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);

@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 final class FakeLookout implements Lookout {
   Monitor monitor(Executor loop) {
     var self = NodeInfo.getDefaultInstance();
-    var subject = new Monitor.Subject(self, Path.of("."), new Meters(), this, () -> true);
+    var subject =
+        new Monitor.Subject(self, Path.of("."), new Meters(), () -> Double.NaN, this, () -> true);
     return new Monitor(subject, loop, loop);
   }
 

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +47,14 @@ final class Metrics {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private @Nullable Reading reading;
 
-  Metrics(NodeInfo self, Path dataDir, Meters meters) {
+  Metrics(NodeInfo self, Path dataDir, Meters meters, DoubleSupplier certificateExpiry) {
     Gauge.builder("baton.node.info", () -> 1)
         .description("Who this node is")
         .tags("node", String.valueOf(self.getId()), "baton_cluster", self.getCluster())
         .tags("zone", self.getZone(), "store", self.getStore())
+        .register(registry);
+    Gauge.builder("baton.certificate.expiry.seconds", certificateExpiry::getAsDouble)
+        .description("When the TLS certificate in use ends, in epoch seconds")
         .register(registry);
     addHistograms(meters);
     addCounters(meters);

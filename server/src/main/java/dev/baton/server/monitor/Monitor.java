@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Monitor {
   /** What a running node offers. {@code lookout} and {@code ready} are for the protocol loop. */
   public record Subject(
-      NodeInfo self, Path dataDir, Meters meters, Lookout lookout, BooleanSupplier ready) {}
+      NodeInfo self,
+      Path dataDir,
+      Meters meters,
+      DoubleSupplier certificateExpiry,
+      Lookout lookout,
+      BooleanSupplier ready) {}
 
   private static final long FRESH_NANOS = MILLISECONDS.toNanos(500);
   private static final long SCRAPE_PATIENCE_MS = 2_000;
@@ -65,7 +71,7 @@ public final class Monitor {
 
   private Document scrape(Metrics.@Nullable Reading reading) {
     if (metrics == null) {
-      metrics = new Metrics(node.self(), node.dataDir(), node.meters());
+      metrics = new Metrics(node.self(), node.dataDir(), node.meters(), node.certificateExpiry());
     }
     byte[] text = metrics.scrape(reading).getBytes(UTF_8);
     return new Document("text/plain; version=0.0.4; charset=utf-8", text);

@@ -19,11 +19,13 @@ class MonitorTest {
     meters.count(Event.ELECTED);
     LongStream.of(-3, 20, 21, 60_000).forEach(ms -> meters.time(Timing.SEAL_TO_OPEN, ms));
 
-    String text = new Metrics(NodeInfo.getDefaultInstance(), Path.of("."), meters).scrape(null);
+    String text =
+        new Metrics(NodeInfo.getDefaultInstance(), Path.of("."), meters, () -> 86_400).scrape(null);
 
     assertThat(text.lines())
         .contains(
             "baton_ready 0.0",
+            "baton_certificate_expiry_seconds 86400.0",
             "baton_connections NaN",
             "baton_events_total{event=\"elected\"} 1.0",
             "baton_seal_to_open_seconds_bucket{le=\"0.015\"} 1",
