@@ -45,7 +45,8 @@ final class DataService implements Service {
     this.retention = retention;
     this.log = new LogService(term);
     this.scales = new Scales(host, replica, term);
-    this.overtakers = new Overtakers(host, replica.id(), term, this::append);
+    this.overtakers = new Overtakers(host, replica.id(), this::append);
+    term.whenEnded(overtakers::unparkAll);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -29,6 +29,9 @@ final class Overtakers {
   /** A gap this old is real. The client has dropped a batch, and needs to hear so to recover. */
   private static final long REAL_GAP_MS = 10_000;
 
+  /** A producer may never fill its gap. One whose gap is forgotten only retries for longer. */
+  static final int MAX_GAPS = 50_000;
+
   private record Parked(Records records, Consumer<Reply> done, Scheduler.Timer timeout) {}
 
   private record Gap(long sinceMs, Map<Long, Parked> parked) {}
@@ -36,19 +39,18 @@ final class Overtakers {
   private final Host host;
   private final PartitionId partition;
   private final BiConsumer<Records, Consumer<Reply>> append;
-  private final Map<Long, Gap> gaps = new LinkedHashMap<>();
+  private final SequencedMap<Long, Gap> gaps = new LinkedHashMap<>();
   private long lastTicket;
 
-  Overtakers(
-      Host host,
-      PartitionId partition,
-      Leadership term,
-      BiConsumer<Records, Consumer<Reply>> append) {
+  Overtakers(Host host, PartitionId partition, BiConsumer<Records, Consumer<Reply>> append) {
     this.host = host;
     this.partition = partition;
     this.append = append;
-    // An ended term refuses each of them, which sends it on to the next leader.
-    term.whenEnded(() -> List.copyOf(gaps.keySet()).forEach(this::unpark));
+  }
+
+  /** An ended term refuses each of them, which sends it on to the next leader. */
+  void unparkAll() {
+    List.copyOf(gaps.keySet()).forEach(this::unpark);
   }
 
   void answerOrPark(Records records, Reply reply, Consumer<Reply> done) {
@@ -66,6 +68,9 @@ final class Overtakers {
     long nowMs = host.scheduler().nowMs();
     Gap gap =
         gaps.computeIfAbsent(records.getProducerId(), _ -> new Gap(nowMs, new LinkedHashMap<>()));
+    if (gaps.size() > MAX_GAPS) {
+      gaps.pollFirstEntry();
+    }
     if (nowMs - gap.sinceMs() > REAL_GAP_MS) {
       done.accept(Replies.of(Status.OUT_OF_SEQUENCE, gapReply.getReason()));
     } else if (gap.parked().size() == MAX_PARKED_PER_PRODUCER) {
