@@ -159,6 +159,15 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
+  void refusesAConsumerThatKnowsNoFollowersFromTheSealOn() throws IOException {
+    client.send(fetch(0), 10);
+    realm.reroute(TOPIC, 0, route -> route.setLeader(2).setOpen(false));
+
+    assertThat(partitions(client.receive(FetchResponseData.class)).getFirst().errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
   void endsWaitingFetchesOnTheNodeThatGainsAPartition() throws Exception {
     realm.move(TOPIC, 0);
     try (var consumer = new RawClient(realm.fresh)) {

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * eviction. A client that reconnects starts a new one, as it does when Kafka has evicted it.
  */
 public final class FetchApi {
-  private static final short FIRST_FOLLOWER_VERSION = 11;
-
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   private final Broker broker;
@@ -143,7 +141,6 @@ public final class FetchApi {
       sessionPartitions += lasting ? session.size() - sizeBefore : 0;
       if (session.size() > 0) {
         exchange.client().usage().servedAtMs = broker.scheduler().nowMs();
-        exchange.client().usage().readsFromFollowers = exchange.version() >= FIRST_FOLLOWER_VERSION;
       }
       var poll =
           new LongPoll(

@@ -31,6 +31,9 @@ final class LongPoll {
   /** How soon to look again at a partition that is in the middle of a change. */
   private static final long RETRY_MS = 20;
 
+  /** Older clients expect records only from the leader. */
+  private static final short FIRST_FOLLOWER_VERSION = 11;
+
   private final Broker broker;
   private final Directory directory;
   private final Redirects redirects;
@@ -188,6 +191,11 @@ final class LongPoll {
   /** Sends the consumer to the leader when its turn comes, or at once if we cannot serve it. */
   private boolean shed(Cursor cursor, PartitionId partition, Route route, boolean hasReplica) {
     Redirect redirect = cursor.leaderEpoch > route.getLeaderEpoch() ? null : redirects.of(route);
+    // kafka-python delivers a record twice if both the old and the new leader answer with it.
+    if (exchange.version() < FIRST_FOLLOWER_VERSION) {
+      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);
+      return true;
+    }
     if (redirect == null) {
       // The leader may join the serving brokers, and no watch reports that.
       session.revisit(cursor, 10 * RETRY_MS);

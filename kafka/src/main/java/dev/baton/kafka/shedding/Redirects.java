@@ -58,14 +58,8 @@ public final class Redirects {
     return leaderAgeMs(partition) >= GRACE_MS + client.jitterMs(PRODUCER_SPREAD_MS);
   }
 
-  /**
-   * Zero or less once the consumer's turn has come. One that knows nothing of followers goes at
-   * once: kafka-python delivers a record twice if both the old and the new leader answer with it.
-   */
+  /** Zero or less once the consumer's turn has come. */
   public long consumerDueInMs(PartitionId partition, Client client) {
-    if (!client.usage().readsFromFollowers) {
-      return 0;
-    }
     return GRACE_MS + client.jitterMs(CONSUMER_SPREAD_MS) - leaderAgeMs(partition);
   }
 

@@ -29,9 +29,6 @@ public final class Usage {
 
   public boolean isJava;
 
-  /** Its Fetch version allows for reading from a replica that does not lead. */
-  public boolean readsFromFollowers = true;
-
   public boolean runsGroups;
   public boolean isClassicMember;
 
