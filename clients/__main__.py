@@ -19,9 +19,13 @@ from clients.harness.roster import ROOT, everyone
 from clients.harness.run import Plan, run
 
 PLANS = {
-    "short": Plan(["steady", "move", "back", "upgrade", "kill"], 3, 20, linger_s=2),
-    "table": Plan(["steady", "move", "back", "upgrade", "move", "retire", "kill"], 5, 100, 20),
-    "faults": Plan(["faulty-move", "faulty-upgrade", "faulty-back", "faulty-upgrade"], 5, 100, 3),
+    "short": Plan(["steady", "move", "back", "upgrade", "kill"], 3, 20, 2, 4_000),
+    "table": Plan(
+        ["steady", "turn", "move", "back", "upgrade", "move", "retire", "kill"], 5, 100, 20
+    ),
+    "faults": Plan(
+        ["kill-in-move", *["faulty-move", "faulty-upgrade"] * 2], 5, 100, 10, cuts_links=True
+    ),
 }
 PAGE = ROOT / "docs/clients.md"
 EXAMPLES_SHOWN = 3
@@ -50,15 +54,19 @@ def parse_arguments() -> argparse.Namespace:
         default=3_000,
         help="its producers' metadataMaxAge (3000). Its own 300000 holds up each drain that long",
     )
+    add("--secure", action="store_true", help="with TLS, logins and ACLs")
     add("--rounds", type=int, default=1, help="how often to take the steps (1)")
     add("--seed", type=int, default=random.randrange(10**6), help="of the load and the faults")
     add("--baton", type=Path, help="the command to test, if not a build of these sources")
     add("--publish", action="store_true", help="write the results into docs/clients.md")
     arguments = parser.parse_args()
-    known = sorted({step for plan in PLANS.values() for step in plan.steps})
+    forms = PLANS if arguments.form == "faults" else ["table"]
+    known = sorted({step for form in forms for step in PLANS[form].steps})
     if not set(arguments.steps or []) <= set(known):
         parser.error(f"--steps takes {', '.join(known)}")
     roster = everyone(arguments.kafkajs_refresh_ms)
+    if arguments.secure:  # Its SASL calls what JDK 24 has removed.
+        roster = [client for client in roster if not client.name.startswith("java-2.8")]
     arguments.clients = [client for client in roster if arguments.only.search(client.name)]
     if not arguments.clients:
         parser.error(f"--only matches none of {', '.join(client.name for client in roster)}")
@@ -101,6 +109,7 @@ def main() -> int:
             plan,
             steps=(arguments.steps or plan.steps) * arguments.rounds,
             messages_per_second=arguments.rate or plan.messages_per_second,
+            secure=arguments.secure,
         )
         if arguments.form == "short":
             # On two cores, a JVM that lives for a minute is better off with the quick compiler.
@@ -112,7 +121,7 @@ def main() -> int:
         raise RuntimeError(f"{folder} holds no record")
     kept = judge(
         [folder / client.name for client in clients],
-        judge_waits=arguments.form in ("table", "check"),
+        judge_waits=arguments.form != "short",
         publish=arguments.publish,
     )
     if kept and not arguments.folder:

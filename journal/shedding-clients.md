@@ -121,6 +121,9 @@ changes. One run each, on a busy machine.
 | Java 2.8 stored a message out of order, on the same cores | 1 | It was silent for 15 ms only because it was starved, and had not been told to pause | Java is closed only in its pause, or after 1 s of silence | 0 in one run |
 | librdkafka 2.14 stored a message twice | 1 in 23,000 | A draining node left Metadata too early: see below | It stays listed until it is empty | 0 |
 
+kafka-python later delivered one record twice again, in a handoff under heavy load. Between the seal and the opening its fetch still waited at the
+old leader, while it could already learn of the new one. Such a fetch is now refused from the seal on, as Kafka would.
+
 A round trip to the old leader would follow the load better than a fixed 100 ms. Neither is a proof, since the last batch may still
 be on its way from the client, and the timer needs no new message.
 
@@ -192,4 +195,15 @@ disconnection, or a commit that is made within the reconnect backoff, 50 ms, of 
 | Refuse only commits that it will retry | `commitSync` and `commitAsync` send the same bytes |
 | Forward for ever | The commit fails when the node stops |
 
-So one commit is refused, after it has been stored.
+So one commit is refused, after it has been stored. A second reading of the source found no better way. Closing after every
+commit until one falls in the window would, by calculation, spare two in three of the consumers that commit twice a second at random, and add 10 s to
+each drain.
+
+## The consumer that waited after a power loss
+
+One delivery waited over 28 s on real machines, while writes waited 1.6 s. We repeated it on one machine, by dropping a node's packets for 3 s and
+destroying its sockets meanwhile. Four Java producers waited 3.3 to 3.4 s, and their groups 18, 18, 21 and 30 s. The consumers' logs show a Fetch that
+timed out after 30 s. A producer keeps sending, and so is reset as soon as the host is back. A consumer sends nothing behind its one fetch, and
+`AbstractFetch` skips every partition of a node that has one pending, including those that the node takes up after its return.
+
+Keeping leaders off a crashed node for 30 s would spare those consumers that learn of the failover by chance, and not the others. So nothing changed.

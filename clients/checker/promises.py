@@ -7,9 +7,22 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import accumulate
 
-from clients.checker.record import Assignment, Commit, Delivery, Look, Message, Record
+from clients.checker.record import (
+    Assignment,
+    Commit,
+    Complaint,
+    Delivery,
+    Look,
+    Message,
+    Record,
+    Step,
+)
 
 MAX_STALL_MS = 3_000
+
+# For each of two members, at each of the four changes of coordinator that a step can bring.
+MAX_BURSTS_OF_DROPPED_COMMITS = 8
+BURST_MS = 1_000
 
 Check = Callable[[Record], Iterator[str]]
 
@@ -23,13 +36,19 @@ class Violation:
 
 def something_happened(record: Record) -> Iterator[str]:
     """An empty record would pass every other check."""
-    if not (record.steps and record.commits):
-        yield "the record lacks steps or commits"
+    acked = [message for message in record.messages.values() if message.acked]
+    if not (record.steps and record.commits and any(message.due for message in acked)):
+        yield "the record lacks steps, commits or scheduled messages"
     elif not any(look.began >= record.steps[-1].at for look in record.looks):
         yield "the run was cut short: nobody looked at the group's offsets after its last step"
     for step in record.steps:
-        if not any(m.acked and step.holds(m.intended) for m in record.messages.values()):
+        if not any(step.holds(message.intended) for message in acked):
             yield f"nothing that was sent during '{step.name}' was acknowledged"
+        for looks in (record.looks, record.dormant_looks):
+            if not any(step.done <= look.began <= step.at for look in looks):
+                yield f"nobody saw a group's offsets at the end of '{step.name}'"
+        if step.faulty and not any(step.began <= each.at <= step.done for each in record.faults):
+            yield f"nothing was broken while the command of '{step.name}' ran"
 
 
 def acknowledged_is_stored(record: Record) -> Iterator[str]:
@@ -109,6 +128,13 @@ def commits_are_kept(record: Record) -> Iterator[str]:
             yield f"the commit on {look.partition} went from {floor} to {look.offset} at {look.at}"
 
 
+def dormant_commits_are_kept(record: Record) -> Iterator[str]:
+    """A busy group's next commit would soon hide that its last one was lost."""
+    for look in record.dormant_looks:
+        if look.offset != (left := record.dormant_offsets.get(look.partition)):
+            yield f"the commit of {left} on {look.partition} read {look.offset} at {look.at}"
+
+
 def commits_are_earned(record: Record) -> Iterator[str]:
     read = _Floors(record.deliveries)
     for look in record.looks:
@@ -126,12 +152,16 @@ def members_resume_from_commits(record: Record) -> Iterator[str]:
             yield f"{each.partition} was resumed at {each.offset}, below its commit of {floor}"
 
 
+def retries_get_their_offsets(record: Record) -> Iterator[str]:
+    for message in _with_true_offsets(record):
+        if message.acked and message.answers and message.offset < 0:
+            yield f"{message.value} was acknowledged with no offset at {message.settled}"
+
+
 def one_writer(record: Record) -> Iterator[str]:
     """Two writers would give out one offset twice, and only one of them can be right."""
-    # Offsets that are reported for a batch with a scheduled message mean nothing.
-    unreliable = {message.partition for message in record.messages.values() if message.due}
-    for message in record.messages.values():
-        if message.offset >= 0 and message.partition not in unreliable:
+    for message in _with_true_offsets(record):
+        if message.offset >= 0:
             stored = record.log[message.partition].get(message.offset)
             if stored != message.value:
                 where = f"{message.partition}@{message.offset}"
@@ -145,9 +175,13 @@ def every_send_ends(record: Record) -> Iterator[str]:
 
 
 def stalls_are_short(record: Record) -> Iterator[str]:
+    """One kill leaves a quorum. More may not, and a client waits out any node that is silent."""
+    began_with_a_kill = record.faults and record.faults[0].kind == "kill"
+    excuses = record.faults[1:] if began_with_a_kill else record.faults
+    excused_from = excuses[0].at if excuses else math.inf
     for message in record.messages.values():
-        step = record.planned_step(message.intended)
-        stall_ms = min(message.settled, record.first_fault) - message.intended
+        step = next((each for each in record.steps if each.holds(message.intended)), None)
+        stall_ms = min(message.settled, excused_from) - message.intended
         if step and stall_ms > MAX_STALL_MS:
             yield f"{message.value} waited {stall_ms} ms during '{step.name}'"
 
@@ -161,11 +195,22 @@ def never_early(record: Record) -> Iterator[str]:
 
 
 def no_errors(record: Record) -> Iterator[str]:
-    """Java's `commitAsync` never retries, so the guarantees let a change of coordinator fail it."""
     for error in record.errors:
-        step = record.planned_step(error.at)
-        if step and not (record.commits_async and "RetriableCommitFailedException" in error.text):
+        if (step := record.planned_step(error.at)) and not _is_dropped_commit(error):
             yield f"at {error.at}, during '{step.name}': {error.text}"
+
+
+def few_commits_are_dropped(record: Record) -> Iterator[str]:
+    """Some libraries fail the asynchronous commits that meet a change of coordinator."""
+    bursts: dict[Step, list[int]] = defaultdict(list)
+    for error in filter(_is_dropped_commit, record.errors):
+        step = record.planned_step(error.at)
+        if step and not (bursts[step] and error.at - bursts[step][-1] < BURST_MS):
+            bursts[step].append(error.at)
+    for step, times in bursts.items():
+        excused = record.drops_commits and step.name != "steady"
+        if len(times) > (MAX_BURSTS_OF_DROPPED_COMMITS if excused else 0):
+            yield f"asynchronous commits failed during '{step.name}', at {times}"
 
 
 def no_rebalances(record: Record) -> Iterator[str]:
@@ -183,23 +228,46 @@ CHECKS: dict[int, list[Check]] = {
         members_read_in_order,
         stored_in_sending_order,
     ],
-    3: [stored_once],
-    4: [commits_are_kept, commits_are_earned, members_resume_from_commits],
+    3: [stored_once, retries_get_their_offsets],
+    4: [
+        commits_are_kept,
+        dormant_commits_are_kept,
+        commits_are_earned,
+        members_resume_from_commits,
+    ],
     5: [one_writer, every_send_ends, stalls_are_short],
     6: [never_early],
-    7: [no_errors, no_rebalances],
+    7: [no_errors, few_commits_are_dropped, no_rebalances],
 }
+
+# These hold only on a machine with cores to spare.
+TIMED_CHECKS: list[Check] = [stalls_are_short, few_commits_are_dropped]
+
+# So do these without idempotence, where they rest on pauses, and go beyond what is promised.
+SEQUENCE_CHECKS: list[Check] = [stored_in_sending_order, stored_once]
 
 
 def violations(record: Record, *, judge_waits: bool) -> list[Violation]:
-    """Waits depend on the machine, so they are judged only on request."""
+    timed = TIMED_CHECKS if record.idempotent else TIMED_CHECKS + SEQUENCE_CHECKS
     return [
         Violation(promise, check.__name__, detail)
         for promise, checks in CHECKS.items()
         for check in checks
-        if judge_waits or check is not stalls_are_short
+        if judge_waits or check not in timed
         for detail in check(record)
     ]
+
+
+def _with_true_offsets(record: Record) -> list[Message]:
+    """Offsets that are reported for a batch with a scheduled message mean nothing."""
+    unreliable = {message.partition for message in record.messages.values() if message.due}
+    return [each for each in record.messages.values() if each.partition not in unreliable]
+
+
+def _is_dropped_commit(error: Complaint) -> bool:
+    """Java never repeats one. librdkafka does so after newer ones, and must be refused."""
+    causes = ("RetriableCommitFailedException", "INVALID_COMMIT_OFFSET_SIZE")
+    return any(cause in error.text for cause in causes)
 
 
 def _is_owed_order(record: Record, message: Message) -> bool:

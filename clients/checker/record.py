@@ -14,13 +14,15 @@ Each line is an object with an `event` and its time `at`, in epoch milliseconds 
     notice     text                              What the library reports for information only
 
     From the auditor
-    client     idempotent, avoids_rebalances, commits_async
+    client     idempotent, avoids_rebalances, drops_commits
     looked     began, partition, offset          It read the group's offset, which is -1 if none
+    left       partition, offset                 It committed for a group that then lay dormant
+    found      began, partition, offset          It read that group's offset
     stored     partition, offset, value          It read the whole topic at the end
 
     From the harness
-    step       name, began
-    fault      text                              It is about to break something
+    step       name, began, done, faulty         Its command was done then, and it lingered
+    fault      kind, text                        It is about to break something
 """
 
 import json
@@ -84,10 +86,19 @@ class Complaint:
 
 
 @dataclass(frozen=True)
+class Fault:
+    at: int
+    kind: str
+    text: str
+
+
+@dataclass(frozen=True)
 class Step:
     at: int
     name: str
     began: int
+    done: int
+    faulty: bool
 
     def holds(self, time: float) -> bool:
         return self.began <= time < self.at
@@ -98,14 +109,17 @@ class Record:
     name: str
     idempotent: bool = False
     avoids_rebalances: bool = True
-    commits_async: bool = False
-    first_fault: float = math.inf
+    drops_commits: bool = False
+    """Whether a change of coordinator is known to fail its asynchronous commits."""
+    faults: list[Fault] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
     messages: dict[str, Message] = field(default_factory=dict)
     """By value, in the order of sending."""
     consumed: list[Assignment | Delivery] = field(default_factory=list)
     commits: list[Commit] = field(default_factory=list)
     looks: list[Look] = field(default_factory=list)
+    dormant_offsets: dict[int, int] = field(default_factory=dict)
+    dormant_looks: list[Look] = field(default_factory=list)
     errors: list[Complaint] = field(default_factory=list)
     notices: list[Complaint] = field(default_factory=list)
     log: dict[int, dict[int, str]] = field(default_factory=lambda: defaultdict(dict))
@@ -118,6 +132,10 @@ class Record:
     @property
     def assignments(self) -> list[Assignment]:
         return [each for each in self.consumed if isinstance(each, Assignment)]
+
+    @property
+    def first_fault(self) -> float:
+        return self.faults[0].at if self.faults else math.inf
 
     def is_calm(self, time: float) -> bool:
         """Whether nothing had been broken yet."""
@@ -152,15 +170,19 @@ class Record:
             case "client":
                 self.idempotent = event["idempotent"]
                 self.avoids_rebalances = event["avoids_rebalances"]
-                self.commits_async = event["commits_async"]
+                self.drops_commits = event["drops_commits"]
             case "looked":
                 self.looks.append(Look(**fields))
+            case "left":
+                self.dormant_offsets[event["partition"]] = event["offset"]
+            case "found":
+                self.dormant_looks.append(Look(**fields))
             case "stored":
                 self.log[event["partition"]][event["offset"]] = event["value"]
             case "step":
                 self.steps.append(Step(**fields))
             case "fault":
-                self.first_fault = min(self.first_fault, event["at"])
+                self.faults.append(Fault(**fields))
             case unknown:
                 raise ValueError(f"{self.name} has recorded an unknown event: {unknown}")
 

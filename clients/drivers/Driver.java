@@ -1,7 +1,11 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -17,6 +21,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -39,7 +44,25 @@ public record Driver(String bootstrap, String name, List<String> options) {
   private Properties settings() {
     var settings = new Properties();
     settings.put("bootstrap.servers", bootstrap);
+    if (System.getenv("CA_FILE") instanceof String authorities) {
+      settings.put("security.protocol", "SASL_SSL");
+      settings.put("ssl.truststore.type", "PEM");
+      settings.put("ssl.truststore.location", authorities);
+      settings.put("sasl.mechanism", "SCRAM-SHA-512");
+      settings.put(
+          "sasl.jaas.config",
+          "%s required username=\"client\" password=\"%s\";"
+              .formatted(ScramLoginModule.class.getName(), password()));
+    }
     return settings;
+  }
+
+  private static String password() {
+    try {
+      return Files.readString(Path.of(System.getenv("PASSWORD_FILE"))).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void produce() {

@@ -7,4 +7,6 @@ the library's defaults, except that a new group starts from the earliest offset.
 input is a message to send at once, `INTENDED_MS PARTITION VALUE DUE_MS`, where a DUE_MS of 0 means
 that it is not scheduled. Its output is the events of `clients.checker.record`. It runs until it is
 killed.
+
+If CA_FILE and PASSWORD_FILE are set, it uses TLS, and logs in as `client` with SCRAM-SHA-512.
 """

@@ -1,11 +1,13 @@
 """What the two Python drivers share: their arguments, their input and their output."""
 
 import json
+import os
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 MEMBERS = 2
 
@@ -17,6 +19,20 @@ class Order:
     partition: int
     value: str
     headers: list[tuple[str, bytes]]
+
+
+@dataclass(frozen=True)
+class Login:
+    ca_file: str
+    password: str
+    user: str = "client"
+    mechanism: str = "SCRAM-SHA-512"
+
+
+def login() -> Login | None:
+    if "CA_FILE" not in os.environ:
+        return None
+    return Login(os.environ["CA_FILE"], Path(os.environ["PASSWORD_FILE"]).read_text().strip())
 
 
 def emit(event: str, **fields: object) -> None:
@@ -34,9 +50,9 @@ def orders() -> Iterator[Order]:
 
 
 def run(
-    produce: Callable[[str, str, bool], None], consume: Callable[[str, str, int], None]
+    produce: Callable[[str, str, bool], None], consume: Callable[[str, str, int, list[str]], None]
 ) -> None:
     bootstrap, name, *options = sys.argv[1:]
     for member in range(MEMBERS):
-        threading.Thread(target=consume, args=(bootstrap, name, member)).start()
+        threading.Thread(target=consume, args=(bootstrap, name, member, options)).start()
     produce(bootstrap, name, "idempotent" in options)

@@ -11,7 +11,20 @@ from kafka.producer.future import RecordMetadata
 from kafka.producer.kafka import KafkaProducer
 from kafka.structs import OffsetAndMetadata, TopicPartition
 
-from clients.drivers.common import emit, orders, run
+from clients.drivers.common import emit, login, orders, run
+
+
+def connection(bootstrap: str) -> dict[str, object]:
+    settings: dict[str, object] = {"bootstrap_servers": bootstrap.split(",")}
+    if secure := login():
+        settings |= {
+            "security_protocol": "SASL_SSL",
+            "ssl_cafile": secure.ca_file,
+            "sasl_mechanism": secure.mechanism,
+            "sasl_plain_username": secure.user,
+            "sasl_plain_password": secure.password,
+        }
+    return settings
 
 
 def on_ack(value: str, stored: RecordMetadata) -> None:
@@ -23,7 +36,7 @@ def on_failure(value: str, error: Exception) -> None:
 
 
 def produce(bootstrap: str, name: str, idempotent: bool) -> None:
-    producer = KafkaProducer(bootstrap_servers=bootstrap.split(","), enable_idempotence=idempotent)
+    producer = KafkaProducer(**connection(bootstrap), enable_idempotence=idempotent)
     for order in orders():
         try:
             sending = producer.send(
@@ -54,9 +67,9 @@ class Rebalances(ConsumerRebalanceListener):  # type: ignore[misc]  # The librar
         pass
 
 
-def consume(bootstrap: str, name: str, member: int) -> None:
+def consume(bootstrap: str, name: str, member: int, _options: list[str]) -> None:
     consumer = KafkaConsumer(
-        bootstrap_servers=bootstrap.split(","),
+        **connection(bootstrap),
         group_id=name,
         auto_offset_reset="earliest",
         default_offset_commit_callback=on_commit,

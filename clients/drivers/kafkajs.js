@@ -1,4 +1,5 @@
 // The driver for kafkajs. __init__.py says what a driver does.
+const fs = require("node:fs");
 const readline = require("node:readline");
 const { Kafka, logLevel } = require("kafkajs");
 
@@ -6,8 +7,12 @@ const { Kafka, logLevel } = require("kafkajs");
 
 const MEMBERS = 2;
 const [bootstrap, name, ...options] = process.argv.slice(2);
+const { CA_FILE, PASSWORD_FILE } = process.env;
+const password = PASSWORD_FILE && fs.readFileSync(PASSWORD_FILE, "utf8").trim();
 const kafka = new Kafka({
   brokers: bootstrap.split(","),
+  ssl: CA_FILE ? { ca: fs.readFileSync(CA_FILE) } : false,
+  sasl: password ? { mechanism: "scram-sha-512", username: "client", password } : undefined,
   logLevel: logLevel.WARN,
   logCreator: () => (entry) => console.error(JSON.stringify(entry.log)),
 });

@@ -2,10 +2,24 @@
 
 import threading
 from functools import partial
+from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
-from clients.drivers.common import emit, orders, run
+from clients.drivers.common import MEMBERS, emit, login, orders, run
+
+
+def connection(bootstrap: str) -> dict[str, Any]:
+    settings = {"bootstrap.servers": bootstrap}
+    if secure := login():
+        settings |= {
+            "security.protocol": "SASL_SSL",
+            "ssl.ca.location": secure.ca_file,
+            "sasl.mechanism": secure.mechanism,
+            "sasl.username": secure.user,
+            "sasl.password": secure.password,
+        }
+    return settings
 
 
 def on_error(error: KafkaError) -> None:
@@ -23,7 +37,7 @@ def on_delivery(value: str, error: KafkaError | None, message: Message) -> None:
 
 def produce(bootstrap: str, name: str, idempotent: bool) -> None:
     producer = Producer(
-        {"bootstrap.servers": bootstrap, "error_cb": on_error, "enable.idempotence": idempotent}
+        connection(bootstrap) | {"error_cb": on_error, "enable.idempotence": idempotent}
     )
 
     def serve_callbacks() -> None:
@@ -56,20 +70,29 @@ def on_commit(error: KafkaError | None, partitions: list[TopicPartition]) -> Non
             emit("committed", partition=each.partition, offset=each.offset)
 
 
-def consume(bootstrap: str, name: str, member: int) -> None:
+def consume(bootstrap: str, name: str, member: int, options: list[str]) -> None:
     def on_assign(_: Consumer, partitions: list[TopicPartition]) -> None:
         emit("assigned", member=member, partitions=[each.partition for each in partitions])
 
+    commits_itself = "commit-async" in options
     consumer = Consumer(
-        {
-            "bootstrap.servers": bootstrap,
+        connection(bootstrap)
+        | ({"group.protocol": "consumer"} if "kip-848" in options else {})
+        | {
+            "enable.auto.commit": not commits_itself,
             "group.id": name,
             "auto.offset.reset": "earliest",
             "error_cb": on_error,
             "on_commit": on_commit,
         }
     )
-    consumer.subscribe([name], on_assign=on_assign)
+    if "assign" in options:
+        indexes = consumer.list_topics(name).topics[name].partitions
+        own = [TopicPartition(name, index) for index in indexes if index % MEMBERS == member]
+        consumer.assign(own)
+        on_assign(consumer, own)
+    else:
+        consumer.subscribe([name], on_assign=on_assign)
     while True:
         got = consumer.poll(1)
         if got is None:
@@ -85,6 +108,9 @@ def consume(bootstrap: str, name: str, member: int) -> None:
                 offset=got.offset(),
                 value=value,
             )
+            # Several are then in flight, and the library repeats a failed one after newer ones.
+            if commits_itself:
+                consumer.commit(message=got, asynchronous=True)
 
 
 if __name__ == "__main__":

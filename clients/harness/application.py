@@ -21,7 +21,6 @@ BURST = 3
 
 # Only this partition gets scheduled messages, among plain ones: they void its reported offsets.
 SCHEDULED_PARTITION = PARTITIONS - 1
-LONGEST_DELAY_MS = 4_000
 
 
 class Application:
@@ -40,9 +39,10 @@ class Application:
                 stderr=log,
             )
 
-    def start_sending(self, per_second: int, seed: int) -> None:
+    def start_sending(self, per_second: int, longest_delay_ms: int, seed: int) -> None:
         draw = random.Random(f"{seed} {self.name}")
-        threading.Thread(target=self._feed, args=(per_second, draw), daemon=True).start()
+        pace = (per_second, longest_delay_ms, draw)
+        threading.Thread(target=self._feed, args=pace, daemon=True).start()
 
     def stop_sending(self) -> None:
         self._stopping.set()
@@ -71,7 +71,7 @@ class Application:
         read = {(got.partition, got.offset + 1) for got in load(self._folder).deliveries}
         return read >= set(ends.items())
 
-    def _feed(self, per_second: int, draw: random.Random) -> None:
+    def _feed(self, per_second: int, longest_delay_ms: int, draw: random.Random) -> None:
         assert self._process.stdin
         numbers = count()
         intended_ms = float(now_ms())
@@ -81,7 +81,7 @@ class Application:
                 for partition in draw.sample(range(PARTITIONS), BURST):
                     value = f"{next(numbers)}-{draw.randbytes(8).hex()}"
                     scheduled = partition == SCHEDULED_PARTITION and draw.random() < 0.5
-                    due_ms = intended_ms + draw.randrange(LONGEST_DELAY_MS) if scheduled else 0
+                    due_ms = intended_ms + draw.randrange(longest_delay_ms) if scheduled else 0
                     lines += f"{intended_ms:.0f} {partition} {value} {due_ms:.0f}\n"
                 self._process.stdin.write(lines.encode())
                 intended_ms += draw.expovariate(per_second / BURST) * 1000

@@ -11,6 +11,7 @@ from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaExcepti
 from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
 
+from clients.drivers.librdkafka import connection
 from clients.harness.application import PARTITIONS
 from clients.harness.events import EventFile, now_ms
 from clients.harness.roster import Client
@@ -18,6 +19,7 @@ from clients.harness.roster import Client
 LOOK_INTERVAL_S = 1
 LOOK_TIMEOUT_S = 3
 TIMEOUT_S = 60
+DORMANT = "-dormant"
 
 # Lost connections are expected here, and are not worth a line each.
 QUIET = logging.getLogger("auditor")
@@ -26,7 +28,7 @@ QUIET.disabled = True
 
 class Auditor:
     def __init__(self, clients: list[Client], folder: Path, bootstrap: str) -> None:
-        self._settings: dict[str, Any] = {"bootstrap.servers": bootstrap, "logger": QUIET}
+        self._settings: dict[str, Any] = connection(bootstrap) | {"logger": QUIET}
         self._stopping = threading.Event()
         self._watcher = threading.Thread(target=self._watch, daemon=True)
         self._files = {c.name: EventFile(folder / c.name / "audit.jsonl") for c in clients}
@@ -35,7 +37,7 @@ class Auditor:
                 "client",
                 idempotent=client.idempotent,
                 avoids_rebalances=client.avoids_rebalances,
-                commits_async="commit-async" in client.options,
+                drops_commits=client.drops_commits,
             )
 
     def create_topics(self) -> None:
@@ -44,6 +46,17 @@ class Auditor:
         for creation in admin.create_topics(topics, request_timeout=TIMEOUT_S).values():
             creation.result()
 
+    def leave_dormant_groups(self) -> None:
+        """Commits for a second group on each topic, which does nothing else."""
+        admin = AdminClient(self._settings)
+        for name, file in self._files.items():
+            offsets = [TopicPartition(name, index, index + 1) for index in range(PARTITIONS)]
+            asked = ConsumerGroupTopicPartitions(name + DORMANT, offsets)
+            (answer,) = admin.alter_consumer_group_offsets([asked]).values()
+            for each in answer.result().topic_partitions:
+                if not each.error:
+                    file.add("left", partition=each.partition, offset=each.offset)
+
     def start_looking(self) -> None:
         self._watcher.start()
 
@@ -51,23 +64,36 @@ class Auditor:
         self._stopping.set()
         self._watcher.join()
 
-    def look(self, timeout_s: float = TIMEOUT_S) -> None:
+    def look(self) -> None:
+        """Tries until it has seen every group."""
+        deadline = time.monotonic() + TIMEOUT_S
+        while not self._try_to_look():
+            if time.monotonic() > deadline:
+                raise RuntimeError("the auditor cannot read the groups' offsets")
+
+    def _try_to_look(self) -> bool:
         """With a new admin client each time, since one keeps to the first coordinator it found."""
         admin = AdminClient(self._settings)
         began = now_ms()
         asked = {
-            name: admin.list_consumer_group_offsets(
-                [ConsumerGroupTopicPartitions(name, _partitions(name))], request_timeout=timeout_s
-            )[name]
+            (name, event): admin.list_consumer_group_offsets(
+                [ConsumerGroupTopicPartitions(group, _partitions(name))],
+                request_timeout=LOOK_TIMEOUT_S,
+            )[group]
             for name in self._files
+            for event, group in (("looked", name), ("found", name + DORMANT))
         }
-        for name, answer in asked.items():
-            for each in answer.result().topic_partitions:
-                if not each.error:
-                    offset = max(each.offset, -1)
-                    self._files[name].add(
-                        "looked", began=began, partition=each.partition, offset=offset
-                    )
+        seen = 0
+        for (name, event), answer in asked.items():
+            with suppress(KafkaException):  # No answer is not a wrong answer.
+                for each in answer.result().topic_partitions:
+                    if not each.error:
+                        seen += 1
+                        offset = max(each.offset, -1)
+                        self._files[name].add(
+                            event, began=began, partition=each.partition, offset=offset
+                        )
+        return seen == len(asked) * PARTITIONS
 
     def read_everything(self) -> dict[str, dict[int, int]]:
         """Records every topic's contents, and gives its partitions' end offsets."""
@@ -94,8 +120,7 @@ class Auditor:
 
     def _watch(self) -> None:
         while not self._stopping.wait(LOOK_INTERVAL_S):
-            with suppress(KafkaException):  # No answer is not a wrong answer.
-                self.look(LOOK_TIMEOUT_S)
+            self._try_to_look()
 
 
 def _partitions(topic: str) -> list[TopicPartition]:

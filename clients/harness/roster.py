@@ -15,6 +15,7 @@ class Client:
     options: list[str]
     idempotent: bool
     avoids_rebalances: bool = True
+    drops_commits: bool = False
 
 
 def _java(version: str) -> list[str]:
@@ -41,6 +42,7 @@ def _both(name: str, program: list[str], *, avoids_rebalances: bool = True) -> l
 
 def everyone(kafkajs_refresh_ms: int) -> list[Client]:
     java = _java("4.4.0")
+    librdkafka = _python("python", "librdkafka")
     kafkajs = [
         "env",
         f"METADATA_MAX_AGE_MS={kafkajs_refresh_ms}",
@@ -50,10 +52,21 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
     return [
         Client("java-4.4", java, [], True),
         Client("java-4.4-kip-848", java, ["kip-848", "commit-async"], True),
-        Client("java-4.4-async", java, ["not-idempotent", "commit-async"], False),
-        Client("java-4.4-assign", java, ["assign", "commit-async"], True),
+        Client(
+            "java-4.4-async", java, ["not-idempotent", "commit-async"], False, drops_commits=True
+        ),
+        Client("java-4.4-assign", java, ["assign", "commit-async"], True, drops_commits=True),
         *_both("java-2.8", _java("2.8.2")),
-        *_both("librdkafka-2.14", _python("python", "librdkafka")),
+        *_both("librdkafka-2.14", librdkafka),
+        Client("librdkafka-2.14-kip-848", librdkafka, ["idempotent", "kip-848"], True),
+        Client(
+            "librdkafka-2.14-async",
+            librdkafka,
+            ["idempotent", "commit-async"],
+            True,
+            drops_commits=True,
+        ),
+        Client("librdkafka-2.14-assign", librdkafka, ["idempotent", "assign"], True),
         *_both("librdkafka-1.9", _python("python-old", "librdkafka")),
         *_both("kafka-python-2.3", _python("python", "kafka_python")),
         *_both("kafkajs-2.2", kafkajs, avoids_rebalances=False),

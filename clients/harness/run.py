@@ -1,5 +1,6 @@
 """One run, from an empty folder to a full record."""
 
+import os
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -23,6 +24,10 @@ class Plan:
     new_nodes: int
     messages_per_second: int
     linger_s: float
+    longest_delay_ms: int = 20_000
+    """Of a scheduled message. One that outlasts a move is delivered by a cluster that copied it."""
+    secure: bool = False
+    cuts_links: bool = False
 
 
 def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path | None) -> None:
@@ -32,9 +37,11 @@ def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path 
     realm = Realm(folder / "realm", baton)
     with ExitStack() as cleanup:
         cleanup.callback(realm.down)
-        realm.up(plan.new_nodes)
+        realm.up(plan.new_nodes, secure=plan.secure, cuttable=plan.cuts_links)
+        os.environ |= realm.credentials()
         auditor = Auditor(clients, folder, realm.bootstrap("old", "new"))
         auditor.create_topics()
+        auditor.leave_dormant_groups()
         bootstrap = realm.bootstrap("old")
         applications = []
         for client in clients:
@@ -46,7 +53,7 @@ def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path 
         cleanup.callback(auditor.stop_looking)
         steps = Steps(realm, events, plan.linger_s, seed)
         for name in plan.steps:
-            steps.take(name)
+            steps.take(name, auditor.look)
 
         # A client that never gets there is for the checker to find.
         for application in applications:
@@ -61,7 +68,7 @@ def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path 
 def _warm_up(applications: list[Application], plan: Plan, seed: int) -> None:
     late = _stragglers(applications, Application.has_joined)
     for application in applications:
-        application.start_sending(plan.messages_per_second, seed)
+        application.start_sending(plan.messages_per_second, plan.longest_delay_ms, seed)
     if late := late or _stragglers(applications, Application.is_flowing):
         raise RuntimeError(f"these clients did not get going: {', '.join(late)}")
 

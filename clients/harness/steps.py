@@ -14,6 +14,10 @@ Fault = Callable[[Node, float], None]
 
 UPGRADE_ATTEMPTS = 60
 
+# At this pace a move lasts about 30 s, so that faults and pauses fall between its handoffs.
+SLOW_HANDOFFS_PER_SECOND = 4
+MID_MOVE_S = 5
+
 
 class Steps:
     def __init__(self, realm: Realm, events: EventFile, linger_s: float, seed: int) -> None:
@@ -21,32 +25,68 @@ class Steps:
         self._events = events
         self._linger_s = linger_s
         self._draw = random.Random(seed)
-        self._actions: dict[str, Callable[[], None]] = {
+        self._bag: list[Fault] = []
+        self._planned: dict[str, Callable[[], None]] = {
             "steady": lambda: None,
-            "move": realm.move,
-            "back": realm.move_back,
+            "move": self._move,
+            "back": self._move_back,
+            "turn": self._turn_round,
             "upgrade": realm.upgrade,
             "retire": realm.switch_off_old,
+        }
+        self._faulty: dict[str, Callable[[], None]] = {
             "kill": self._kill,
-            "faulty-move": partial(self._under_faults, realm.move),
-            "faulty-back": partial(self._under_faults, realm.move_back),
+            "kill-in-move": self._kill_in_mid_move,
+            "faulty-move": self._move_under_faults,
             "faulty-upgrade": partial(self._under_faults, self._upgrade_until_done),
         }
 
-    def take(self, name: str) -> None:
+    def take(self, name: str, finally_look: Callable[[], None]) -> None:
         """A step lasts beyond its command, since clients are sent on for some time after that."""
         began = now_ms()
-        self._actions[name]()
+        (self._planned | self._faulty)[name]()
+        done = now_ms()
         time.sleep(self._linger_s)
-        self._events.add("step", name=name, began=began)
+        finally_look()
+        self._events.add("step", name=name, began=began, done=done, faulty=name in self._faulty)
         print(f"{name}: {(now_ms() - began) / 1000:.0f} s", flush=True)
+
+    def _move(self) -> None:
+        self._realm.start_move()
+        self._realm.await_move()
+
+    def _move_back(self) -> None:
+        self._realm.move_back()
+        self._realm.await_move()
+
+    def _start_slow_move(self) -> None:
+        self._realm.start_move(SLOW_HANDOFFS_PER_SECOND)
+
+    def _turn_round(self) -> None:
+        self._start_slow_move()
+        time.sleep(MID_MOVE_S)
+        self._realm.pause_move()
+        self._move_back()
 
     def _kill(self) -> None:
         nodes = [node for node in self._realm.nodes() if node.cluster == self._realm.home]
         self._strike(self._realm.kill, self._draw.choice(nodes), down_s=2)
 
+    def _kill_in_mid_move(self) -> None:
+        self._start_slow_move()
+        time.sleep(MID_MOVE_S)
+        self._strike(self._realm.kill, self._draw.choice(self._realm.nodes()), down_s=2)
+        self._realm.await_move()
+
+    def _move_under_faults(self) -> None:
+        """A second lost disk before the move's end would be beyond the fault bound."""
+        self._start_slow_move()
+        time.sleep(self._draw.uniform(0, MID_MOVE_S))
+        self._strike(self._realm.wipe, self._draw.choice(self._realm.nodes()), down_s=1)
+        self._under_faults(self._realm.await_move)
+
     def _strike(self, fault: Fault, node: Node, down_s: float) -> None:
-        self._events.add("fault", text=f"{fault.__name__} {node.id} for {down_s:.1f} s")
+        self._events.add("fault", kind=fault.__name__, text=f"{node.id} for {down_s:.1f} s")
         fault(node, down_s)
 
     def _under_faults(self, action: Callable[[], None]) -> None:
@@ -61,14 +101,21 @@ class Steps:
 
     def _strike_until(self, done: threading.Event) -> None:
         """One node at a time, from either cluster, and a controller more often than by chance."""
-        realm, draw = self._realm, self._draw
+        draw = self._draw
         gap_s = draw.uniform(0.5, 2)
         while not done.wait(gap_s):
-            nodes = [node for node in realm.nodes() if node.pid]
+            nodes = [node for node in self._realm.nodes() if node.pid]
             node = draw.choices(nodes, [2 if node.controller else 1 for node in nodes])[0]
-            fault = draw.choice([realm.kill, realm.pause, realm.restart])
-            self._strike(fault, node, draw.uniform(0.2, 5))
-            gap_s = draw.uniform(1, 6)
+            self._strike(self._next_fault(), node, draw.uniform(0.2, 5))
+            gap_s = draw.uniform(1, 4)
+
+    def _next_fault(self) -> Fault:
+        """Each kind has its turn before any comes again."""
+        if not self._bag:
+            r = self._realm
+            self._bag = [r.kill, r.pause, r.restart, r.isolate, r.cut_clusters, r.power_off]
+            self._draw.shuffle(self._bag)
+        return self._bag.pop()
 
     def _upgrade_until_done(self) -> None:
         """An upgrade may rightly give up when a node dies under it. An operator would repeat it."""

@@ -15,7 +15,7 @@ Events = list[Event]
 Spoil = Callable[[Events], object]
 
 
-def event(kind: str, at: int, **fields: object) -> Event:
+def event(kind: str, at: int, /, **fields: object) -> Event:
     return {"event": kind, "at": at, **fields}
 
 
@@ -31,15 +31,18 @@ def journey(value: str, partition: int, offset: int, at: int, due: int = 0) -> E
 
 def clean() -> Events:
     return [
-        event("client", 0, idempotent=False, avoids_rebalances=True, commits_async=False),
+        event("client", 0, idempotent=False, avoids_rebalances=True, drops_commits=False),
         event("assigned", 50, member=0, partitions=[0, 1]),
-        event("step", 10_000, name="move", began=100),
+        event("step", 10_000, name="move", began=100, done=5_000, faulty=False),
         *journey("a", 0, 0, at=200),
         *journey("b", 0, 1, at=300),
         *journey("c", 0, 2, at=400),
         *journey("later", 1, 0, at=500, due=900),
         event("committed", 600, partition=0, offset=2),
         event("looked", 710, began=700, partition=0, offset=2),
+        event("left", 20, partition=0, offset=7),
+        event("found", 9_010, began=9_000, partition=0, offset=7),
+        event("looked", 9_010, began=9_000, partition=1, offset=-1),
         event("looked", 20_010, began=20_000, partition=1, offset=-1),
     ]
 
@@ -65,6 +68,10 @@ def add(*more: Event) -> Spoil:
     return lambda events: events.extend(dict(each) for each in more)
 
 
+def dropped_commit(at: int) -> Spoil:
+    return add(event("error", at, text="RetriableCommitFailedException"))
+
+
 def spoiled(*spoils: Spoil) -> Events:
     events = clean()
     for spoil in spoils:
@@ -78,19 +85,28 @@ def swap_the_sending_of_b_and_c(events: Events) -> None:
     events.insert(events.index(find(events, "sent", "b")), sent)
 
 
-LOSE_C = [drop("stored", "c"), drop("delivered", "c"), change("acked", "c", offset=-1)]
+# In a partition with scheduled messages, whose reported offsets are not checked.
+LOSE_C = [drop("stored", "c"), drop("delivered", "c"), change("sent", "c", due=1)]
 STORE_C_TWICE = add(*journey("c", 0, 3, at=450)[2:])
 DELIVER_A_AGAIN = add(event("delivered", 11_100, member=0, partition=0, offset=0, value="a"))
 REJOIN_AFTERWARDS = add(event("assigned", 11_000, member=0, partitions=[0]))
-FAULT = add(event("fault", 250, text="kill"))
-ERROR = add(event("error", 800, text="RetriableCommitFailedException"))
+FAULT = add(event("fault", 250, kind="pause", text=""))
+KILL = add(event("fault", 250, kind="kill", text=""))
+ERROR = add(event("error", 800, text="timed out"))
+DROPPED_COMMIT = dropped_commit(800)
+DROPS_COMMITS = change("client", drops_commits=True)
 REJOIN = add(event("assigned", 950, member=1, partitions=[]))
 SLOW_ACK = change("acked", "c", at=3_401)
 
 VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("something_happened", [drop("committed")]),
     ("something_happened", [lambda events: events.pop()]),
-    ("something_happened", [add(event("step", 12_000, name="kill", began=10_000))]),
+    ("something_happened", [lambda events: events.pop(-2)]),
+    ("something_happened", [drop("found")]),
+    ("something_happened", [change("sent", "later", due=0), change("acked", "later", offset=0)]),
+    ("something_happened", [change("step", began=600)]),
+    ("something_happened", [change("step", faulty=True)]),
+    ("something_happened", [change("step", faulty=True, done=200), FAULT]),
     ("acknowledged_is_stored", LOSE_C),
     ("acknowledged_is_stored", [*LOSE_C, FAULT]),
     ("acknowledged_is_stored", [*LOSE_C, change("acked", "c", answers=0)]),
@@ -111,21 +127,31 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("stored_once", [STORE_C_TWICE, change("acked", "c", answers=2)]),
     ("stored_once", [STORE_C_TWICE, FAULT, change("client", idempotent=True)]),
     ("stored_once", [add(*journey("later", 1, 1, at=950)[2:])]),
+    ("retries_get_their_offsets", [change("acked", "c", offset=-1), FAULT]),
     ("commits_are_kept", [change("looked", offset=1), FAULT]),
     ("commits_are_kept", [change("looked", offset=-1)]),
     (
         "commits_are_kept",
         [change("looked", offset=3), add(event("looked", 810, began=800, partition=0, offset=2))],
     ),
+    ("dormant_commits_are_kept", [change("found", offset=-1), FAULT]),
+    ("dormant_commits_are_kept", [change("found", offset=8)]),
     ("commits_are_earned", [change("looked", offset=4)]),
     ("members_resume_from_commits", [REJOIN_AFTERWARDS, DELIVER_A_AGAIN]),
     ("one_writer", [change("acked", "c", offset=1)]),
     ("every_send_ends", [drop("acked", "c"), FAULT]),
     ("stalls_are_short", [SLOW_ACK]),
+    ("stalls_are_short", [SLOW_ACK, KILL]),
     ("never_early", [change("delivered", "later", at=899)]),
     ("no_errors", [ERROR]),
     ("no_errors", [change("acked", "c", event="failed", text="timed out")]),
-    ("no_errors", [add(event("error", 800, text="other")), change("client", commits_async=True)]),
+    ("no_errors", [ERROR, DROPS_COMMITS]),
+    ("few_commits_are_dropped", [DROPPED_COMMIT]),
+    ("few_commits_are_dropped", [DROPPED_COMMIT, DROPS_COMMITS, change("step", name="steady")]),
+    (
+        "few_commits_are_dropped",
+        [*(dropped_commit(1_000 * n) for n in range(1, 10)), DROPS_COMMITS],
+    ),
     ("no_rebalances", [REJOIN]),
 ]
 
@@ -146,7 +172,9 @@ ALLOWED: dict[str, list[Spoil]] = {
         add(event("delivered", 11_100, member=0, partition=0, offset=2, value="c")),
     ],
     "errors, rebalances and waits after a fault": [ERROR, REJOIN, SLOW_ACK, FAULT],
-    "a failed asynchronous commit": [ERROR, change("client", commits_async=True)],
+    "a wait after two kills": [SLOW_ACK, KILL, KILL],
+    "a step with its fault": [change("step", faulty=True), FAULT],
+    "a burst of failed asynchronous commits": [*[DROPPED_COMMIT] * 20, DROPS_COMMITS],
     "a client that must rejoin": [REJOIN, change("client", avoids_rebalances=False)],
 }
 
@@ -168,6 +196,13 @@ def test_what_the_promises_allow_passes(case: str) -> None:
 
 def test_waits_are_judged_only_on_request() -> None:
     assert broken(spoiled(SLOW_ACK), judge_waits=False) == set()
+
+
+def test_order_without_idempotence_is_judged_only_on_request() -> None:
+    disorder = swap_the_sending_of_b_and_c
+    assert broken(spoiled(disorder), judge_waits=False) == set()
+    idempotent = spoiled(disorder, change("client", idempotent=True))
+    assert broken(idempotent, judge_waits=False) == {"stored_in_sending_order"}
 
 
 def test_waits_count_from_the_intended_send_or_the_due_time() -> None:
