@@ -12,6 +12,8 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Resign;
 import dev.baton.core.proto.VoteReply;
 import dev.baton.core.proto.VoteRequest;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -212,10 +214,16 @@ final class Election {
     }
   }
 
-  /** A node's place among the members that are up. */
+  /**
+   * A node's place among the members that are up. Many partitions have the same members in the same
+   * order, so each turns its followers round by its own number. They then share a dead leader's
+   * work.
+   */
   private int rank(int node) {
+    var line = new ArrayList<>(Routes.nodes(ledger.leg()));
+    Collections.rotate(line.subList(1, line.size()), replica.id().topic() + replica.id().index());
     return (int)
-        Routes.nodes(ledger.leg()).stream()
+        line.stream()
             .takeWhile(member -> member != node)
             .filter(member -> replica.participant(member) != null)
             .count();
