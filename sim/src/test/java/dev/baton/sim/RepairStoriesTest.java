@@ -1,10 +1,13 @@
 package dev.baton.sim;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
@@ -13,6 +16,9 @@ import dev.baton.sim.world.Machine;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +43,38 @@ class RepairStoriesTest extends Stories {
     Machine heir = members().stream().filter(it -> !before.contains(it)).findFirst().orElseThrow();
     drop(PeerMessage::hasHistoryRequest);
     assertThat(readFrom(heir)).hasSize(20);
+  }
+
+  @Test
+  void bothFollowersShareTheWorkOfADeadLeader() {
+    start(3, 0, 60);
+    scenario.recover();
+    Machine dead = leader();
+    List<PartitionId> orphans = partitions(60).filter(it -> scenario.leader(it) == dead).toList();
+
+    dead.kill();
+    scenario.runFor(1_000);
+
+    Map<Machine, Long> inherited =
+        orphans.stream().collect(groupingBy(scenario::leader, counting()));
+    assertThat(inherited).hasSize(2).doesNotContainKey(dead);
+    assertThat(inherited.values()).allMatch(count -> count >= orphans.size() / 3);
+  }
+
+  @Test
+  void aDeadNodesManySeatsAreFilledAtAPaceAndNotAllAtOnce() {
+    start(6, 0, 600);
+    scenario.recover();
+    Machine dead = follower(0);
+    int seats = seatsOf(dead);
+
+    dead.kill();
+    scenario.runUntil("the repair begins", () -> count(Event.MEMBER_REPLACED) > 0);
+    scenario.runFor(100);
+
+    assertThat(count(Event.MEMBER_REPLACED)).isLessThan(seats / 2);
+    scenario.runFor(2_000);
+    assertThat(seatsOf(dead)).isZero();
   }
 
   @Test
@@ -111,6 +149,10 @@ class RepairStoriesTest extends Stories {
         .filter(problem -> problem.partition().equals("orders-0"))
         .findFirst()
         .orElseThrow();
+  }
+
+  private Stream<PartitionId> partitions(int count) {
+    return IntStream.range(0, count).mapToObj(index -> new PartitionId(partition.topic(), index));
   }
 
   private int seatsOf(Machine machine) {

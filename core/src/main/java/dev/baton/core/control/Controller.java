@@ -80,10 +80,14 @@ public final class Controller {
     if (round != null) {
       round.anotherIsDue = true;
     } else if (nextRound == null && isInCharge()) {
-      nextRoundIsLate = mover.isStepping() && !steering.isFull();
+      nextRoundIsLate = mover.isStepping() && !isBehind();
       long delayMs = intervalMs() * (nextRoundIsLate ? INTERVALS_IN_A_MOVE : 1);
       nextRound = host.scheduler().after(delayMs, this::reconcile);
     }
+  }
+
+  private boolean isBehind() {
+    return steering.isFull() || repairer.isSpent();
   }
 
   private long intervalMs() {
@@ -136,6 +140,7 @@ public final class Controller {
     }
 
     private void tendAll() {
+      repairer.begin(intervalMs());
       forOurs(item -> tend(item, scope, placer), this::reseatAll);
     }
 
@@ -149,7 +154,7 @@ public final class Controller {
       Move move = scope.move();
       // A move that was paused during the round must not be taken up again.
       boolean current = isInCharge() && move.equals(catalog.content().move());
-      if (!current || mover.advance(backlog, placer) || steering.isFull()) {
+      if (!current || mover.advance(backlog, placer) || isBehind()) {
         anotherIsDue = true;
         end();
       } else if (MoveScope.takesEverythingFrom(move, host.cluster())
