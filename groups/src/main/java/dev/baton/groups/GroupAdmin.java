@@ -1,5 +1,6 @@
 package dev.baton.groups;
 
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
@@ -10,7 +11,6 @@ import dev.baton.groups.offsets.OffsetStore;
 import dev.baton.groups.offsets.ReplayGuard;
 import dev.baton.groups.proto.LedgerEntry;
 import dev.baton.groups.request.Exchange;
-import dev.baton.groups.request.Gather;
 import dev.baton.groups.request.RequestContext;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;

@@ -1,10 +1,10 @@
 package dev.baton.groups;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.ClientCall;
-import dev.baton.groups.request.Gather;
 import dev.baton.groups.routing.Directory;
 import dev.baton.groups.routing.Lanes;
 import java.util.ArrayList;

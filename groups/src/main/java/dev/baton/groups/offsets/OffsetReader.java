@@ -1,6 +1,7 @@
 package dev.baton.groups.offsets;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
@@ -9,7 +10,6 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.LedgerEntry;
 import dev.baton.groups.request.Exchange;
-import dev.baton.groups.request.Gather;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;

@@ -1,6 +1,7 @@
 package dev.baton.groups.offsets;
 
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
@@ -11,7 +12,6 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.request.Exchange;
-import dev.baton.groups.request.Gather;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayDeque;
 import java.util.HashMap;

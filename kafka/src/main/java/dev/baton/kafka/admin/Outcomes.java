@@ -1,8 +1,8 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.model.Gather;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.request.Gather;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;

@@ -8,6 +8,7 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTA
 import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -15,7 +16,6 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.request.Gather;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;

@@ -1,4 +1,4 @@
-package dev.baton.groups.request;
+package dev.baton.core.model;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
