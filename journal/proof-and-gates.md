@@ -37,7 +37,24 @@ have kept the source from replacing a dead member, so such a plan yields to a re
 
 `abandon` makes up the seal that the lost members never wrote, from the best shadow. Rather than have survivors ignore the lost nodes,
 it raises the index, leg and epoch past anything that those can have reached. The ordinary rule that a later leg wins then retires them
-if they return. It insists on hearing every survivor, so that two operators pick the same copy.
+if they return.
+
+The first version insisted on hearing every survivor, and we believed that two operators would then pick the same copy. They need not:
+a copy that catches up between two polls ties with the best, and wins the tie. A story forked a partition that way. The catalog may be
+among the losses, so no log can decide. Numbered ballots would be forgotten in a restart. So each round claims every survivor and then
+asks each again, and a node serves only its latest claim, which needs nothing on disk.
+
+Random seeds, added late, failed 5 times in 6,000 and then 6 in 8,000, for four more causes:
+
+| Cause | Remedy |
+|---|---|
+| The keeper announced its made-up leg, crashed, and made up another with the same number | It is on disk before anyone hears of it |
+| Survivors knew the route of a seal that named them, but none had the seal. `abandon` saw nothing amiss, and the leg never opened | `Stranding` judges by the copies too |
+| Survivors had lost the seal's commit in a crash, and their floor kept them out of the leg before it | The same |
+| A slow move's copy rate went on pacing rebalancing, and nobody could change it after retirement | Retirement ends the limit |
+
+A store's removals last only until its next start, which is harmless while every record is a fact. Offsets that `abandon` gives out again
+break that. Removing again at each start, from the journal, fails where a snapshot has left a hole, so the store got a durable `erase`.
 
 Two first guesses were wrong:
 

@@ -50,7 +50,7 @@ final class Recovery {
     demand("status is clean", this::problem);
     demandDeliveries();
     clients.partitions().forEach(this::readBackFromEveryMember);
-    demand("every replica verifies", this::flawedPartition);
+    demandThatAllVerifies();
     for (Committer committer : committers) {
       if (clients.partitions().contains(committer.partition())) {
         scenario.insist("fetch a commit", committer::fetch, Committer.Result::isOk);
@@ -93,6 +93,10 @@ final class Recovery {
             admin.decommission(via, node.id(), next);
           }
         });
+  }
+
+  void demandThatAllVerifies() {
+    demand("every replica verifies", this::flawedPartition);
   }
 
   void demandThatTheMoveEnds() {

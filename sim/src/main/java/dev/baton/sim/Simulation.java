@@ -72,6 +72,10 @@ public final class Simulation {
       goBeyondTheBound();
       return;
     }
+    if (dice.chance(0.05)) {
+      new Disaster(scenario, dice).play();
+      return;
+    }
     var bound = new FaultBound(realm, dice.fork(), false);
     boolean mayRetire = dice.chance(0.3);
     for (int storms = dice.spread(1, 3); storms > 0; storms--) {

@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
+import static java.util.Comparator.comparingInt;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A whole cluster is lost in mid-move, and an operator carries on without it. */
@@ -105,6 +107,47 @@ class AbandonStoriesTest extends Stories {
         .containsExactly("orders-0 EVERYTHING", "orders-1 EVERYTHING");
   }
 
+  /** The first run finds one best copy. The second finds it tied with one that has caught up. */
+  @Test
+  void twoRunsAtOnceDoNotForkAPartitionWhileACutHeals() {
+    start(5, 3);
+    List<Machine> source = members().stream().sorted(comparingInt(Machine::id)).toList();
+    List<Machine> askers = realm.cluster(OLD).stream().filter(not(source::contains)).toList();
+    Machine laggard = source.getFirst();
+    wires.drop((_, _, message) -> message.hasHistoryHeld());
+    scenario.startMove(OLD, NEW);
+    scenario.runUntil("it is planned", () -> route().hasPlanned());
+    wires.cut(List.of(laggard), realm.allBut(List.of(laggard, askers.get(0), askers.get(1))));
+    awaitOpenOn(NEW);
+    realm.retired(NEW);
+    scenario.runFor(11_000);
+
+    wires.stall(source, askers.subList(0, 1), 400);
+    abandonOnce(askers.get(0), NEW, _ -> {});
+    scenario.runFor(5);
+    wires.heal();
+    scenario.runFor(390);
+    wires.stall(askers.subList(0, 1), source, 300);
+    wires.stall(source.subList(0, 1), source.subList(1, 3), 400);
+    abandonOnce(askers.get(1), NEW, _ -> {});
+    scenario.runFor(1_000);
+
+    var rounds = new ArrayList<Losses>();
+    realm.demand(
+        "abandoning ends",
+        20_000,
+        () -> {
+          abandonOnce(askers.get(0), NEW, rounds::add);
+          return rounds.stream().anyMatch(Losses::abandoned) ? null : rounds;
+        });
+    scenario.write(partition, 1);
+  }
+
+  private static void abandonOnce(Machine via, String lost, Consumer<Losses> done) {
+    Incarnation server = via.process();
+    server.run(() -> server.operator().abandon(new AbandonRequest(lost, true), done, _ -> {}));
+  }
+
   /** Every survivor is told at once, as if by several operators. Gives the first list of losses. */
   private List<Losses.Loss> loseAndAbandon(String lost, String heir) {
     scenario.runFor(500);
@@ -118,11 +161,7 @@ class AbandonStoriesTest extends Stories {
     for (int ms = 0; rounds.isEmpty() || !rounds.getLast().abandoned(); ms += 200) {
       assertThat(ms).as("simulated ms, with %s", rounds).isLessThan(20_000);
       assertThat(ms >= 10_000 || rounds.isEmpty()).as("a short silence is not a loss").isTrue();
-      for (Machine machine : asked) {
-        Incarnation server = machine.process();
-        var request = new AbandonRequest(lost, true);
-        server.run(() -> server.operator().abandon(request, rounds::add, _ -> {}));
-      }
+      asked.forEach(machine -> abandonOnce(machine, lost, rounds::add));
       scenario.runFor(200);
     }
     return rounds.getFirst().partitions();

@@ -1,7 +1,10 @@
 package dev.baton.sim;
 
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.sim.client.Producer;
@@ -76,6 +79,22 @@ class BalanceStoriesTest extends MaintenanceStories {
 
     assertThat(partitions())
         .allSatisfy(each -> assertThat(each.members()).map(node -> node % 3).contains(0, 1, 2));
+  }
+
+  @Test
+  void aSlowMoveDoesNotPaceRebalancingOnceItsSourceHasRetired() {
+    start(3, 4, 8);
+    var crawl = new MoveRequest(OLD, NEW, List.of(), 0, 1);
+    scenario.order("start move", (operator, done) -> operator.startMove(crawl, done));
+    scenario.recover();
+    retireTheOldCluster();
+    scenario.clients().partitions().forEach(each -> scenario.write(each, 20));
+
+    Machine leaving = leader();
+    order((core, done) -> core.decommission(ids(leaving), done));
+
+    assertThat(dataSeatsOf(leaving)).isZero();
+    scenario.recover();
   }
 
   private long dataSeatsOf(Machine machine) {

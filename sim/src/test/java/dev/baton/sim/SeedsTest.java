@@ -42,7 +42,8 @@ class SeedsTest {
             "REBALANCED",
             "client: batches found by time",
             "client: commits acknowledged",
-            "operator: retire");
+            "operator: retire",
+            "run: a cluster is abandoned");
   }
 
   @Test

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -31,6 +34,7 @@ final class StoreModel {
   private final Map<Long, Batch> flushed = new HashMap<>();
   private final Map<Long, List<Batch>> everAdded = new HashMap<>();
   private final List<OpenDigest> openDigests = new ArrayList<>();
+  private final Set<Batch> erased = Collections.newSetFromMap(new IdentityHashMap<>());
   private int liveEnd;
   private int removals;
   int unanswered;
@@ -56,6 +60,8 @@ final class StoreModel {
       remove(boundaries[from], boundaries[Math.min(BATCHES, from + random.nextInt(20))]);
     } else if (choice < 50) {
       remove(0, random.nextInt(4) == 0 ? Long.MAX_VALUE : boundaries[random.nextInt(BATCHES)]);
+    } else if (choice < 51) {
+      erase(boundaries[random.nextInt(BATCHES)]);
     } else if (choice < 62) {
       flush();
     } else if (choice < 85) {
@@ -78,8 +84,14 @@ final class StoreModel {
     noteDigests();
   }
 
-  /** Learns what a restarted store holds. All of it was once added, and nothing flushed is lost. */
+  /**
+   * Learns what a restarted store holds. All of it was added and not erased, and nothing flushed is
+   * lost.
+   */
   void restarted(boolean diskIsIntact) {
+    if (diskIsIntact) {
+      everAdded.values().forEach(batches -> batches.removeIf(erased::contains));
+    }
     unanswered = 0;
     openDigests.clear();
     held.clear();
@@ -121,9 +133,24 @@ final class StoreModel {
 
   private void remove(long from, long to) {
     node.store().remove(partition, from, to);
+    forget(from, to);
+  }
+
+  private void forget(long from, long to) {
     removals++;
     held.subMap(from, to).clear();
     flushed.keySet().retainAll(held.keySet());
+  }
+
+  private void erase(long from) {
+    List<Batch> voided =
+        everAdded.values().stream()
+            .flatMap(List::stream)
+            .filter(batch -> batch.getBaseOffset() >= from)
+            .toList();
+    node.store().erase(partition, from);
+    forget(from, Long.MAX_VALUE);
+    node.store().flush(() -> erased.addAll(voided));
   }
 
   private void flush() {

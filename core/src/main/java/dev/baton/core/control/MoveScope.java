@@ -4,6 +4,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.model.Selection;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
+import dev.baton.core.state.CatalogContent;
 
 /** Which partitions a move concerns, and how far each has got. */
 public final class MoveScope {
@@ -36,7 +37,17 @@ public final class MoveScope {
         && move.getState() != Move.State.CANCELLED;
   }
 
-  /** The latest move's limit also paces the copies that rebalancing makes. */
+  /**
+   * The latest move's limit also paces the copies that rebalancing makes, but not once its source
+   * has retired, since nobody can change it then.
+   */
+  public static long copyBytesPerSecond(CatalogContent catalog) {
+    Move move = catalog.move();
+    return catalog.isRetired(move.getFrom())
+        ? DEFAULT_COPY_BYTES_PER_SECOND
+        : copyBytesPerSecond(move);
+  }
+
   public static long copyBytesPerSecond(Move move) {
     return move.getCopyBytesPerSecond() > 0
         ? move.getCopyBytesPerSecond()

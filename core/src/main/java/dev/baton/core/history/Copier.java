@@ -129,7 +129,10 @@ final class Copier {
     }
     long bytes = 0;
     for (Batch batch : batches) {
-      if (!job.replica().isDropped() && batch.getBaseOffset() >= history.retainedFrom()) {
+      // What lies beyond the state comes with its entries, unless its cluster is abandoned first.
+      if (!job.replica().isDropped()
+          && batch.getBaseOffset() >= history.retainedFrom()
+          && batch.getBaseOffset() < hole.endOffset()) {
         host.store().add(history.key(), batch);
       }
       bytes += batch.getPayload().size();

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds holes in the store, and checks stored chunks against the digests in the state. */
 final class Verifier {
-  /** Where the store lacks some of a history. */
-  record Hole(History history, long offset) {}
+  /** Where the store lacks some of a history, and where that history ended at the time. */
+  record Hole(History history, long offset, long endOffset) {}
 
   private static final long RETRY_MS = 2_000;
 
@@ -31,7 +31,7 @@ final class Verifier {
       long start = Math.max(history.retainedFrom(), from.getOrDefault(history.key(), 0L));
       long missing = host.store().firstMissing(history.key(), start);
       if (missing < history.endOffset()) {
-        return new Hole(history, missing);
+        return new Hole(history, missing, history.endOffset());
       }
     }
     return null;

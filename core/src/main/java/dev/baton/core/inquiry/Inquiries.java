@@ -125,9 +125,23 @@ public final class Inquiries {
       Inquiry.Builder inquiry,
       long patienceMs,
       Consumer<Map<Integer, Finding>> done) {
+    poll(nodes, PartitionId.CATALOG, inquiry, patienceMs, done);
+  }
+
+  /** The same, for a question about one partition. */
+  public void poll(
+      List<Integer> nodes,
+      PartitionId partition,
+      Inquiry.Builder inquiry,
+      long patienceMs,
+      Consumer<Map<Integer, Finding>> done) {
+    if (nodes.isEmpty()) {
+      done.accept(Map.of());
+      return;
+    }
     var poll = new Poll(nodes.size(), patienceMs, done);
     for (int node : nodes) {
-      ask(node, PartitionId.CATALOG, inquiry, finding -> poll.add(node, finding));
+      ask(node, partition, inquiry, finding -> poll.add(node, finding));
     }
   }
 
@@ -138,11 +152,9 @@ public final class Inquiries {
               inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
       case EXAMINE -> examiner.examine(partition, inquiry.getExamine(), done);
       case VITALS -> vitals.take(own -> done.accept(Finding.newBuilder().setVitals(own)));
-      case HOLDINGS -> done.accept(Finding.newBuilder().setHoldings(salvager.holdings()));
-      case SALVAGE -> {
-        salvager.salvage(partition, inquiry.getSalvage());
-        done.accept(Finding.newBuilder());
-      }
+      case CLAIM -> done.accept(salvager.claim(inquiry.getClaim()));
+      case HOLDINGS -> salvager.holdings(inquiry.getHoldings(), done);
+      case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());
     }
   }

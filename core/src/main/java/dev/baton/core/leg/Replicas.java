@@ -16,6 +16,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.ControlContent;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class Replicas {
   private final ReplicaListener listener;
   private final PartitionMap<Replica> replicas = new PartitionMap<>();
   private final Map<PartitionId, Route> tombstones = new HashMap<>();
+  private final Map<PartitionId, Snapshot> adopting = new HashMap<>();
   private final Log.Usage logUsage = new Log.Usage();
   private final Flusher flusher;
   private final Neighbours neighbours;
@@ -109,7 +111,9 @@ public final class Replicas {
     Route route = snapshot.getRoute();
     PartitionId partition = Routes.partition(route);
     host.routes().offer(route);
-    if (replicas.containsKey(partition) || route.getVersion() < lowestAcceptedVersion(partition)) {
+    if (replicas.containsKey(partition)
+        || adopting.containsKey(partition)
+        || route.getVersion() < lowestAcceptedVersion(partition)) {
       return null;
     }
     Replica replica = add(snapshot);
@@ -117,6 +121,29 @@ public final class Replicas {
     replica.start();
     listener.onAdvanced(replica);
     return replica;
+  }
+
+  /**
+   * Goes on from a state that no log has committed. Nobody hears of it until it is on disk, or a
+   * crash would leave routes to a leg that no node has.
+   */
+  public void adopt(Snapshot snapshot) {
+    PartitionId partition = Routes.partition(snapshot.getRoute());
+    Replica replaced = replicas.get(partition);
+    if (replaced != null) {
+      replicas.remove(partition);
+      replaced.drop();
+      listener.onDropped(partition);
+    }
+    tombstones.remove(partition);
+    adopting.put(partition, snapshot);
+    checkpoint(partition);
+    host.journal()
+        .whenDurable(
+            () -> {
+              adopting.remove(partition);
+              create(snapshot);
+            });
   }
 
   public void receive(Member from, PeerMessage message) {
@@ -156,21 +183,23 @@ public final class Replicas {
 
   /** The partitions that a checkpoint must cover. */
   List<PartitionId> partitions() {
-    return Stream.concat(replicas.keys().stream(), tombstones.keySet().stream()).toList();
+    return Stream.of(replicas.keys(), tombstones.keySet(), adopting.keySet())
+        .flatMap(Collection::stream)
+        .toList();
   }
 
   void checkpoint(PartitionId partition) {
     Replica replica = replicas.get(partition);
+    Snapshot adopted = adopting.get(partition);
     Route tombstone = tombstones.get(partition);
+    JournalRecord.Builder record = JournalRecord.newBuilder().setPartition(partition.packed());
     if (replica != null) {
       replica.ledger().checkpoint();
+    } else if (adopted != null) {
+      record.getCheckpointBuilder().setSnapshot(adopted);
+      host.journal().append(record.build());
     } else if (tombstone != null) {
-      host.journal()
-          .append(
-              JournalRecord.newBuilder()
-                  .setPartition(partition.packed())
-                  .setTombstone(tombstone)
-                  .build());
+      host.journal().append(record.setTombstone(tombstone).build());
     }
   }
 

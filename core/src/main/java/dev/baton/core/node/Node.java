@@ -227,7 +227,7 @@ public final class Node {
   private long pacedCopyBytesPerSecond() {
     return host.directory().standing().getDiskLow()
         ? 0
-        : MoveScope.copyBytesPerSecond(catalog.content().move());
+        : MoveScope.copyBytesPerSecond(catalog.content());
   }
 
   public Audit audit() {

@@ -21,6 +21,7 @@ import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
@@ -28,11 +29,15 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.salvage.Gaps;
 import dev.baton.core.salvage.Salvager;
+import dev.baton.core.salvage.Stranding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -40,8 +45,7 @@ import java.util.stream.Stream;
  * One round of doing without a lost cluster. It needs no catalog, which may be among the losses,
  * and keeps nothing: the caller repeats it until nothing is left.
  *
- * <p>Every surviving node must answer. Then all rounds, on whatever node, pick the same copy of a
- * partition to go on from, so two operators cannot fork it.
+ * <p>Every surviving node must take part, and {@link Salvager} lets only one round do so at a time.
  */
 final class Abandonment {
   /** A cluster that has been silent for less may well be restarting. */
@@ -60,6 +64,13 @@ final class Abandonment {
   private final List<String> heirs;
   private final Map<String, Placer> placers = new HashMap<>();
   private final List<Losses.Loss> losses = new ArrayList<>();
+  private final Inquiry.Round round;
+  private final List<Integer> survivors;
+
+  /** The round ends with its orders, as the next one would void them. */
+  private int ordersUnderWay = 1;
+
+  private Runnable atEnd = () -> {};
 
   Abandonment(
       Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries, AbandonRequest request) {
@@ -74,6 +85,12 @@ final class Abandonment {
             .filter(cluster -> !cluster.getRetired() && !cluster.getName().equals(lost))
             .map(Cluster::getName)
             .toList();
+    this.survivors = heirs.stream().flatMap(this::nodesOf).toList();
+    this.round =
+        Inquiry.Round.newBuilder()
+            .setNode(host.node())
+            .setId(acts ? host.random().nextLong() | 1 : 0)
+            .build();
   }
 
   void run(Consumer<Losses> done, Consumer<Reply> failed) {
@@ -81,28 +98,85 @@ final class Abandonment {
       failed.accept(Replies.refused("no cluster is named " + lost));
       return;
     }
-    List<Integer> survivors = heirs.stream().flatMap(this::nodesOf).toList();
+    if (acts) {
+      inquiries.poll(
+          survivors,
+          Inquiry.newBuilder().setClaim(round),
+          PATIENCE_MS,
+          claims -> {
+            Reply verdict = turnout(claims);
+            if (Replies.isOk(verdict)) {
+              survey(done, failed);
+            } else {
+              failed.accept(verdict);
+            }
+          });
+    } else {
+      survey(done, failed);
+    }
+  }
+
+  private void survey(Consumer<Losses> done, Consumer<Reply> failed) {
     inquiries.poll(
         survivors,
-        Inquiry.newBuilder().setHoldings(true),
+        Inquiry.newBuilder().setHoldings(round),
         PATIENCE_MS,
         findings -> {
           List<Holdings> holdings = findings.values().stream().map(Finding::getHoldings).toList();
-          List<Integer> silent = survivors.stream().filter(n -> !takesPart(n, findings)).toList();
-          List<Integer> alive = nodesOf(lost).filter(node -> isAlive(node, holdings)).toList();
-          if (!alive.isEmpty()) {
-            failed.accept(Replies.refused(lost + " is not lost: nodes " + alive + " are up"));
-          } else if (nodesOf(lost).anyMatch(n -> host.directory().downForMs(n) < LOST_AFTER_MS)) {
-            failed.accept(Replies.of(Status.NOT_YET, lost + " has only just fallen silent"));
-          } else if (!silent.isEmpty()) {
-            failed.accept(
-                Replies.of(
-                    Status.NOT_YET,
-                    "nodes " + silent + " may hold the best copies: start them, blank if need be"));
+          Reply verdict =
+              Stream.of(loss(holdings), turnout(findings), accord(findings))
+                  .filter(reply -> !Replies.isOk(reply))
+                  .findFirst()
+                  .orElse(Replies.OK);
+          if (Replies.isOk(verdict)) {
+            Losses found = giveUp(holdings);
+            atEnd = () -> done.accept(found);
+            orderEnded();
           } else {
-            done.accept(giveUp(holdings));
+            failed.accept(verdict);
           }
         });
+  }
+
+  private Reply loss(List<Holdings> holdings) {
+    List<Integer> alive = nodesOf(lost).filter(node -> isAlive(node, holdings)).toList();
+    if (!alive.isEmpty()) {
+      return Replies.refused(lost + " is not lost: nodes " + alive + " are up");
+    }
+    return nodesOf(lost).anyMatch(node -> host.directory().downForMs(node) < LOST_AFTER_MS)
+        ? Replies.of(Status.NOT_YET, lost + " has only just fallen silent")
+        : Replies.OK;
+  }
+
+  private Reply turnout(Map<Integer, Finding> findings) {
+    List<Integer> silent = survivors.stream().filter(node -> !takesPart(node, findings)).toList();
+    if (!silent.isEmpty()) {
+      return Replies.of(
+          Status.NOT_YET,
+          "nodes " + silent + " may hold the best copies: start them, blank if need be");
+    }
+    return findings.values().stream().anyMatch(it -> it.hasComplied() && !it.getComplied())
+        ? Replies.of(Status.NOT_YET, "another command is abandoning " + lost)
+        : Replies.OK;
+  }
+
+  /** What an earlier incarnation had sent could otherwise still be on its way to a survivor. */
+  private Reply accord(Map<Integer, Finding> findings) {
+    List<Member> all =
+        survivors.stream()
+            .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node)))
+            .toList();
+    List<Integer> cutOff =
+        findings.entrySet().stream()
+            .filter(
+                it ->
+                    !new HashSet<>(it.getValue().getHoldings().getReachableList()).containsAll(all))
+            .map(Map.Entry::getKey)
+            .toList();
+    return cutOff.isEmpty()
+        ? Replies.OK
+        : Replies.of(
+            Status.NOT_YET, "nodes " + cutOff + " cannot reach every survivor: mend their links");
   }
 
   private Losses giveUp(List<Holdings> holdings) {
@@ -117,9 +191,10 @@ final class Abandonment {
     for (Survey.Item item : Survey.of(catalog.content(), host.routes())) {
       List<Copy> held =
           copies.getOrDefault(item.id(), List.of()).stream().sorted(BEST_FIRST).toList();
-      boolean stranded = item.route().getLeg().getCluster().equals(lost);
+      Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
+      boolean stranded = lostRoute.isPresent();
       if (!item.route().getDeleted() && stranded) {
-        salvage(item, held);
+        salvage(item, lostRoute.get(), held);
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
         closeGaps(item, held, stranded);
@@ -137,9 +212,9 @@ final class Abandonment {
     return new Losses(lost, retired && losses.isEmpty(), losses);
   }
 
-  private void salvage(Survey.Item item, List<Copy> copies) {
-    Route route = item.route();
-    Inquiry.Salvage.Builder order = Inquiry.Salvage.newBuilder().setLost(route).setIndex(-1);
+  private void salvage(Survey.Item item, Route route, List<Copy> copies) {
+    Inquiry.Salvage.Builder order =
+        Inquiry.Salvage.newBuilder().setRound(round).setLost(route).setIndex(-1);
     int keeper;
     if (copies.isEmpty()) {
       List<Integer> nodes = nodesOf(heirs.getFirst()).toList();
@@ -166,10 +241,38 @@ final class Abandonment {
     if (acts) {
       List<Integer> holders = copies.stream().map(Copy::getNode).toList();
       order.setNext(legFrom(keeper, holders, item));
-      Stream.concat(holders.stream().filter(node -> node != keeper), Stream.of(keeper))
-          .forEach(
-              node ->
-                  inquiries.ask(node, item.id(), Inquiry.newBuilder().setSalvage(order), _ -> {}));
+      var others = new TreeSet<>(holders);
+      others.addAll(Routes.nodes(order.getNext()));
+      others.remove(keeper);
+      ordersUnderWay++;
+      carryOut(item.id(), order, List.copyOf(others), keeper);
+    }
+  }
+
+  /** No offset is used again until all the others have erased what they had there. */
+  private void carryOut(
+      PartitionId partition, Inquiry.Salvage.Builder order, List<Integer> others, int keeper) {
+    Inquiry.Builder inquiry = Inquiry.newBuilder().setSalvage(order);
+    inquiries.poll(
+        others,
+        partition,
+        inquiry,
+        PATIENCE_MS,
+        findings -> {
+          boolean erased =
+              findings.values().stream().filter(Finding::getComplied).count() == others.size();
+          inquiries.poll(
+              erased ? List.of(keeper) : List.of(),
+              partition,
+              inquiry,
+              PATIENCE_MS,
+              _ -> orderEnded());
+        });
+  }
+
+  private void orderEnded() {
+    if (--ordersUnderWay == 0) {
+      atEnd.run();
     }
   }
 
@@ -206,7 +309,9 @@ final class Abandonment {
 
   private boolean isAlive(int node, List<Holdings> holdings) {
     return host.directory().isUp(node)
-        || holdings.stream().anyMatch(held -> held.getReachableList().contains(node));
+        || holdings.stream()
+            .flatMap(held -> held.getReachableList().stream())
+            .anyMatch(member -> member.getNode() == node);
   }
 
   private Stream<Integer> nodesOf(String cluster) {

@@ -48,6 +48,12 @@ public interface RecordStore {
   /** Stops holding a range, and frees its space in time. It can be added again afterwards. */
   void remove(PartitionId partition, long fromOffset, long toOffset);
 
+  /**
+   * Removes all from an offset on, because other records will take its place. Once a later {@link
+   * #flush} is done, no crash brings it back. Each call leaves a lasting note, so keep them rare.
+   */
+  void erase(PartitionId partition, long fromOffset);
+
   /** Runs the action once every batch added so far is fsynced. Close calls share one flush. */
   void flush(Runnable done);
 

@@ -5,22 +5,24 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.Crossing;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.KeyedWrite;
-import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A surviving node's part in abandoning a cluster: it says what it holds, and if it has the best
@@ -29,6 +31,10 @@ import java.util.List;
  * <p>This is the one place where a fact is made up. The lost cluster may have gone further than any
  * survivor heard, so every counter leaps past what it can have reached. Should its nodes ever come
  * back, all that they have is then older, and they learn that they are retired.
+ *
+ * <p>Only one round may make it up. Each claims every survivor before it asks any what it holds,
+ * and a node serves only its latest claim. So of two rounds that all have answered, one came first
+ * on every node, and each of its orders is either seen by the other or refused.
  */
 public final class Salvager {
   /**
@@ -39,8 +45,13 @@ public final class Salvager {
   private static final long INDEX_LEAP = 1L << 40;
   private static final int COUNT_LEAP = 1_000;
 
+  /** Rounds that kept displacing each other would never end, so the lowest node's has priority. */
+  private static final long PRIORITY_MS = 5_000;
+
   private final Host host;
   private final Replicas replicas;
+  private Inquiry.Round claim = Inquiry.Round.getDefaultInstance();
+  private long priorityUntilMs = Long.MIN_VALUE;
 
   public Salvager(Host host, Replicas replicas) {
     this.host = host;
@@ -51,18 +62,60 @@ public final class Salvager {
     return (route.getSealOffset() / OFFSET_LEAP + 1) * OFFSET_LEAP;
   }
 
-  public Holdings.Builder holdings() {
+  public Finding.Builder claim(Inquiry.Round round) {
+    long nowMs = host.scheduler().nowMs();
+    if (round.getNode() <= claim.getNode() || nowMs >= priorityUntilMs) {
+      claim = round;
+      priorityUntilMs = nowMs + PRIORITY_MS;
+    }
+    return complied(claim.equals(round));
+  }
+
+  /** It waits for any state that an earlier round has left on its way to the disk. */
+  public void holdings(Inquiry.Round round, Consumer<Finding.Builder> done) {
+    host.journal()
+        .whenDurable(
+            () ->
+                done.accept(
+                    round.getId() == 0 || claim.equals(round)
+                        ? Finding.newBuilder().setHoldings(holdings())
+                        : complied(false)));
+  }
+
+  /**
+   * Erases all that lies beyond the best copy. The node that has that copy then goes on from it.
+   */
+  public void salvage(
+      PartitionId partition, Inquiry.Salvage order, Consumer<Finding.Builder> done) {
+    if (!isCurrent(partition, order)) {
+      done.accept(complied(false));
+      return;
+    }
+    eraseBeyond(partition, order.getSpansList());
+    host.store()
+        .flush(
+            () -> {
+              boolean current = isCurrent(partition, order);
+              if (current && isKeeper(order)) {
+                goOn(partition, withLatestRoute(partition, order));
+              }
+              done.accept(complied(current));
+            });
+  }
+
+  private Holdings.Builder holdings() {
     Holdings.Builder holdings = Holdings.newBuilder();
     host.directory().nodes().stream()
-        .filter(node -> host.directory().isUp(node.getId()))
-        .forEach(node -> holdings.addReachable(node.getId()));
+        .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node.getId())))
+        .forEach(holdings::addReachable);
     for (Replica replica : replicas.all()) {
       Holdings.Copy.Builder copy =
           holdings
               .addCopiesBuilder()
               .setNode(host.node())
               .setRoute(replica.route())
-              .setIndex(replica.state().index());
+              .setIndex(replica.state().index())
+              .setBelowFloor(isBelowFloor(replica));
       replica
           .state()
           .content()
@@ -72,32 +125,56 @@ public final class Salvager {
     return holdings.addAllDeparted(replicas.departed());
   }
 
-  /** Does nothing once this node knows that the partition has left the lost cluster. */
-  public void salvage(PartitionId partition, Inquiry.Salvage order) {
-    Route known = host.routes().get(partition);
-    if (known == null || known.getVersion() <= order.getLost().getVersion()) {
-      carryOut(partition, order);
-    } else if (!known.getDeleted()
-        && known.getLeg().getCluster().equals(order.getLost().getLeg().getCluster())) {
-      // The sender has missed a route, and no leader is left to tell it.
-      carryOut(partition, order.toBuilder().setLost(known).build());
+  private boolean isBelowFloor(Replica replica) {
+    ControlContent control = replicas.control();
+    return control != null
+        && replica.route().getLeg().getNumber() < control.floors().of(replica.id());
+  }
+
+  /** A surviving leg may have committed more since the copies were compared. */
+  private boolean isCurrent(PartitionId partition, Inquiry.Salvage order) {
+    Replica replica = replicas.get(partition);
+    long index = replica == null ? -1 : replica.state().index();
+    return claim.equals(order.getRound())
+        && (isKeeper(order) ? index == order.getIndex() : index <= order.getIndex());
+  }
+
+  private boolean isKeeper(Inquiry.Salvage order) {
+    return order.getNext().getMembers(0).equals(host.self());
+  }
+
+  /** A store may be ahead of every state after a crash, and those offsets will be used again. */
+  private void eraseBeyond(PartitionId partition, List<Holdings.Span> spans) {
+    spans.forEach(span -> host.store().erase(PartitionId.unpack(span.getKey()), span.getEnd()));
+    for (int number = 0; partition.isData() && number < PartitionId.LANES; number++) {
+      PartitionId lane = partition.lane(number);
+      if (spans.stream().noneMatch(span -> span.getKey() == lane.packed())
+          && host.store().firstMissing(lane, 0) > 0) {
+        host.store().erase(lane, 0);
+      }
     }
   }
 
-  private void carryOut(PartitionId partition, Inquiry.Salvage order) {
-    // After a crash a store may be ahead of every state, and those offsets will be used again.
-    for (Holdings.Span span : order.getSpansList()) {
-      host.store().remove(PartitionId.unpack(span.getKey()), span.getEnd(), Long.MAX_VALUE);
-    }
+  /** The sender may have missed a route, and no leader is left to tell it. */
+  private Inquiry.Salvage withLatestRoute(PartitionId partition, Inquiry.Salvage order) {
+    Route known = host.routes().get(partition);
+    Route lost = order.getLost();
+    return known != null
+            && !known.getDeleted()
+            && known.getVersion() > lost.getVersion()
+            && known.getLeg().getCluster().equals(lost.getLeg().getCluster())
+        ? order.toBuilder().setLost(known).build()
+        : order;
+  }
+
+  private void goOn(PartitionId partition, Inquiry.Salvage order) {
     Replica replica = replicas.get(partition);
-    if (order.getNext().getMembers(0).equals(host.self())
-        && (replica == null ? -1 : replica.state().index()) == order.getIndex()) {
-      Snapshot state = replica == null ? empty(partition, order) : replica.state().snapshot();
-      Snapshot salvaged = leap(seal(state, order), order);
-      var facts = Append.newBuilder().setSnapshot(salvaged).setQuiet(true);
-      var message = PeerMessage.newBuilder().setPartition(partition.packed()).setAppend(facts);
-      replicas.receive(host.self(), message.build());
-    }
+    Snapshot state = replica == null ? empty(partition, order) : replica.state().snapshot();
+    replicas.adopt(leap(seal(state, order), order));
+  }
+
+  private static Finding.Builder complied(boolean complied) {
+    return Finding.newBuilder().setComplied(complied);
   }
 
   private Holdings.Span.Builder span(Replica replica, History history) {

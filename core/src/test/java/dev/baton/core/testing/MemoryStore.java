@@ -31,6 +31,11 @@ public final class MemoryStore implements RecordStore {
   }
 
   @Override
+  public void erase(PartitionId partition, long fromOffset) {
+    remove(partition, fromOffset, Long.MAX_VALUE);
+  }
+
+  @Override
   public List<PartitionId> partitions() {
     return List.copyOf(partitions.keySet());
   }

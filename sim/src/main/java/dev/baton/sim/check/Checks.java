@@ -8,6 +8,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.sim.world.Witness;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** All the invariants of one run. It hands each event to those that it bears on. */
 public final class Checks {
@@ -28,24 +29,23 @@ public final class Checks {
   private final RefusedMeansAbsent refusals = new RefusedMeansAbsent();
   private final LookupsFindTheFirst lookups = new LookupsFindTheFirst(order);
   private final NeverEarly timers = new NeverEarly();
-  private final List<Witness> witnesses;
+  private final List<Witness> ofLogs =
+      List.of(new OneEntryAtEachIndex(), new OneLeaderForEachTerm(), new NothingAfterTheSeal());
+  private final List<Witness> ofRecords;
 
   public Checks(LongSupplier nowMs) {
     retention = new RetentionIsKept(order, nowMs);
-    witnesses =
-        List.of(
-            new OneEntryAtEachIndex(),
-            new OneLeaderForEachTerm(),
-            new NothingAfterTheSeal(),
-            new ReleasedHistoryIsRight(),
-            new Stores(),
-            timers,
-            retention);
+    ofRecords = List.of(new ReleasedHistoryIsRight(), new Stores(), timers, retention);
   }
 
   /** The checks that listen to nodes, where the others listen to clients. */
   public List<Witness> witnesses() {
-    return witnesses;
+    return Stream.concat(ofLogs.stream(), ofRecords.stream()).toList();
+  }
+
+  /** Those of them that do not hold once a cluster has been abandoned with its records. */
+  public List<Witness> witnessesOfRecords() {
+    return ofRecords;
   }
 
   public void sent(Sent batch) {

@@ -1,7 +1,7 @@
 package dev.baton.sim.fault;
 
 /** The kinds of fault. Each storm draws its own mix of them. */
-enum Fault {
+public enum Fault {
   BAD_WEATHER,
   ISOLATE_NODE,
   CUT_PAIR,

@@ -38,12 +38,16 @@ public final class Storm implements Witness {
   private boolean over;
 
   public Storm(Realm realm, Dice dice, FaultBound bound) {
+    this(realm, dice, bound, EnumSet.allOf(Fault.class));
+  }
+
+  public Storm(Realm realm, Dice dice, FaultBound bound, Set<Fault> kinds) {
     this.realm = realm;
     this.dice = dice;
     bound.chooseVictims();
     saboteur = new Saboteur(realm, dice.fork(), bound);
     double share = dice.between(10, 60) / 100.0;
-    for (Fault fault : Fault.values()) {
+    for (Fault fault : kinds) {
       int weight = dice.chance(share) ? dice.between(1, 4) : 0;
       for (int i = 0; i < weight; i++) {
         mix.add(fault);
@@ -52,7 +56,7 @@ public final class Storm implements Witness {
     if (bound.isBeyond()) {
       mix.addAll(List.of(Fault.EMPTY_DISK, Fault.EMPTY_DISK, Fault.EMPTY_DISK));
     } else if (mix.isEmpty()) {
-      mix.add(dice.pick(List.of(Fault.values())));
+      mix.add(dice.pick(List.copyOf(kinds)));
     }
     EnumSet.allOf(Event.class).stream().filter(event -> dice.chance(0.2)).forEach(triggers::add);
     meanGapMs = dice.spread(150, 3_000);

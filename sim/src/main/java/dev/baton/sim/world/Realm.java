@@ -72,6 +72,10 @@ public final class Realm {
     witnesses.add(witness);
   }
 
+  public void removeWitness(Witness witness) {
+    witnesses.remove(witness);
+  }
+
   /** Brings up both clusters as an operator would, and waits until every node serves. */
   public void boot() {
     trace.headline(layout.toString());

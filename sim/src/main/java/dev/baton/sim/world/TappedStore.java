@@ -37,6 +37,12 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public void erase(PartitionId key, long fromOffset) {
+    store.erase(key, fromOffset);
+    realm.witnesses().forEach(witness -> witness.removed(member, key, fromOffset, Long.MAX_VALUE));
+  }
+
+  @Override
   public void onDamage(Consumer<PartitionId> listener) {
     store.onDamage(listener);
   }

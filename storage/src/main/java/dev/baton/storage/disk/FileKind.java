@@ -20,7 +20,8 @@ public enum FileKind {
   JOURNAL("BTJL", 1),
   SEGMENT("BTSG", 1),
   SEGMENT_INDEX("BTSI", 1),
-  PACK("BTPK", 1);
+  PACK("BTPK", 1),
+  ERASURES("BTER", 1);
 
   private static final int PREFIX_BYTES = 16;
 

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -43,13 +42,12 @@ public final class PackFiles extends RecordFiles {
   private record Size(long bytes, int runs) {}
 
   private final StorageSettings settings;
-  private final AtomicLong nextNumber = new AtomicLong();
 
   /** Packs that may be merged or deleted. A new one enters only once all its runs are in use. */
   private final SortedMap<RunFile, Size> sizes =
       new ConcurrentSkipListMap<>(Comparator.comparingLong(RunFile::number));
 
-  private PackFiles(Disk folder, StorageSettings settings) {
+  private PackFiles(Disk folder, StorageSettings settings) throws IOException {
     super(folder, _ -> {});
     this.settings = settings;
   }
@@ -193,7 +191,7 @@ public final class PackFiles extends RecordFiles {
   }
 
   private void use(List<Run> runs) {
-    runs.forEach(extents::put);
+    runs.forEach(this::hold);
     enlist(runs);
   }
 

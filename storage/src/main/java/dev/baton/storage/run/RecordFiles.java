@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -26,10 +27,16 @@ public abstract class RecordFiles {
 
   protected final Disk folder;
   protected final Extents extents;
+  protected final Erasures erasures;
 
-  protected RecordFiles(Disk folder, Consumer<RunFile> onUnused) {
+  /** At a start, a later file hides what earlier ones hold of the same offsets. */
+  protected final AtomicLong nextNumber;
+
+  protected RecordFiles(Disk folder, Consumer<RunFile> onUnused) throws IOException {
     this.folder = folder;
     this.extents = new Extents(onUnused);
+    this.erasures = new Erasures(folder);
+    this.nextNumber = new AtomicLong(erasures.firstSparedFile());
   }
 
   /**
@@ -49,6 +56,24 @@ public abstract class RecordFiles {
   /** Lasts until the next start, or for good once {@link #tidy} has freed the space. */
   public final void remove(PartitionId partition, long from, long to) {
     extents.remove(partition, from, to);
+  }
+
+  /** Removes for good, and is durable on return. */
+  public final void erase(List<Erasures.Cut> cuts) throws IOException {
+    // The number is read last, so that a merge which takes a later one cannot copy these records.
+    cuts.forEach(cut -> remove(cut.partition(), cut.fromOffset(), Long.MAX_VALUE));
+    erasures.add(cuts, nextNumber.get());
+  }
+
+  /**
+   * Uses all of a run that has not been erased. At a start, give them in the order of their files.
+   */
+  protected final void hold(Run run) {
+    extents.put(run);
+    long voidFrom = erasures.voidFrom(run);
+    if (voidFrom < run.endOffset()) {
+      extents.remove(run.partition(), voidFrom, Long.MAX_VALUE);
+    }
   }
 
   public final List<Range<Run>> held() {

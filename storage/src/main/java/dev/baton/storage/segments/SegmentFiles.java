@@ -34,9 +34,9 @@ public final class SegmentFiles extends RecordFiles {
   private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
   private final Queue<RunFile> unused;
   private boolean namesUnsynced;
-  private long nextNumber;
 
-  private SegmentFiles(Disk folder, StorageSettings settings, Queue<RunFile> unused) {
+  private SegmentFiles(Disk folder, StorageSettings settings, Queue<RunFile> unused)
+      throws IOException {
     super(folder, unused::add);
     this.unused = unused;
     this.settings = settings;
@@ -57,7 +57,8 @@ public final class SegmentFiles extends RecordFiles {
         Segment segment = extensible(entry.getKey(), left);
         if (segment == null) {
           long offset = left.getFirst().getBaseOffset();
-          segment = new Segment(folder, settings, entry.getKey(), offset, nextNumber++);
+          segment =
+              new Segment(folder, settings, entry.getKey(), offset, nextNumber.getAndIncrement());
           namesUnsynced = true;
         }
         left = left.subList(segment.append(left, progress), left.size());
@@ -108,7 +109,7 @@ public final class SegmentFiles extends RecordFiles {
     }
     Set<String> present = Set.copyOf(names);
     for (Segment segment : found.values()) {
-      nextNumber = numberOf(segment) + 1;
+      nextNumber.accumulateAndGet(numberOf(segment) + 1, Math::max);
       RunFile file = segment.run().file();
       if (present.contains(file.name())) {
         segment.recover(present.contains(file.indexName()));
@@ -125,7 +126,7 @@ public final class SegmentFiles extends RecordFiles {
   /**
    * The segment that can take the first of these batches. One that has lost records to a removal
    * takes no more, or a slow partition would never free its space. Nor does one whose new records
-   * would, at the next start, be hidden by a later segment's removed copy.
+   * would, at the next start, be hidden by a later segment's removed copy, or by an erasure.
    */
   private @Nullable Segment extensible(PartitionId partition, List<Batch> batches) {
     long from = batches.getFirst().getBaseOffset();
@@ -133,7 +134,8 @@ public final class SegmentFiles extends RecordFiles {
     Range<Run> before = extents.at(partition, from - 1);
     if (before == null
         || before.from() != before.value().firstOffset()
-        || before.value().endOffset() != from) {
+        || before.value().endOffset() != from
+        || erasures.voidFrom(before.value()) != Long.MAX_VALUE) {
       return null;
     }
     long number = before.value().file().number();
@@ -153,7 +155,7 @@ public final class SegmentFiles extends RecordFiles {
     if (segment.mayBeUnsynced()) {
       unsynced.put(number, segment);
     }
-    extents.put(segment.run());
+    hold(segment.run());
   }
 
   private synchronized @Nullable DiskFile openUnlessDeleted(RunFile file) throws IOException {

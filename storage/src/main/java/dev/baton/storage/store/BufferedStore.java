@@ -11,6 +11,7 @@ import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.BatchView;
 import dev.baton.storage.run.Batches;
 import dev.baton.storage.run.DamagedRecordsException;
+import dev.baton.storage.run.Erasures;
 import dev.baton.storage.run.RangeMap;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
@@ -190,6 +191,12 @@ public final class BufferedStore implements RecordStore {
       partitions.remove(partition);
     }
     writeBehind.removed(partition, fromOffset, toOffset);
+  }
+
+  @Override
+  public void erase(PartitionId partition, long fromOffset) {
+    remove(partition, fromOffset, Long.MAX_VALUE);
+    writeBehind.erased(new Erasures.Cut(partition, fromOffset));
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.DamagedRecordsException;
+import dev.baton.storage.run.Erasures.Cut;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import java.io.IOException;
@@ -30,7 +31,7 @@ final class WriteBehind {
 
   private record Removal(PartitionId partition, long from, long to) {}
 
-  private record Pass(List<Removal> removals, List<Range<Stretch>> parts) {}
+  private record Pass(List<Removal> removals, List<Cut> cuts, List<Range<Stretch>> parts) {}
 
   private final RecordFiles files;
   private final Buffer buffer;
@@ -46,6 +47,7 @@ final class WriteBehind {
   private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
   private Runnable onRoom = () -> {};
   private List<Removal> removals = new ArrayList<>();
+  private List<Cut> cuts = new ArrayList<>();
   private boolean removalsDue;
   private boolean started;
   private boolean passing;
@@ -105,6 +107,11 @@ final class WriteBehind {
     removals.add(new Removal(partition, from, to));
   }
 
+  void erased(Cut cut) {
+    cuts.add(cut);
+    flushes.added();
+  }
+
   void flush(Runnable done) {
     flushes.request(done);
   }
@@ -155,14 +162,18 @@ final class WriteBehind {
 
   private Pass nextPass(boolean write) {
     bytesLeftInPass.set(write ? buffer.openBytes() : 0);
-    var pass = new Pass(removals, write ? buffer.startWriting() : List.of());
+    var pass = new Pass(removals, cuts, write ? buffer.startWriting() : List.of());
     removals = new ArrayList<>();
+    cuts = new ArrayList<>();
     removalsDue = false;
     return pass;
   }
 
   private void run(Pass pass, Consumer<Batch> progress) throws IOException {
     pass.removals().forEach(it -> files.remove(it.partition(), it.from(), it.to()));
+    if (!pass.cuts().isEmpty()) {
+      files.erase(pass.cuts());
+    }
     if (!pass.parts().isEmpty()) {
       files.write(Buffer.sorted(pass.parts()), progress);
     }

@@ -1,0 +1,81 @@
+package dev.baton.storage.run;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.storage.disk.DamagedFileException;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.FileKind;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The removals that outlast a restart. Each says that the files below some number hold nothing of a
+ * partition from some offset on. Only abandoning a cluster makes any, so most stores have none.
+ */
+public final class Erasures {
+  /** All of a partition from an offset on. */
+  public record Cut(PartitionId partition, long fromOffset) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Erasures.class);
+  private static final String FILE = "erasures";
+  private static final int FIELDS = 3;
+
+  private final Disk folder;
+
+  /** By partition and offset, the first file that the cut spares. */
+  private final SortedMap<PartitionId, SortedMap<Long, Long>> cuts = new TreeMap<>();
+
+  Erasures(Disk folder) throws IOException {
+    this.folder = folder;
+    if (folder.list().contains(FILE)) {
+      try {
+        ByteBuffer fields = FileKind.ERASURES.load(folder, FILE);
+        while (fields.hasRemaining()) {
+          put(new Cut(PartitionId.unpack(fields.getLong()), fields.getLong()), fields.getLong());
+        }
+      } catch (DamagedFileException damage) {
+        LOG.warn("Erased records may be back in {}: run 'baton verify'", folder, damage);
+      }
+    }
+  }
+
+  /** No new file may have a lower number, even if all the old ones are gone. */
+  public synchronized long firstSparedFile() {
+    return cuts.values().stream().flatMap(it -> it.values().stream()).reduce(0L, Math::max);
+  }
+
+  /** The offset from which the run's file is void, or {@link Long#MAX_VALUE}. */
+  public synchronized long voidFrom(Run run) {
+    SortedMap<Long, Long> ofPartition = cuts.get(run.partition());
+    if (ofPartition != null) {
+      for (Map.Entry<Long, Long> cut : ofPartition.entrySet()) {
+        if (run.file().number() < cut.getValue()) {
+          return cut.getKey();
+        }
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  synchronized void add(List<Cut> added, long firstSparedFile) throws IOException {
+    added.forEach(cut -> put(cut, firstSparedFile));
+    int count = cuts.values().stream().mapToInt(Map::size).sum();
+    var fields = ByteBuffer.allocate(count * FIELDS * Long.BYTES);
+    cuts.forEach(
+        (partition, ofPartition) ->
+            ofPartition.forEach(
+                (offset, file) ->
+                    fields.putLong(partition.packed()).putLong(offset).putLong(file)));
+    FileKind.save(folder, FILE, FileKind.ERASURES.header(fields.flip()));
+  }
+
+  private void put(Cut cut, long firstSparedFile) {
+    cuts.computeIfAbsent(cut.partition(), _ -> new TreeMap<>())
+        .put(cut.fromOffset(), firstSparedFile);
+  }
+}
