@@ -28,7 +28,8 @@ class BalanceStoriesTest extends MaintenanceStories {
     List<Producer> producers =
         busy.stream().map(id -> new Producer(scenario.clients(), id)).toList();
 
-    for (int elapsedMs = 0; elapsedMs < 32_000; elapsedMs++) {
+    // Two windows, as one of them may change leader before it has been weighed, and start again.
+    for (int elapsedMs = 0; elapsedMs < 62_000; elapsedMs++) {
       producers.forEach(producer -> producer.produce(1));
       scenario.runFor(1);
     }
