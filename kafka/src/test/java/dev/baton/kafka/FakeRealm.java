@@ -45,6 +45,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** Two one-node clusters, {@code old} and {@code fresh}, that share their logs in memory. */
@@ -79,6 +80,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final long originNanos = System.nanoTime();
   private final AtomicLong skippedMs = new AtomicLong();
+  private volatile LongSupplier clockNanos = System::nanoTime;
 
   FakeRealm() {
     this(false);
@@ -129,6 +131,12 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   /** Moves the clock on, as a pause of the process would. Timers keep their pace. */
   void skipMs(long ms) {
     skippedMs.addAndGet(ms);
+  }
+
+  /** From now on only {@link #skipMs} moves the clock, so a slow test misses no window. */
+  void stopClock() {
+    long stoppedAtNanos = System.nanoTime();
+    clockNanos = () -> stoppedAtNanos;
   }
 
   int connections(FakeBroker broker) {
@@ -274,7 +282,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
 
   @Override
   public long nowMs() {
-    return (System.nanoTime() - originNanos) / 1_000_000 + skippedMs.get();
+    return (clockNanos.getAsLong() - originNanos) / 1_000_000 + skippedMs.get();
   }
 
   @Override

@@ -58,23 +58,19 @@ class SheddingTest extends OnFakeRealm {
 
   @Test
   void forwardsAnIdempotentProducerAndThenPointsItToTheLeader() throws Exception {
+    realm.stopClock();
     realm.move(TOPIC, 0);
-    int accepted = 0;
-    ProduceResponseData response;
-    while (true) {
-      response = client.call(produce(0, idempotentBatch(accepted)), 10, ProduceResponseData.class);
-      if (only(response).errorCode() != 0) {
-        break;
-      }
-      assertThat(only(response).currentLeader().leaderId()).isEqualTo(-1);
-      accepted++;
-      Thread.sleep(20);
-    }
+    var forwarded = client.call(produce(0, idempotentBatch(0)), 10, ProduceResponseData.class);
+    assertThat(only(forwarded).errorCode()).isZero();
+    assertThat(only(forwarded).currentLeader().leaderId()).isEqualTo(-1);
+
+    realm.skipMs(2_100);
+    var response = client.call(produce(0, idempotentBatch(1)), 10, ProduceResponseData.class);
 
     assertThat(only(response).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(only(response).currentLeader().leaderEpoch()).isEqualTo(5);
     assertThat(response.nodeEndpoints().find(2).port()).isEqualTo(realm.fresh.address.getPort());
-    assertThat(endOffset(0)).isPositive().isEqualTo(accepted);
+    assertThat(endOffset(0)).isOne();
   }
 
   @Test
