@@ -11,6 +11,7 @@ import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Reply;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
@@ -146,6 +147,22 @@ class AbandonStoriesTest extends Stories {
   private static void abandonOnce(Machine via, String lost, Consumer<Losses> done) {
     Incarnation server = via.process();
     server.run(() -> server.operator().abandon(new AbandonRequest(lost, true), done, _ -> {}));
+  }
+
+  /** A retired node that outlives the only other cluster is in the same position. */
+  @Test
+  void theLastClusterCannotBeAbandoned() {
+    start(3, 0);
+    Incarnation server = realm.cluster(OLD).getFirst().process();
+    var request = new AbandonRequest(OLD, true);
+    var refusals = new ArrayList<Reply>();
+
+    server.run(() -> server.operator().abandon(request, _ -> {}, refusals::add));
+    scenario.runFor(11_000);
+
+    assertThat(refusals)
+        .map(Reply::getReason)
+        .containsExactly("no other cluster could go on without old");
   }
 
   /** Every survivor is told at once, as if by several operators. Gives the first list of losses. */

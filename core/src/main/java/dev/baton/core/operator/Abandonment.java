@@ -84,6 +84,7 @@ final class Abandonment {
         catalog.content().clusters().stream()
             .filter(cluster -> !cluster.getRetired() && !cluster.getName().equals(lost))
             .map(Cluster::getName)
+            .filter(cluster -> nodesOf(cluster).findAny().isPresent())
             .toList();
     this.survivors = heirs.stream().flatMap(this::nodesOf).toList();
     this.round =
@@ -96,9 +97,9 @@ final class Abandonment {
   void run(Consumer<Losses> done, Consumer<Reply> failed) {
     if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
       failed.accept(Replies.refused("no cluster is named " + lost));
-      return;
-    }
-    if (acts) {
+    } else if (heirs.isEmpty()) {
+      failed.accept(Replies.refused("no other cluster could go on without " + lost));
+    } else if (acts) {
       inquiries.poll(
           survivors,
           Inquiry.newBuilder().setClaim(round),
