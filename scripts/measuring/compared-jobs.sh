@@ -27,16 +27,15 @@ time_move() {
   check_move load
 }
 
-# The servers stay up, and so warm, from step to step. Two misses in a row end the climb.
+# Each step has fresh servers, as Kafka is slow for a while after topics are deleted.
+# Two misses in a row end the climb.
 job_rate() {
   local rate misses=0 under_25=0 under_100=0 workers
   workers=$(taskset -c "$CLIENT_CORES" nproc)
-  servers_up
-  SECONDS_TIMED=20 run_load step "${one_record[@]}" --rate 10000 "$@"
   echo "$system rate: messages a second, ack p50 / p99 / max ms, delivery p99, send delay p99, servers' cores"
   for rate in $RATES; do
-    kafka_admin delete-topics
-    run_load step "${one_record[@]}" --rate "$rate" \
+    servers_anew
+    run_load step "${one_record[@]}" --rate "$rate" --warm-up 30s \
       --workers $((rate / 4000 < workers ? rate / 4000 + 1 : workers)) "$@"
     echo "$(report step '"  \(.traffic.achievedPerSecond), \(.latency | "\(.ack | percentiles), \(.delivery.p99Ms | ms), \(.sendDelay.p99Ms | ms)")"'), $cores, $(report step verdict)"
     [[ $(report step 'keeps(25)') == false ]] || under_25=$rate

@@ -87,3 +87,10 @@ kafka_admin() {
   taskset -c "$CLIENT_CORES" "$jdk/bin/java" -cp "$(dirname "$(readlink -f "$baton")")/../lib/*" \
     scripts/measuring/KafkaAdmin.java "$bootstrap" "$@"
 }
+
+# servers_anew [spare]: replaces any servers with empty ones.
+servers_anew() {
+  servers_down
+  rm -rf "$work/realm" "$work/kafka"
+  servers_up "$@"
+}
