@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** The peer port. It only receives, and calls its consumers on the protocol loop. */
+/** The peer port. It only receives, and calls its consumers on the loop that it is given. */
 public final class PeerListener {
   /** Enough for every node of a large realm to dial at once. */
   private static final int MAX_HANDSHAKES = 2_048;

@@ -17,7 +17,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Sends envelopes, over one connection for each address. It belongs to the protocol loop. */
+/** Sends envelopes, over one connection for each address. It belongs to one loop. */
 public final class PeerNetwork implements Network {
   private static final int MAX_QUEUED_ENVELOPES = 256;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
