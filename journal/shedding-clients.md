@@ -121,8 +121,10 @@ changes. One run each, on a busy machine.
 | Java 2.8 stored a message out of order, on the same cores | 1 | It was silent for 15 ms only because it was starved, and had not been told to pause | Java is closed only in its pause, or after 1 s of silence | 0 in one run |
 | librdkafka 2.14 stored a message twice | 1 in 23,000 | A draining node left Metadata too early: see below | It stays listed until it is empty | 0 |
 
-kafka-python later delivered one record twice again, in a handoff under heavy load. Between the seal and the opening its fetch still waited at the
-old leader, while it could already learn of the new one. Such a fetch is now refused from the seal on, as Kafka would.
+kafka-python later delivered records twice again. Between the seal and the opening its fetch still waited at the old leader, while it could
+already learn of the new one, so we blamed that, and now refuse such a fetch from the seal on, as Kafka would. The repeats went on, with no move at all.
+Its heartbeat thread can take in an answer while `_create_fetch_requests` runs, which then asks for the same offset, and the iterator gives both answers.
+Eight iterating clients on three crowded cores had 10 repeats in 110 s, and a probe in that method saw 13 such fetches. Six that used `poll()` had none.
 
 A round trip to the old leader would follow the load better than a fixed 100 ms. Neither is a proof, since the last batch may still
 be on its way from the client, and the timer needs no new message.

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Iterable
 from functools import partial
+from itertools import chain
 
 from kafka.consumer.group import KafkaConsumer
 from kafka.consumer.subscription_state import ConsumerRebalanceListener
@@ -77,7 +78,8 @@ def consume(bootstrap: str, name: str, member: int, _options: list[str]) -> None
     consumer.subscribe([name], listener=Rebalances(member))
     while True:
         try:
-            for got in consumer:
+            # Its iterator now and then gives a record twice, whatever the broker does.
+            for got in chain.from_iterable(consumer.poll(timeout_ms=1_000).values()):
                 value = got.value.decode(errors="replace")
                 emit(
                     "delivered",
