@@ -84,9 +84,12 @@ class MisbehaviourTest extends OnFakeRealm {
     awaitBatchesInAFetch(batches);
 
     // These gather all that there is, and hold it while they wait for more.
+    int earlierReads = realm.get(() -> realm.old.reads);
     for (int i = 0; i <= Limits.CROWDED_ANSWER_BYTES / (batches * batchBytes); i++) {
       offender().send(fetchAll().setMinBytes(Limits.FETCH_BYTES).setMaxWaitMs(30_000), BY_NAME);
     }
+    // A fetch of ours among them would take the room of the last, and leave the node short of full.
+    realm.await(() -> realm.old.reads >= earlierReads + offenders.size());
     awaitBatchesInAFetch(1);
 
     disconnect();
