@@ -5,8 +5,8 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Topic;
 import dev.baton.groups.offsets.Ledger;
+import dev.baton.groups.offsets.Leftovers;
 import dev.baton.groups.offsets.OffsetStore;
 import dev.baton.groups.offsets.ReplayGuard;
 import dev.baton.groups.proto.LedgerEntry;
@@ -14,7 +14,6 @@ import dev.baton.groups.request.Exchange;
 import dev.baton.groups.request.RequestContext;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,6 +41,7 @@ final class GroupAdmin {
   private final KafkaShard kafka;
   private final Ledger ledger;
   private final OffsetStore store;
+  private final Leftovers leftovers;
   private final ReplayGuard guard;
   private Scheduler.Timer sweeper;
 
@@ -51,15 +51,18 @@ final class GroupAdmin {
       KafkaShard kafka,
       Ledger ledger,
       OffsetStore store,
+      Leftovers leftovers,
       ReplayGuard guard) {
     this.scheduler = scheduler;
     this.log = log;
     this.kafka = kafka;
     this.ledger = ledger;
     this.store = store;
+    this.leftovers = leftovers;
     this.guard = guard;
     sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
     restoreGroupsWithOnlyOffsets();
+    leftovers.dropAll();
   }
 
   /**
@@ -113,7 +116,7 @@ final class GroupAdmin {
           var gather = new Gather();
           var outcomes = new HashSet<Status>();
           for (String group : request.groupsNames()) {
-            for (PartitionId partition : partitionsOf(ledger.of(group))) {
+            for (PartitionId partition : ledger.livePartitions(ledger.of(group))) {
               store.read(partition, group, gather.part(reply -> outcomes.add(reply.getStatus())));
             }
           }
@@ -144,24 +147,9 @@ final class GroupAdmin {
     log.afterWrites(
         exchange,
         () -> {
-          deleted.forEach(this::dropCommits);
+          deleted.forEach(leftovers::drop);
           exchange.answer(response);
         });
-  }
-
-  /** Only once the deletion has committed, since until then the group may live on. */
-  private void dropCommits(String group, LedgerEntry entry) {
-    partitionsOf(entry).forEach(partition -> store.drop(partition, group, entry.getCreation()));
-  }
-
-  private List<PartitionId> partitionsOf(LedgerEntry entry) {
-    var partitions = new ArrayList<PartitionId>();
-    for (Topic topic : ledger.liveTopics(entry)) {
-      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
-        partitions.add(new PartitionId(topic.getNumber(), index));
-      }
-    }
-    return partitions;
   }
 
   private DeleteGroupsResponseData.DeletableGroupResult deleteIfEmpty(
@@ -170,6 +158,7 @@ final class GroupAdmin {
     var result = deletion.response().find(group).duplicate();
     if (result.errorCode() == Errors.NONE.code()) {
       var write = KeyedWrite.newBuilder();
+      leftovers.note(group, write);
       ledger.remove(group, write);
       guard.forget(group);
       kafka.commit(deletion, write);
@@ -183,6 +172,7 @@ final class GroupAdmin {
     if (log.isEnded() || log.isCatalogBehind()) {
       return;
     }
+    leftovers.dropAll();
     var context = RequestContext.internal(new DeleteGroupsRequestData());
     for (String group : groupsIn(List.of("Empty"))) {
       if (ledger.liveTopics(ledger.of(group)).isEmpty()) {

@@ -8,6 +8,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.groups.offsets.Ledger;
+import dev.baton.groups.offsets.Leftovers;
 import dev.baton.groups.offsets.OffsetReader;
 import dev.baton.groups.offsets.OffsetStore;
 import dev.baton.groups.offsets.OffsetWriter;
@@ -58,7 +59,8 @@ final class ShardCoordinator implements GroupShard.Coordinator {
     membership = new Membership(shard, log, kafka);
     writer = new OffsetWriter(broker, log, kafka, ledger, store, guard);
     reader = new OffsetReader(broker, log, kafka, ledger, store);
-    admin = new GroupAdmin(broker.scheduler(), log, kafka, ledger, store, guard);
+    var leftovers = new Leftovers(shard, log, ledger, store);
+    admin = new GroupAdmin(broker.scheduler(), log, kafka, ledger, store, leftovers, guard);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.groups.Connection.Member;
+import dev.baton.groups.shard.ShardLog;
 import java.util.List;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
@@ -22,6 +23,8 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteReque
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class GroupAdminTest extends RealmFixture {
   @Test
@@ -72,6 +75,34 @@ final class GroupAdminTest extends RealmFixture {
     realm.clock.advance(1_000);
 
     assertThat(isCommitStored()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletionThatFailsToReachAPartitionIsFinishedLater(boolean byTheNextCoordinator) {
+    client.commit(Member.NONE, 7);
+    int appends = shard.appends;
+    realm.clock.after(0, () -> failPartitionsOnceAppendsPass(appends));
+    assertThat(client.deleteGroup()).isEqualTo(Errors.NONE);
+    realm.clock.advance(1_000);
+    realm.partitionsDown = false;
+    assertThat(isCommitStored()).isTrue();
+
+    if (byTheNextCoordinator) {
+      shard.handOff(realm.two);
+    }
+    realm.clock.advance(byTheNextCoordinator ? 1_000 : GroupAdmin.SWEEP_INTERVAL_MS);
+
+    assertThat(isCommitStored()).isFalse();
+    assertThat(shard.current().state().keySet())
+        .noneMatch(key -> key.startsWith(ShardLog.LEFTOVERS_PREFIX));
+  }
+
+  private void failPartitionsOnceAppendsPass(int appends) {
+    realm.partitionsDown = shard.appends > appends;
+    if (!realm.partitionsDown) {
+      realm.clock.after(1, () -> failPartitionsOnceAppendsPass(appends));
+    }
   }
 
   private boolean isCommitStored() {

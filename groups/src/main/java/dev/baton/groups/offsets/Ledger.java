@@ -2,6 +2,7 @@ package dev.baton.groups.offsets;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.LedgerEntry;
@@ -55,6 +56,16 @@ public final class Ledger {
       }
     }
     return topics;
+  }
+
+  public List<PartitionId> livePartitions(LedgerEntry entry) {
+    var partitions = new ArrayList<PartitionId>();
+    for (Topic topic : liveTopics(entry)) {
+      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+        partitions.add(new PartitionId(topic.getNumber(), index));
+      }
+    }
+    return partitions;
   }
 
   /** Logs those of the topics that are new to the group, and returns its creation id. */

@@ -98,10 +98,10 @@ public final class OffsetStore {
     shard.broker().call(partition, Request.newBuilder().setReadCommit(read).build(), done);
   }
 
-  /** Frees a deleted group's room. Its commit is void already, so a failure costs only that. */
-  public void drop(PartitionId partition, String group, long creation) {
+  /** Frees a deleted group's room. Its commit is void already. */
+  void drop(PartitionId partition, String group, long creation, Consumer<Reply> done) {
     var drop = Commit.newBuilder().setGroup(group).setGroupCreation(creation).setDrop(true);
-    shard.broker().call(partition, Requests.write(Entry.newBuilder().setCommit(drop)), _ -> {});
+    shard.broker().call(partition, Requests.write(Entry.newBuilder().setCommit(drop)), done);
   }
 
   private void landed(String group, InFlight own, long landed) {

@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 public final class ShardLog {
   public static final ByteString LEDGER_PREFIX = ByteString.fromHex("ff01");
   public static final ByteString DEPARTURES_PREFIX = ByteString.fromHex("ff03");
+  public static final ByteString LEFTOVERS_PREFIX = ByteString.fromHex("ff04");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
   /** A group takes up to four keys, and a KIP-848 member three more. */
