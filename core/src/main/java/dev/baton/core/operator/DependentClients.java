@@ -1,12 +1,16 @@
 package dev.baton.core.operator;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Vitals;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Whether clients hold up a cluster's retirement, and which. */
 final class DependentClients {
@@ -31,19 +35,24 @@ final class DependentClients {
           ? Replies.OK
           : Replies.of(Status.NOT_YET, "the last clients of " + cluster + " are being sent on");
     }
-    String named =
+    Map<String, Long> alike =
         answers.stream()
             .flatMap(
                 node ->
                     node.getDependentExamplesList().stream()
                         .map(client -> "at node " + node.getNode() + ", " + client))
-            .limit(MAX_NAMED)
+            .collect(groupingBy(client -> client, LinkedHashMap::new, counting()));
+    List<Map.Entry<String, Long>> shown = alike.entrySet().stream().limit(MAX_NAMED).toList();
+    String named =
+        shown.stream()
+            .map(kind -> (kind.getValue() == 1 ? "" : kind.getValue() + " ") + kind.getKey())
             .collect(joining("; "));
+    long unnamed = connections - shown.stream().mapToLong(Map.Entry::getValue).sum();
     String count =
         connections == 1
             ? "1 client connection depends"
             : connections + " client connections depend";
-    String more = connections > MAX_NAMED ? "; and " + (connections - MAX_NAMED) + " more" : "";
+    String more = unnamed > 0 ? "; and " + unnamed + " more" : "";
     return Replies.of(Status.NOT_YET, count + " on " + cluster + ": " + named + more);
   }
 }

@@ -29,6 +29,15 @@ class DependentClientsTest {
         .endsWith("client-3; and 2 more");
   }
 
+  @Test
+  void countsClientsThatAreAlike() {
+    var alike = Vitals.newBuilder().setNode(1).setDependentClients(9);
+    alike.addAllDependentExamples(List.of("a", "a", "b", "a"));
+
+    assertThat(verdict(0, alike.build(), node(2, 0)).getReason())
+        .endsWith(": 3 at node 1, a; at node 1, b; and 5 more");
+  }
+
   private static Reply verdict(int lately, Vitals... answers) {
     return DependentClients.verdict("old", UP, List.of(answers), lately);
   }
