@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
@@ -15,6 +16,7 @@ import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -191,5 +193,21 @@ class ProducerStoriesTest extends Stories {
     LongStream ids = LongStream.generate(() -> broker.nextProducerId().orElseThrow()).limit(40_000);
 
     assertThat(ids.distinct().count()).isEqualTo(40_000);
+  }
+
+  @Test
+  void aClockThatKeepsJumpingByWeeksMakesAPartitionForgetNobody() {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, -1);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    for (int jumps = 1; jumps <= 30; jumps++) {
+      leader().skewWallClock(Duration.ofDays(8L * jumps).toMillis());
+      scenario.write(partition, 1);
+    }
+
+    producer.store(0);
+
+    assertThat(scenario.readAll(partition)).hasSize(31);
   }
 }

@@ -9,7 +9,10 @@ public final class FeatureLevel {
   /** Busy partitions log their weight. Level 1 is all that came before. */
   public static final int WEIGHTS = 2;
 
-  public static final int LATEST = WEIGHTS;
+  /** Producers age by the time that leaders measure, and not by their wall clocks. */
+  public static final int STEADY_AGES = 3;
+
+  public static final int LATEST = STEADY_AGES;
 
   private FeatureLevel() {}
 

@@ -4,6 +4,7 @@ import dev.baton.core.call.Service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 final class DataService implements Service {
   private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
 
-  private final int node;
+  private final Host host;
   private final Replica replica;
   private final Leadership term;
   private final LogService log;
@@ -29,6 +30,7 @@ final class DataService implements Service {
   private final Courier courier;
   private final Scales scales;
   private final ScheduleBudget scheduleBudget;
+  private long timedAtMs;
 
   DataService(
       Host host,
@@ -39,7 +41,8 @@ final class DataService implements Service {
       ScheduleBudget scheduleBudget) {
     this.courier = courier;
     this.scheduleBudget = scheduleBudget;
-    this.node = host.node();
+    this.host = host;
+    this.timedAtMs = host.scheduler().nowMs();
     this.replica = replica;
     this.term = term;
     this.retention = retention;
@@ -77,10 +80,8 @@ final class DataService implements Service {
   }
 
   private void append(Records records, Consumer<Reply> done) {
-    Records.Builder stamped = retention.stamp(records);
     term.propose(
-        Entry.newBuilder()
-            .setRecords(records.getReceivedBy() == 0 ? stamped.setReceivedBy(node) : stamped),
+        entryOf(records),
         reply -> {
           overtakers.answerOrPark(records, reply, done);
           retention.onAppended();
@@ -89,6 +90,22 @@ final class DataService implements Service {
             scheduleBudget.recountSoon();
           }
         });
+  }
+
+  private Entry.Builder entryOf(Records records) {
+    Entry.Builder entry = Entry.newBuilder();
+    Records.Builder stamped = retention.stamp(records);
+    if (records.getReceivedBy() == 0) {
+      stamped.setReceivedBy(host.node());
+    }
+    if (records.hasProducerId()
+        && host.directory().standing().getFeatureLevel() >= FeatureLevel.STEADY_AGES) {
+      long nowMs = host.scheduler().nowMs();
+      stamped.setElapsedMs(nowMs - timedAtMs);
+      timedAtMs = nowMs;
+      entry.setFeatureLevel(FeatureLevel.STEADY_AGES);
+    }
+    return entry.setRecords(stamped);
   }
 
   private Reply withBounds(Reply reply) {

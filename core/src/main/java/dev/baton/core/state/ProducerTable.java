@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The idempotent producers of one partition.
  *
- * <p>Producers age by weeks of appends. A batch adds one week at most, so a clock that jumps ages
- * nobody by much.
+ * <p>To forget a producer that is still retrying would store its batch twice. So producers age by
+ * the time that leaders have measured between batches, which no setting of a clock can change. A
+ * batch adds one week at most.
  */
 final class ProducerTable {
   private static final int MAX_PRODUCERS = 250_000;
@@ -36,10 +37,12 @@ final class ProducerTable {
 
   private int week;
   private long weekStartMs;
+  private long steadyMs;
 
   ProducerTable(DataState state) {
     week = state.getWeek();
     weekStartMs = state.getWeekStartMs();
+    steadyMs = state.getSteadyMs();
     state
         .getProducersList()
         .forEach(stored -> producers.put(stored.getId(), new Sequences(stored).compress(UNKNOWN)));
@@ -48,6 +51,9 @@ final class ProducerTable {
   /** Returns the answer for a batch that must not be stored, or null after noting its offset. */
   @SuppressWarnings("ReferenceEquality") // The same array means that it was changed in place.
   @Nullable Reply admit(Records batch, long offset) {
+    steadyMs += batch.getElapsedMs();
+    // Entries from before the feature level have only the wall clock's time.
+    long nowMs = batch.hasElapsedMs() || steadyMs > 0 ? steadyMs : batch.getAppendTimeMs();
     byte[] stored = producers.getOrDefault(batch.getProducerId(), UNKNOWN);
     Sequences known = stored.length == 0 ? null : new Sequences(stored);
     if (known != null && batch.getProducerEpoch() < known.epoch) {
@@ -63,8 +69,8 @@ final class ProducerTable {
     }
     Reply verdict = known.judge(batch);
     if (verdict == null) {
-      known.add(batch, offset);
-      boolean aged = age(batch.getAppendTimeMs());
+      known.add(batch, offset, nowMs);
+      boolean aged = age(nowMs);
       known.week = week;
       byte[] compressed = known.compress(stored);
       // At the same length it was written in place, but aging may have replaced or dropped that.
@@ -89,7 +95,7 @@ final class ProducerTable {
   }
 
   void writeTo(DataState.Builder state) {
-    state.setWeek(week).setWeekStartMs(weekStartMs);
+    state.setWeek(week).setWeekStartMs(weekStartMs).setSteadyMs(steadyMs);
     ids().forEach(id -> state.addProducers(of(id).stored().setId(id)));
   }
 

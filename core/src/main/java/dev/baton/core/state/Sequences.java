@@ -118,8 +118,8 @@ final class Sequences {
     return verdict != null && Replies.isOk(verdict) ? verdict : null;
   }
 
-  void add(Records batch, long offset) {
-    int second = (int) (batch.getAppendTimeMs() / 1000);
+  void add(Records batch, long offset, long nowMs) {
+    int second = (int) (nowMs / 1000);
     int index = needless(batch.getReceivedBy());
     if (index < 0) {
       batches = Arrays.copyOf(batches, batches.length + SLOTS);

@@ -75,6 +75,42 @@ class ProducerAgeingTest {
     assertThat(send(table, 1, 1, START_MS)).isNull();
   }
 
+  @Test
+  void aFullTableKeepsAnActiveProducerThoughTheWallClockHasSteppedBack() {
+    for (int producer = 1; producer < MAX_PRODUCERS; producer++) {
+      sendAfter(table, producer, 0, 1, START_MS);
+    }
+    sendAfter(table, 0, 0, 1_000, START_MS - 3_600_000);
+    sendAfter(table, MAX_PRODUCERS, 0, 1, START_MS - 3_600_000);
+
+    assertThat(ids(table).subList(0, 2)).containsExactly(0L, 5_001L);
+  }
+
+  @Test
+  void measuredTimeAgesProducersAndOutlastsASnapshotAndAnUnmeasuredBatch() {
+    send(table, 1, 0, START_MS);
+    for (int week = 0; week < 25; week++) {
+      sendAfter(table, 2, week, WEEK_MS, START_MS);
+    }
+    var restored = new ProducerTable(snapshot(table));
+    send(restored, 2, 25, START_MS);
+    sendAfter(restored, 2, 26, WEEK_MS, START_MS);
+    assertThat(ids(restored)).containsExactly(1L, 2L);
+
+    sendAfter(restored, 2, 27, WEEK_MS, START_MS);
+
+    assertThat(ids(restored)).containsExactly(2L);
+  }
+
+  private static void sendAfter(
+      ProducerTable to, long producer, int sequence, long elapsedMs, long wallClockMs) {
+    var batch = Records.newBuilder().setProducerId(producer).setFirstSequence(sequence).setCount(1);
+    assertThat(
+            to.admit(batch.setElapsedMs(elapsedMs).setAppendTimeMs(wallClockMs).build(), sequence))
+        .isNull();
+  }
+
+  /** As a leader does below the feature level. */
   private static @Nullable Reply send(ProducerTable to, long producer, int sequence, long atMs) {
     var batch = Records.newBuilder().setProducerId(producer).setFirstSequence(sequence);
     return to.admit(batch.setCount(1).setAppendTimeMs(atMs).build(), sequence);

@@ -88,7 +88,8 @@ public final class RandomLog {
       records
           .setProducerId(random.nextInt(2))
           .setProducerEpoch(random.nextInt(8) / 7)
-          .setFirstSequence(random.nextInt(4));
+          .setFirstSequence(random.nextInt(4))
+          .setElapsedMs(random.nextInt(1 << 30));
     }
     if (random.nextBoolean()) {
       records.addScheduled(
