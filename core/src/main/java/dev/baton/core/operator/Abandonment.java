@@ -28,6 +28,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.salvage.Gaps;
+import dev.baton.core.salvage.SalvagedState;
 import dev.baton.core.salvage.Salvager;
 import dev.baton.core.salvage.Stranding;
 import java.util.ArrayList;
@@ -224,7 +225,7 @@ final class Abandonment {
           item,
           Kind.EVERYTHING,
           item.id().isData()
-              ? "starts empty at offset " + Salvager.offsetAfterTotalLoss(route)
+              ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(route)
               : "its groups and their committed offsets are forgotten");
     } else {
       Copy best = copies.getFirst();

@@ -6,6 +6,7 @@ import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
@@ -54,7 +55,7 @@ final class DataService implements Service {
 
   @Override
   public void handle(Request request, Consumer<Reply> done) {
-    if (request.getWrite().hasRecords()) {
+    if (Requests.isProduce(request)) {
       produce(request.getWrite().getRecords(), done);
     } else if (request.hasBarrier()) {
       term.barrier(reply -> done.accept(Replies.isOk(reply) ? withBounds(reply) : reply));
