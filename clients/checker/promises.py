@@ -196,20 +196,24 @@ def never_early(record: Record) -> Iterator[str]:
 
 def no_errors(record: Record) -> Iterator[str]:
     for error in record.errors:
-        if (step := record.planned_step(error.at)) and not _is_dropped_commit(error):
+        if (step := record.planned_step(error.at)) and not _is_of_a_commit(error):
             yield f"at {error.at}, during '{step.name}': {error.text}"
 
 
 def few_commits_are_dropped(record: Record) -> Iterator[str]:
     """Some libraries fail the asynchronous commits that meet a change of coordinator."""
     bursts: dict[Step, list[int]] = defaultdict(list)
-    for error in filter(_is_dropped_commit, record.errors):
-        step = record.planned_step(error.at)
-        if step and not (bursts[step] and error.at - bursts[step][-1] < BURST_MS):
+    for error in filter(_is_of_a_commit, record.errors):
+        if not (step := record.planned_step(error.at)):
+            continue
+        if step.name == "steady" or not (
+            record.commit_failure and record.commit_failure in error.text
+        ):
+            yield f"at {error.at}, during '{step.name}': {error.text}"
+        elif not bursts[step] or error.at - bursts[step][-1] >= BURST_MS:
             bursts[step].append(error.at)
     for step, times in bursts.items():
-        excused = record.drops_commits and step.name != "steady"
-        if len(times) > (MAX_BURSTS_OF_DROPPED_COMMITS if excused else 0):
+        if len(times) > MAX_BURSTS_OF_DROPPED_COMMITS:
             yield f"asynchronous commits failed during '{step.name}', at {times}"
 
 
@@ -264,10 +268,8 @@ def _with_true_offsets(record: Record) -> list[Message]:
     return [each for each in record.messages.values() if each.partition not in unreliable]
 
 
-def _is_dropped_commit(error: Complaint) -> bool:
-    """Java never repeats one. librdkafka does so after newer ones, and must be refused."""
-    causes = ("RetriableCommitFailedException", "INVALID_COMMIT_OFFSET_SIZE")
-    return any(cause in error.text for cause in causes)
+def _is_of_a_commit(error: Complaint) -> bool:
+    return error.text.startswith("commit: ")
 
 
 def _is_owed_order(record: Record, message: Message) -> bool:

@@ -10,11 +10,11 @@ Each line is an object with an `event` and its time `at`, in epoch milliseconds 
     assigned   member, partitions                A rebalance has ended
     delivered  member, partition, offset, value
     committed  partition, offset                 A commit was acknowledged
-    error      text                              Any other error that the application is given
+    error      text                              Any other. A commit's starts with "commit: "
     notice     text                              What the library reports for information only
 
     From the auditor
-    client     idempotent, avoids_rebalances, drops_commits
+    client     idempotent, avoids_rebalances, commit_failure
     looked     began, partition, offset          It read the group's offset, which is -1 if none
     left       partition, offset                 It committed for a group that then lay dormant
     found      began, partition, offset          It read that group's offset
@@ -109,8 +109,8 @@ class Record:
     name: str
     idempotent: bool = False
     avoids_rebalances: bool = True
-    drops_commits: bool = False
-    """Whether a change of coordinator is known to fail its asynchronous commits."""
+    commit_failure: str = ""
+    """The error, if any, with which a change of coordinator is known to fail its commits."""
     faults: list[Fault] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
     messages: dict[str, Message] = field(default_factory=dict)
@@ -170,7 +170,7 @@ class Record:
             case "client":
                 self.idempotent = event["idempotent"]
                 self.avoids_rebalances = event["avoids_rebalances"]
-                self.drops_commits = event["drops_commits"]
+                self.commit_failure = event["commit_failure"]
             case "looked":
                 self.looks.append(Look(**fields))
             case "left":

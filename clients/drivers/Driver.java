@@ -121,13 +121,13 @@ public record Driver(String bootstrap, String name, List<String> options) {
         }
         // At no regular pace, which is hardest on a broker that looks for a quiet moment.
         if (commitsItself && System.currentTimeMillis() >= commitAtMs) {
-          consumer.commitAsync((_, failure) -> report(failure));
+          consumer.commitAsync((_, failure) -> report("commit", failure));
           commitAtMs =
               System.currentTimeMillis()
                   + ThreadLocalRandom.current().nextInt(LONGEST_COMMIT_GAP_MS);
         }
       } catch (KafkaException failure) {
-        report(failure);
+        report("poll", failure);
       }
     }
   }
@@ -191,9 +191,9 @@ public record Driver(String bootstrap, String name, List<String> options) {
     public void close() {}
   }
 
-  private static void report(Exception failure) {
+  private static void report(String call, Exception failure) {
     if (failure != null) {
-      emit("error", "text", failure + ", caused by " + failure.getCause());
+      emit("error", "text", call + ": " + failure + ", caused by " + failure.getCause());
     }
   }
 

@@ -37,7 +37,7 @@ class Auditor:
                 "client",
                 idempotent=client.idempotent,
                 avoids_rebalances=client.avoids_rebalances,
-                drops_commits=client.drops_commits,
+                commit_failure=client.commit_failure,
             )
 
     def create_topics(self) -> None:

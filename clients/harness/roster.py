@@ -1,11 +1,16 @@
 """The clients under test: a library, a version and its settings."""
 
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 INSTALLED = ROOT / ".clients"
+
+# How a change of coordinator fails commits in Java, librdkafka and kafka-python.
+GIVEN_UP = "RetriableCommitFailedException"
+REPLAYED = "INVALID_COMMIT_OFFSET_SIZE"
+UNSENT = "NodeNotReadyError"
 
 
 @dataclass(frozen=True)
@@ -15,7 +20,7 @@ class Client:
     options: list[str]
     idempotent: bool
     avoids_rebalances: bool = True
-    drops_commits: bool = False
+    commit_failure: str = ""
 
 
 def _java(version: str) -> list[str]:
@@ -33,10 +38,13 @@ def _python(environment: str, driver: str) -> list[str]:
     return [str(INSTALLED / environment / "bin/python"), "-m", f"clients.drivers.{driver}"]
 
 
-def _both(name: str, program: list[str], *, avoids_rebalances: bool = True) -> list[Client]:
+def _both(
+    name: str, program: list[str], *, avoids_rebalances: bool = True, commit_failure: str = ""
+) -> list[Client]:
+    plain = Client(name, program, [], False, avoids_rebalances, commit_failure)
     return [
-        Client(name, program, [], False, avoids_rebalances),
-        Client(f"{name}-idempotent", program, ["idempotent"], True, avoids_rebalances),
+        plain,
+        replace(plain, name=f"{name}-idempotent", options=["idempotent"], idempotent=True),
     ]
 
 
@@ -53,9 +61,13 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
         Client("java-4.4", java, [], True),
         Client("java-4.4-kip-848", java, ["kip-848", "commit-async"], True),
         Client(
-            "java-4.4-async", java, ["not-idempotent", "commit-async"], False, drops_commits=True
+            "java-4.4-async",
+            java,
+            ["not-idempotent", "commit-async"],
+            False,
+            commit_failure=GIVEN_UP,
         ),
-        Client("java-4.4-assign", java, ["assign", "commit-async"], True, drops_commits=True),
+        Client("java-4.4-assign", java, ["assign", "commit-async"], True, commit_failure=GIVEN_UP),
         *_both("java-2.8", _java("2.8.2")),
         *_both("librdkafka-2.14", librdkafka),
         Client("librdkafka-2.14-kip-848", librdkafka, ["idempotent", "kip-848"], True),
@@ -64,10 +76,10 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
             librdkafka,
             ["idempotent", "commit-async"],
             True,
-            drops_commits=True,
+            commit_failure=REPLAYED,
         ),
         Client("librdkafka-2.14-assign", librdkafka, ["idempotent", "assign"], True),
         *_both("librdkafka-1.9", _python("python-old", "librdkafka")),
-        *_both("kafka-python-2.3", _python("python", "kafka_python")),
+        *_both("kafka-python-2.3", _python("python", "kafka_python"), commit_failure=UNSENT),
         *_both("kafkajs-2.2", kafkajs, avoids_rebalances=False),
     ]

@@ -14,9 +14,9 @@ Fault = Callable[[Node, float], None]
 
 UPGRADE_ATTEMPTS = 60
 
-# At this pace a move lasts about 30 s, so that faults and pauses fall between its handoffs.
-SLOW_HANDOFFS_PER_SECOND = 4
-MID_MOVE_S = 5
+# At this pace a move lasts about a minute, so that faults and pauses fall between its handoffs.
+SLOW_HANDOFFS_PER_SECOND = 2
+MID_MOVE_S = 10
 
 
 class Steps:

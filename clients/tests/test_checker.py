@@ -31,7 +31,7 @@ def journey(value: str, partition: int, offset: int, at: int, due: int = 0) -> E
 
 def clean() -> Events:
     return [
-        event("client", 0, idempotent=False, avoids_rebalances=True, drops_commits=False),
+        event("client", 0, idempotent=False, avoids_rebalances=True, commit_failure=""),
         event("assigned", 50, member=0, partitions=[0, 1]),
         event("step", 10_000, name="move", began=100, done=5_000, faulty=False),
         *journey("a", 0, 0, at=200),
@@ -69,7 +69,7 @@ def add(*more: Event) -> Spoil:
 
 
 def dropped_commit(at: int) -> Spoil:
-    return add(event("error", at, text="RetriableCommitFailedException"))
+    return add(event("error", at, text="commit: RetriableCommitFailedException"))
 
 
 def spoiled(*spoils: Spoil) -> Events:
@@ -94,7 +94,7 @@ FAULT = add(event("fault", 250, kind="pause", text=""))
 KILL = add(event("fault", 250, kind="kill", text=""))
 ERROR = add(event("error", 800, text="timed out"))
 DROPPED_COMMIT = dropped_commit(800)
-DROPS_COMMITS = change("client", drops_commits=True)
+DROPS_COMMITS = change("client", commit_failure="Retriable")
 REJOIN = add(event("assigned", 950, member=1, partitions=[]))
 SLOW_ACK = change("acked", "c", at=3_401)
 
@@ -147,6 +147,7 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("no_errors", [change("acked", "c", event="failed", text="timed out")]),
     ("no_errors", [ERROR, DROPS_COMMITS]),
     ("few_commits_are_dropped", [DROPPED_COMMIT]),
+    ("few_commits_are_dropped", [DROPPED_COMMIT, change("client", commit_failure="another")]),
     ("few_commits_are_dropped", [DROPPED_COMMIT, DROPS_COMMITS, change("step", name="steady")]),
     (
         "few_commits_are_dropped",
