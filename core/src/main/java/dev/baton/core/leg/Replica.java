@@ -37,6 +37,7 @@ public final class Replica {
   private final Follower follower;
   private final Election election;
   private final SealNotices sealNotices;
+  private final NamedNodes named = new NamedNodes();
   private @Nullable Leadership leadership;
   private boolean historyWhole;
   private boolean changed;
@@ -147,6 +148,10 @@ public final class Replica {
     } else if (message.hasVoteRequest()) {
       report(Observer.Event.REFUSED_BELOW_FLOOR);
     }
+  }
+
+  boolean concerns(int node) {
+    return Audience.isEveryone(id) || named.include(route(), node) || follower.concerns(node);
   }
 
   void onReset(int node) {

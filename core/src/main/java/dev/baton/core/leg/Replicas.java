@@ -173,9 +173,7 @@ public final class Replicas {
 
   public void onReset(int node) {
     for (Replica replica : all()) {
-      if (Audience.isEveryone(replica.id())
-          || Routes.names(replica.route(), node)
-          || replica.follower().concerns(node)) {
+      if (replica.concerns(node)) {
         replica.onReset(node);
       }
     }
