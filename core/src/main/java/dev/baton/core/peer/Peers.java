@@ -53,7 +53,7 @@ public final class Peers {
   private final Pieces.Parser piecesParser = new Pieces.Parser();
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
-  private IntPredicate needed = _ -> true;
+  private IntPredicate needed = _ -> false;
   private long beats;
 
   private boolean aside;

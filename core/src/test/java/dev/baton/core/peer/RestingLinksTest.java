@@ -23,7 +23,6 @@ class RestingLinksTest {
 
   @BeforeEach
   void comeToRest() {
-    nodes.forEach(node -> node.host.peers().watch(_ -> false));
     realm.scheduler.runFor(3_000);
     nodes.forEach(node -> node.resets.clear());
   }
