@@ -24,7 +24,7 @@ final class Feeds {
   /**
    * Control and the catalog have more shadows than this in a large realm. They are then fed
    * together, with a rest of a millisecond for each of them, so their number does not multiply the
-   * work.
+   * work. Nor does it multiply the memory: together they have in flight what this many would.
    */
   private static final int FEEDS_OF_A_CROWD = 8;
 
@@ -163,6 +163,7 @@ final class Feeds {
     settle();
     boolean newsLeft = false;
     boolean fedShadow = false;
+    long snapshotsInFlight = isCrowd() ? feeds.stream().filter(f -> f.awaitsSnapshot).count() : 0;
     for (int i = 0; i < feeds.size(); i++) {
       Feed feed = feeds.get(i);
       if (mustWait(feed)) {
@@ -170,7 +171,10 @@ final class Feeds {
       }
       long sentBefore = feed.sentIndex;
       if (feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex()) {
-        sendSnapshot(feed);
+        if (feed.toMember || snapshotsInFlight < FEEDS_OF_A_CROWD) {
+          sendSnapshot(feed);
+          snapshotsInFlight++;
+        }
         continue;
       }
       sendEntries(feed);
@@ -180,10 +184,7 @@ final class Feeds {
       newsLeft |= hasNews(feed);
       fedShadow |= !feed.toMember && feed.sentIndex > sentBefore;
     }
-    if (fedShadow
-        && !shadowsRest
-        && feeds.size() > FEEDS_OF_A_CROWD
-        && Audience.isEveryone(replica.id())) {
+    if (fedShadow && !shadowsRest && isCrowd()) {
       shadowsRest = true;
       replica.host().scheduler().after(feeds.size(), this::endRest);
     }
@@ -222,6 +223,10 @@ final class Feeds {
     settledIndex = Math.min(settled, ledger.commitIndex());
   }
 
+  private boolean isCrowd() {
+    return feeds.size() > FEEDS_OF_A_CROWD && Audience.isEveryone(replica.id());
+  }
+
   private void endRest() {
     shadowsRest = false;
     replica.flushSoon();
@@ -248,9 +253,12 @@ final class Feeds {
 
   private void sendEntries(Feed feed) {
     long through = sendableIndex(feed);
-    while (feed.sentIndex < through
-        && (feed.prompted || bytesInFlight(feed) < MAX_BYTES_IN_FLIGHT)) {
-      List<Entry> entries = log.slice(feed.sentIndex, through, MAX_APPEND_BYTES);
+    int window =
+        feed.toMember || !isCrowd()
+            ? MAX_BYTES_IN_FLIGHT
+            : MAX_BYTES_IN_FLIGHT * FEEDS_OF_A_CROWD / feeds.size();
+    while (feed.sentIndex < through && (feed.prompted || bytesInFlight(feed) < window)) {
+      List<Entry> entries = log.slice(feed.sentIndex, through, Math.min(window, MAX_APPEND_BYTES));
       Append.Builder append = append(feed, feed.sentIndex).addAllEntries(entries);
       feed.sentIndex += entries.size();
       send(feed, append);
