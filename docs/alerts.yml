@@ -53,6 +53,16 @@ groups:
           summary: The move has neither changed a phase nor copied a byte for 10 minutes
           action: "`baton move status` says what it waits for."
 
+      - alert: BatonCopiesStalled
+        expr: >
+          max by (job) (baton_realm_partitions_moving and baton_move_running == 0) > 0
+          and sum by (job) (increase(baton_history_copied_bytes_total[5m])) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions wait for history that nobody is copying"
+          action: "`baton verify` says which nodes lack it. Check the room on their disks."
+
       - alert: BatonWritesSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(baton_write_wait_seconds_bucket[2m]))) > 0.25
         for: 5m

@@ -16,6 +16,18 @@ tests:
         eval_time: 35m
         exp_samples: [{labels: '{alertname="BatonMoveStalled"}', value: 1}]
 
+  - name: rebalancing raises nothing until its copies stop
+    interval: 1m
+    input_series:
+      - {series: 'baton_move_running{job="baton",instance="a"}', values: 0x40}
+      - {series: 'baton_realm_partitions_moving{job="baton",instance="a"}', values: 16x40}
+      - {series: 'baton_history_copied_bytes_total{job="baton",instance="a"}', values: 0+1000x20 20000x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 38m
+        exp_samples: [{labels: '{alertname="BatonCopiesStalled"}', value: 1}]
+
   - name: only a ready node's view of the partitions counts
     interval: 1m
     input_series:

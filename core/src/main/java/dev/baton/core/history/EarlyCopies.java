@@ -25,7 +25,7 @@ public final class EarlyCopies {
   private final Map<PartitionId, Reports> reports = new HashMap<>();
 
   /** Whether this node is to copy the partition's history although it is not yet a member. */
-  static boolean isDue(Host host, Replica replica) {
+  public static boolean isDue(Host host, Replica replica) {
     Route route = replica.route();
     return route.getCopyFirst()
         && !replica.isDropped()

@@ -5,6 +5,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Awaited;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.HistoryReply;
@@ -14,12 +15,9 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -29,8 +27,7 @@ public final class HistoryPeers {
   private static final HistoryReply NOTHING = HistoryReply.getDefaultInstance();
 
   private final Host host;
-  private final Map<Integer, Map<Long, Consumer<HistoryReply>>> awaited = new HashMap<>();
-  private long lastId;
+  private final Awaited<HistoryReply> awaited = new Awaited<>(NOTHING);
 
   public HistoryPeers(Host host) {
     this.host = host;
@@ -92,18 +89,11 @@ public final class HistoryPeers {
   }
 
   public void onReply(Member from, HistoryReply reply) {
-    Map<Long, Consumer<HistoryReply>> requests = awaited.get(from.getNode());
-    Consumer<HistoryReply> done = requests == null ? null : requests.remove(reply.getId());
-    if (done != null) {
-      done.accept(reply);
-    }
+    awaited.onAnswer(from.getNode(), reply.getId(), reply);
   }
 
   public void onReset(int node) {
-    Map<Long, Consumer<HistoryReply>> lost = awaited.remove(node);
-    if (lost != null) {
-      lost.values().forEach(done -> done.accept(NOTHING));
-    }
+    awaited.onReset(node);
   }
 
   private void askInTurn(
@@ -115,10 +105,9 @@ public final class HistoryPeers {
     while (holders.hasNext()) {
       int node = holders.next();
       if (host.directory().isUp(node)) {
-        awaited
-            .computeIfAbsent(node, _ -> new LinkedHashMap<>())
-            .put(
-                ++lastId,
+        long id =
+            awaited.expect(
+                node,
                 reply -> {
                   if (willDo.test(reply)) {
                     done.accept(reply);
@@ -127,7 +116,7 @@ public final class HistoryPeers {
                   }
                 });
         var message = PeerMessage.newBuilder().setPartition(key.packed());
-        host.peers().send(node, message.setHistoryRequest(request.setId(lastId)).build());
+        host.peers().send(node, message.setHistoryRequest(request.setId(id)).build());
         return;
       }
     }

@@ -3,6 +3,7 @@ package dev.baton.core.inquiry;
 import dev.baton.core.history.Examiner;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.Awaited;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
@@ -14,8 +15,6 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Vitals;
 import dev.baton.core.proto.VitalsRequest;
 import dev.baton.core.salvage.Salvager;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,8 +31,7 @@ public final class Inquiries {
   private final Examiner examiner;
   private final VitalsTaker vitals;
   private final Salvager salvager;
-  private final Map<Integer, Map<Long, Consumer<Finding>>> awaited = new HashMap<>();
-  private long lastId;
+  private final Awaited<Finding> awaited = new Awaited<>(NOTHING);
 
   public Inquiries(
       Host host, NodeCounter counter, Examiner examiner, VitalsTaker vitals, Salvager salvager) {
@@ -83,18 +81,11 @@ public final class Inquiries {
   }
 
   public void onFinding(Member from, Finding finding) {
-    Map<Long, Consumer<Finding>> asked = awaited.get(from.getNode());
-    Consumer<Finding> done = asked == null ? null : asked.remove(finding.getId());
-    if (done != null) {
-      done.accept(finding);
-    }
+    awaited.onAnswer(from.getNode(), finding.getId(), finding);
   }
 
   public void onReset(int node) {
-    Map<Long, Consumer<Finding>> lost = awaited.remove(node);
-    if (lost != null) {
-      lost.values().forEach(done -> done.accept(NOTHING));
-    }
+    awaited.onReset(node);
   }
 
   /** The nodes of both of a move's clusters, alive or not. */
@@ -111,9 +102,9 @@ public final class Inquiries {
     if (node == host.node()) {
       answer(partition, inquiry.build(), finding -> done.accept(finding.build()));
     } else if (host.directory().isUp(node)) {
-      awaited.computeIfAbsent(node, _ -> new LinkedHashMap<>()).put(++lastId, done);
+      long id = awaited.expect(node, done);
       var message = PeerMessage.newBuilder().setPartition(partition.packed());
-      host.peers().send(node, message.setInquiry(inquiry.setId(lastId)).build());
+      host.peers().send(node, message.setInquiry(inquiry.setId(id)).build());
     } else {
       done.accept(NOTHING);
     }

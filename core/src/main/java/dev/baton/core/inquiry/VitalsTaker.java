@@ -2,6 +2,7 @@ package dev.baton.core.inquiry;
 
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -46,17 +47,14 @@ public final class VitalsTaker {
     if (replica.isDropped() || !(replica.state().content() instanceof DataContent data)) {
       return;
     }
-    if (replica.route().getUnreleased() ? replica.mayTakePart() : isCopyingEarly(replica)) {
+    if (replica.route().getUnreleased()
+        ? replica.mayTakePart()
+        : EarlyCopies.isDue(host, replica)) {
       vitals.setMissingBytes(vitals.getMissingBytes() + NodeCounter.missingBytes(host, replica));
     }
     if (replica.leadership() != null) {
       data.commits().all().forEach(commit -> addLag(replica, data, commit, vitals));
     }
-  }
-
-  private boolean isCopyingEarly(Replica replica) {
-    return replica.route().getCopyFirst()
-        && replica.route().getPlanned().getNodesList().contains(host.node());
   }
 
   private void addLag(Replica replica, DataContent data, Commit commit, Vitals.Builder vitals) {

@@ -155,9 +155,12 @@ final class Moves {
         true,
         COUNT_PATIENCE_MS,
         counts ->
-            done.accept(
-                new Preflight(host, catalog, move, request.accept(), counts)
-                    .plan(conflict(current, move))));
+            new StatusReport(host, catalog)
+                .build(
+                    status ->
+                        done.accept(
+                            new Preflight(host, catalog, move, request.accept(), counts)
+                                .plan(conflict(current, move), status))));
   }
 
   private void startUnlessBlocked(

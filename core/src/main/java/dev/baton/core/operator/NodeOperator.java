@@ -55,7 +55,7 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void partitions(Consumer<PartitionStatus.All> done) {
-    new StatusReport(host, catalog).partitions(done);
+    new PartitionList(host, catalog).describe(done);
   }
 
   @Override

@@ -32,7 +32,6 @@ final class Preflight {
   private static final double COPY_OVERHEAD = 1.25;
 
   private final Host host;
-  private final CatalogCopy catalog;
   private final Move move;
   private final List<Risk> accepted;
   private final Map<Integer, NodeCount> counts;
@@ -48,7 +47,6 @@ final class Preflight {
       List<Risk> accepted,
       Map<Integer, NodeCount> counts) {
     this.host = host;
-    this.catalog = catalog;
     this.move = move;
     this.accepted = accepted;
     this.counts = counts;
@@ -60,7 +58,7 @@ final class Preflight {
   }
 
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
-  MovePlan plan(Optional<String> conflict) {
+  MovePlan plan(Optional<String> conflict, RealmStatus status) {
     long handoffSeconds = MovePace.secondsFor(moving.size(), move);
     long busiestBytes = room.busiestNodesBytes();
     long copySeconds =
@@ -81,7 +79,7 @@ final class Preflight {
                 .orElse(new Check("other work", Result.OK, "none is in the way")),
             reachability(),
             versions(),
-            health(),
+            health(status),
             replication(),
             disk(),
             clients(clients)),
@@ -124,8 +122,7 @@ final class Preflight {
         .collect(toCollection(TreeSet::new));
   }
 
-  private Check health() {
-    RealmStatus status = new StatusReport(host, catalog).build();
+  private Check health(RealmStatus status) {
     Optional<HealthGate.Closure> gate = HealthGate.check(host, move, items);
     if (gate.isPresent()) {
       return new Check("health", Result.WARNING, "the move would wait: " + gate.get().cause());

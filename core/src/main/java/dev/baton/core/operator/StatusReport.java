@@ -1,17 +1,14 @@
 package dev.baton.core.operator;
 
 import dev.baton.core.api.Census.Health;
-import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
-import dev.baton.core.control.MoveScope;
 import dev.baton.core.control.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
@@ -46,15 +43,7 @@ public final class StatusReport {
   }
 
   void build(Consumer<RealmStatus> done) {
-    forEachItem(this::examine, () -> done.accept(summary()));
-  }
-
-  /** The same in one turn of the loop. */
-  RealmStatus build() {
-    Stream.concat(Survey.of(catalog.content(), host.routes()).stream(), controls())
-        .filter(item -> !item.route().getDeleted())
-        .forEach(this::examine);
-    return summary();
+    new PartitionList(host, catalog).forEach(this::examine, () -> done.accept(summary()));
   }
 
   /** Of the partitions that have been examined so far. */
@@ -83,51 +72,6 @@ public final class StatusReport {
         degraded.size(),
         moving,
         Stream.concat(unavailable.stream(), degraded.stream()).limit(MAX_PROBLEMS).toList());
-  }
-
-  void partitions(Consumer<PartitionStatus.All> done) {
-    var scope = new MoveScope(catalog.content().move());
-    var all = new ArrayList<PartitionStatus>();
-    forEachItem(
-        item -> all.add(partition(item, scope)), () -> done.accept(new PartitionStatus.All(all)));
-  }
-
-  private static PartitionStatus partition(Survey.Item item, MoveScope scope) {
-    Route route = item.route();
-    return new PartitionStatus(
-        item.name(),
-        route.getLeg().getCluster(),
-        route.getLeg().getNumber(),
-        route.getLeader(),
-        route.getLeaderEpoch(),
-        Routes.nodes(route.getLeg()),
-        scope.selects(item) ? scope.phase(route).name().toLowerCase(Locale.ROOT) : "",
-        route.getPlanned().getNodesList(),
-        Routes.formerNodes(route),
-        Routes.weight(route));
-  }
-
-  private void forEachItem(Consumer<Survey.Item> work, Runnable done) {
-    Slices.run(
-        host.scheduler(),
-        Survey.lazily(catalog.content(), host.routes()),
-        item -> {
-          if (!item.route().getDeleted()) {
-            work.accept(item);
-          }
-        },
-        () -> {
-          controls().forEach(work);
-          done.run();
-        });
-  }
-
-  private Stream<Survey.Item> controls() {
-    return host.directory().nodes().stream()
-        .map(NodeInfo::getCluster)
-        .distinct()
-        .filter(cluster -> !catalog.content().isRetired(cluster))
-        .flatMap(cluster -> Survey.control(cluster, host.routes()).stream());
   }
 
   public Health examine(Survey.Item item) {

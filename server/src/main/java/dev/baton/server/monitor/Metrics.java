@@ -134,6 +134,10 @@ final class Metrics {
     status("realm.partitions.unavailable", "Partitions with no leader", RealmStatus::unavailable);
     status("realm.partitions.degraded", "Partitions below full strength", RealmStatus::degraded);
     status(
+        "realm.partitions.moving",
+        "Partitions sealed or draining at full strength",
+        RealmStatus::moving);
+    status(
         "realm.nodes.down",
         "Nodes that this one cannot reach",
         status ->
