@@ -9,6 +9,7 @@ import dev.baton.core.control.Placer;
 import dev.baton.core.control.Survey;
 import dev.baton.core.inquiry.Inquiries;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -21,20 +22,16 @@ import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Leg;
-import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.salvage.Gaps;
 import dev.baton.core.salvage.SalvagedState;
-import dev.baton.core.salvage.Salvager;
 import dev.baton.core.salvage.Stranding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,14 +42,8 @@ import java.util.stream.Stream;
 /**
  * One round of doing without a lost cluster. It needs no catalog, which may be among the losses,
  * and keeps nothing: the caller repeats it until nothing is left.
- *
- * <p>Every surviving node must take part, and {@link Salvager} lets only one round do so at a time.
  */
 final class Abandonment {
-  /** A cluster that has been silent for less may well be restarting. */
-  private static final long LOST_AFTER_MS = 10_000;
-
-  private static final long PATIENCE_MS = 5_000;
   private static final Comparator<Copy> BEST_FIRST =
       Comparator.comparingLong(Copy::getIndex).reversed().thenComparingInt(Copy::getNode);
 
@@ -66,12 +57,9 @@ final class Abandonment {
   private final Map<String, Placer> placers = new HashMap<>();
   private final List<Losses.Loss> losses = new ArrayList<>();
   private final Inquiry.Round round;
-  private final List<Integer> survivors;
 
   /** The round ends with its orders, as the next one would void them. */
-  private int ordersUnderWay = 1;
-
-  private Runnable atEnd = () -> {};
+  private final Gather orders = new Gather();
 
   Abandonment(
       Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries, AbandonRequest request) {
@@ -87,7 +75,6 @@ final class Abandonment {
             .map(Cluster::getName)
             .filter(cluster -> nodesOf(cluster).findAny().isPresent())
             .toList();
-    this.survivors = heirs.stream().flatMap(this::nodesOf).toList();
     this.round =
         Inquiry.Round.newBuilder()
             .setNode(host.node())
@@ -96,89 +83,26 @@ final class Abandonment {
   }
 
   void run(Consumer<Losses> done, Consumer<Reply> failed) {
+    var rollCall =
+        new RollCall(host, inquiries, lost, heirs.stream().flatMap(this::nodesOf).toList());
+    Runnable survey =
+        () ->
+            rollCall.take(
+                round,
+                holdings -> {
+                  Losses found = giveUp(holdings);
+                  orders.then(() -> done.accept(found));
+                },
+                failed);
     if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
       failed.accept(Replies.refused("no cluster is named " + lost));
     } else if (heirs.isEmpty()) {
       failed.accept(Replies.refused("no other cluster could go on without " + lost));
     } else if (acts) {
-      inquiries.poll(
-          survivors,
-          Inquiry.newBuilder().setClaim(round),
-          PATIENCE_MS,
-          claims -> {
-            Reply verdict = turnout(claims);
-            if (Replies.isOk(verdict)) {
-              survey(done, failed);
-            } else {
-              failed.accept(verdict);
-            }
-          });
+      rollCall.claim(round, Replies.then(_ -> survey.run(), failed));
     } else {
-      survey(done, failed);
+      survey.run();
     }
-  }
-
-  private void survey(Consumer<Losses> done, Consumer<Reply> failed) {
-    inquiries.poll(
-        survivors,
-        Inquiry.newBuilder().setHoldings(round),
-        PATIENCE_MS,
-        findings -> {
-          List<Holdings> holdings = findings.values().stream().map(Finding::getHoldings).toList();
-          Reply verdict =
-              Stream.of(loss(holdings), turnout(findings), accord(findings))
-                  .filter(reply -> !Replies.isOk(reply))
-                  .findFirst()
-                  .orElse(Replies.OK);
-          if (Replies.isOk(verdict)) {
-            Losses found = giveUp(holdings);
-            atEnd = () -> done.accept(found);
-            orderEnded();
-          } else {
-            failed.accept(verdict);
-          }
-        });
-  }
-
-  private Reply loss(List<Holdings> holdings) {
-    List<Integer> alive = nodesOf(lost).filter(node -> isAlive(node, holdings)).toList();
-    if (!alive.isEmpty()) {
-      return Replies.refused(lost + " is not lost: nodes " + alive + " are up");
-    }
-    return nodesOf(lost).anyMatch(node -> host.directory().downForMs(node) < LOST_AFTER_MS)
-        ? Replies.of(Status.NOT_YET, lost + " has only just fallen silent")
-        : Replies.OK;
-  }
-
-  private Reply turnout(Map<Integer, Finding> findings) {
-    List<Integer> silent = survivors.stream().filter(node -> !takesPart(node, findings)).toList();
-    if (!silent.isEmpty()) {
-      return Replies.of(
-          Status.NOT_YET,
-          "nodes " + silent + " may hold the best copies: start them, blank if need be");
-    }
-    return findings.values().stream().anyMatch(it -> it.hasComplied() && !it.getComplied())
-        ? Replies.of(Status.NOT_YET, "another command is abandoning " + lost)
-        : Replies.OK;
-  }
-
-  /** What an earlier incarnation had sent could otherwise still be on its way to a survivor. */
-  private Reply accord(Map<Integer, Finding> findings) {
-    List<Member> all =
-        survivors.stream()
-            .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node)))
-            .toList();
-    List<Integer> cutOff =
-        findings.entrySet().stream()
-            .filter(
-                it ->
-                    !new HashSet<>(it.getValue().getHoldings().getReachableList()).containsAll(all))
-            .map(Map.Entry::getKey)
-            .toList();
-    return cutOff.isEmpty()
-        ? Replies.OK
-        : Replies.of(
-            Status.NOT_YET, "nodes " + cutOff + " cannot reach every survivor: mend their links");
   }
 
   private Losses giveUp(List<Holdings> holdings) {
@@ -246,7 +170,6 @@ final class Abandonment {
       var others = new TreeSet<>(holders);
       others.addAll(Routes.nodes(order.getNext()));
       others.remove(keeper);
-      ordersUnderWay++;
       carryOut(item.id(), order, List.copyOf(others), keeper);
     }
   }
@@ -254,12 +177,13 @@ final class Abandonment {
   /** No offset is used again until all the others have erased what they had there. */
   private void carryOut(
       PartitionId partition, Inquiry.Salvage.Builder order, List<Integer> others, int keeper) {
+    orders.partStarted();
     Inquiry.Builder inquiry = Inquiry.newBuilder().setSalvage(order);
     inquiries.poll(
         others,
         partition,
         inquiry,
-        PATIENCE_MS,
+        RollCall.PATIENCE_MS,
         findings -> {
           boolean erased =
               findings.values().stream().filter(Finding::getComplied).count() == others.size();
@@ -267,15 +191,9 @@ final class Abandonment {
               erased ? List.of(keeper) : List.of(),
               partition,
               inquiry,
-              PATIENCE_MS,
-              _ -> orderEnded());
+              RollCall.PATIENCE_MS,
+              _ -> orders.partDone());
         });
-  }
-
-  private void orderEnded() {
-    if (--ordersUnderWay == 0) {
-      atEnd.run();
-    }
   }
 
   private Leg legFrom(int keeper, List<Integer> holders, Survey.Item item) {
@@ -302,18 +220,6 @@ final class Abandonment {
 
   private void note(Survey.Item item, Kind kind, String detail) {
     losses.add(new Losses.Loss(item.name(), kind, detail));
-  }
-
-  private boolean takesPart(int node, Map<Integer, Finding> findings) {
-    return findings.containsKey(node)
-        && host.directory().participant(node, PartitionId.CATALOG) != null;
-  }
-
-  private boolean isAlive(int node, List<Holdings> holdings) {
-    return host.directory().isUp(node)
-        || holdings.stream()
-            .flatMap(held -> held.getReachableList().stream())
-            .anyMatch(member -> member.getNode() == node);
   }
 
   private Stream<Integer> nodesOf(String cluster) {
