@@ -88,9 +88,9 @@ kafka_admin() {
     scripts/measuring/KafkaAdmin.java "$bootstrap" "$@"
 }
 
-# servers_anew [spare]: replaces any servers with empty ones.
+# servers_anew: replaces any servers with empty ones.
 servers_anew() {
   servers_down
   rm -rf "$work/realm" "$work/kafka"
-  servers_up "$@"
+  servers_up
 }
