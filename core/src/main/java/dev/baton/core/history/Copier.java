@@ -91,16 +91,26 @@ final class Copier {
       if (hole == null) {
         host.scheduler().after(job.passedOver().isEmpty() ? 0 : RETRY_MS, job.done());
       } else {
-        reading++;
-        peers.fetch(
-            job.replica(),
-            hole.history().key(),
-            hole.offset(),
-            isUrgent(job.replica()) ? READ_BYTES : pace.stepBytes(READ_BYTES),
-            job.skip(),
-            batches -> store(job, hole, batches));
+        read(job, hole);
       }
     }
+  }
+
+  /** A paced read is paid for in advance, or one allowance would let all the reads go at once. */
+  private void read(Job job, Verifier.Hole hole) {
+    int deposit = isUrgent(job.replica()) ? 0 : pace.stepBytes(READ_BYTES);
+    pace.spend(deposit);
+    reading++;
+    peers.fetch(
+        job.replica(),
+        hole.history().key(),
+        hole.offset(),
+        isUrgent(job.replica()) ? READ_BYTES : deposit,
+        job.skip(),
+        batches -> {
+          pace.spend(-deposit);
+          store(job, hole, batches);
+        });
   }
 
   private Verifier.@Nullable Hole nextHole(Job job) {

@@ -6,9 +6,9 @@ import java.util.function.LongSupplier;
 /** Holds a flow of bytes to a rate that may change at any time. */
 final class Pace {
   /** How often a flow that is ahead looks again, and how long unused allowance is kept. */
-  private static final long STEP_MS = 20;
+  private static final long STEP_MS = 10;
 
-  private static final long BURST_MS = 200;
+  private static final long BURST_MS = 50;
 
   private final Scheduler scheduler;
   private final LongSupplier bytesPerSecond;
