@@ -52,9 +52,9 @@ def something_happened(record: Record) -> Iterator[str]:
 
 
 def acknowledged_is_stored(record: Record) -> Iterator[str]:
-    stored = _copies(record)
+    stored, dropped = _copies(record), _dropped_by_library(record)
     for message in record.messages.values():
-        if message.acked and not stored[message.value] and not _dropped_by_library(record, message):
+        if message.acked and not stored[message.value] and message.value not in dropped:
             yield f"{message.value} was acknowledged, and is not in partition {message.partition}"
 
 
@@ -153,15 +153,18 @@ def members_resume_from_commits(record: Record) -> Iterator[str]:
 
 
 def retries_get_their_offsets(record: Record) -> Iterator[str]:
+    """librdkafka takes a later batch's success for that of a failed one, and does not retry."""
     for message in _with_true_offsets(record):
-        if message.acked and message.answers and message.offset < 0:
+        inferred = record.library == "librdkafka" and not record.is_calm(message.settled)
+        if message.acked and message.answers and message.offset < 0 and not inferred:
             yield f"{message.value} was acknowledged with no offset at {message.settled}"
 
 
 def one_writer(record: Record) -> Iterator[str]:
     """Two writers would give out one offset twice, and only one of them can be right."""
+    dropped = _dropped_by_library(record)
     for message in _with_true_offsets(record):
-        if message.offset >= 0:
+        if message.offset >= 0 and message.value not in dropped:
             stored = record.log[message.partition].get(message.offset)
             if stored != message.value:
                 where = f"{message.partition}@{message.offset}"
@@ -219,7 +222,7 @@ def few_commits_are_dropped(record: Record) -> Iterator[str]:
 
 def no_rebalances(record: Record) -> Iterator[str]:
     for each in record.assignments:
-        if record.avoids_rebalances and (step := record.planned_step(each.at)):
+        if record.library != "kafkajs" and (step := record.planned_step(each.at)):
             yield f"member {each.member} rejoined at {each.at}, during '{step.name}'"
 
 
@@ -277,9 +280,28 @@ def _is_owed_order(record: Record, message: Message) -> bool:
     return record.idempotent or record.is_calm(message.settled)
 
 
-def _dropped_by_library(record: Record, message: Message) -> bool:
-    """After a fault, kafkajs can report success for a message that no broker has answered."""
-    return message.answers == 0 and not record.is_calm(message.settled)
+def _dropped_by_library(record: Record) -> set[str]:
+    """After a fault, kafkajs can report success for a message that no broker has answered.
+
+    If that one was stored after all, a later one gets its sequence number, and passes for a retry.
+    """
+    if record.library != "kafkajs":
+        return set()
+    stored = _copies(record)
+    dropped = set()
+    reused: Counter[int] = Counter()
+    for message in record.messages.values():
+        if record.is_calm(message.settled):
+            continue
+        answered = message.acked and message.answers > 0
+        if stored[message.value]:
+            reused[message.partition] += record.idempotent and not answered
+        elif not answered:
+            dropped.add(message.value)
+        elif reused[message.partition]:
+            reused[message.partition] -= 1
+            dropped.add(message.value)
+    return dropped
 
 
 def _most_copies(record: Record, message: Message) -> float:

@@ -14,7 +14,7 @@ Each line is an object with an `event` and its time `at`, in epoch milliseconds 
     notice     text                              What the library reports for information only
 
     From the auditor
-    client     idempotent, avoids_rebalances, commit_failure
+    client     library, idempotent, commit_failure
     looked     began, partition, offset          It read the group's offset, which is -1 if none
     left       partition, offset                 It committed for a group that then lay dormant
     found      began, partition, offset          It read that group's offset
@@ -107,8 +107,8 @@ class Step:
 @dataclass
 class Record:
     name: str
+    library: str = ""
     idempotent: bool = False
-    avoids_rebalances: bool = True
     commit_failure: str = ""
     """The error, if any, with which a change of coordinator is known to fail its commits."""
     faults: list[Fault] = field(default_factory=list)
@@ -169,7 +169,7 @@ class Record:
                 self.notices.append(Complaint(**fields))
             case "client":
                 self.idempotent = event["idempotent"]
-                self.avoids_rebalances = event["avoids_rebalances"]
+                self.library = event["library"]
                 self.commit_failure = event["commit_failure"]
             case "looked":
                 self.looks.append(Look(**fields))

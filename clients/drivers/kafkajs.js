@@ -25,7 +25,7 @@ function emit(event, fields) {
 /**
  * The call succeeds or fails as a whole. Its result has an entry for each answer that a broker gave
  * for a partition, which shows when a retry has skipped the partition or sent it anew.
- * @type {(producer: import("kafkajs").Producer, orders: Order[]) => Promise<void>}
+ * @type {(producer: import("kafkajs").Producer, orders: Order[]) => Promise<boolean>}
  */
 async function send(producer, orders) {
   try {
@@ -37,25 +37,45 @@ async function send(producer, orders) {
       emit("acked", { value, offset: offset ?? -1, answers });
       if (offset !== undefined && offset >= 0) next.set(partition, offset + 1);
     }
+    return true;
   } catch (error) {
     for (const { value } of orders) emit("failed", { value, text: String(error) });
+    return false;
+  }
+}
+
+/** @type {() => Promise<import("kafkajs").Producer>} */
+async function connectProducer() {
+  const producer = kafka.producer({
+    idempotent: options.includes("idempotent"),
+    metadataMaxAge: Number(process.env.METADATA_MAX_AGE_MS),
+  });
+  try {
+    await producer.connect();
+    return producer;
+  } catch (error) {
+    emit("error", { text: `connect: ${error}` });
+    return connectProducer();
   }
 }
 
 /**
  * kafkajs does not batch, and keeps no order between calls. So this awaits each call, and puts all
- * that has come meanwhile into the next.
+ * that has come meanwhile into the next. A failure can leave its sequence numbers wrong for good,
+ * so the producer is then replaced.
  * @type {() => Promise<void>}
  */
 async function produce() {
-  const producer = kafka.producer({
-    idempotent: options.includes("idempotent"),
-    metadataMaxAge: Number(process.env.METADATA_MAX_AGE_MS),
-  });
-  await producer.connect();
+  let producer = await connectProducer();
   /** @type {Order[]} */
   const waiting = [];
   let sending = Promise.resolve();
+  const sendWaiting = async () => {
+    if (!(await send(producer, waiting.splice(0)))) {
+      await producer.disconnect();
+      producer = await connectProducer();
+    }
+  };
   readline.createInterface({ input: process.stdin }).on("line", (line) => {
     const [intended, partition, value, due] = line.split(" ");
     emit("sent", { value, partition: +partition, intended: +intended, due: +due });
@@ -64,7 +84,7 @@ async function produce() {
       value,
       headers: +due ? { "baton-deliver-at": due } : {},
     });
-    if (waiting.length === 1) sending = sending.then(() => send(producer, waiting.splice(0)));
+    if (waiting.length === 1) sending = sending.then(sendWaiting);
   });
 }
 

@@ -36,7 +36,7 @@ class Auditor:
             self._files[client.name].add(
                 "client",
                 idempotent=client.idempotent,
-                avoids_rebalances=client.avoids_rebalances,
+                library=client.library,
                 commit_failure=client.commit_failure,
             )
 

@@ -1,6 +1,7 @@
 """The clients under test: a library, a version and its settings."""
 
 import os
+import re
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -19,8 +20,12 @@ class Client:
     program: list[str]
     options: list[str]
     idempotent: bool
-    avoids_rebalances: bool = True
     commit_failure: str = ""
+
+    @property
+    def library(self) -> str:
+        """The name up to its version."""
+        return re.split(r"-\d", self.name)[0]
 
 
 def _java(version: str) -> list[str]:
@@ -38,10 +43,8 @@ def _python(environment: str, driver: str) -> list[str]:
     return [str(INSTALLED / environment / "bin/python"), "-m", f"clients.drivers.{driver}"]
 
 
-def _both(
-    name: str, program: list[str], *, avoids_rebalances: bool = True, commit_failure: str = ""
-) -> list[Client]:
-    plain = Client(name, program, [], False, avoids_rebalances, commit_failure)
+def _both(name: str, program: list[str], *, commit_failure: str = "") -> list[Client]:
+    plain = Client(name, program, [], False, commit_failure)
     return [
         plain,
         replace(plain, name=f"{name}-idempotent", options=["idempotent"], idempotent=True),
@@ -81,5 +84,5 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
         Client("librdkafka-2.14-assign", librdkafka, ["idempotent", "assign"], True),
         *_both("librdkafka-1.9", _python("python-old", "librdkafka")),
         *_both("kafka-python-2.3", _python("python", "kafka_python"), commit_failure=UNSENT),
-        *_both("kafkajs-2.2", kafkajs, avoids_rebalances=False),
+        *_both("kafkajs-2.2", kafkajs),
     ]

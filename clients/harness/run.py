@@ -14,8 +14,8 @@ from clients.harness.realm import Realm
 from clients.harness.roster import Client
 from clients.harness.steps import Steps
 
-# Longer than any client's own limit on a send or a session.
-PATIENCE_S = 150
+# Longer than any client's own limit on a request. The longest is kafka-python's consumer's.
+PATIENCE_S = 330
 
 
 @dataclass(frozen=True)

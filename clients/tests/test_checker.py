@@ -31,7 +31,7 @@ def journey(value: str, partition: int, offset: int, at: int, due: int = 0) -> E
 
 def clean() -> Events:
     return [
-        event("client", 0, idempotent=False, avoids_rebalances=True, commit_failure=""),
+        event("client", 0, library="java", idempotent=False, commit_failure=""),
         event("assigned", 50, member=0, partitions=[0, 1]),
         event("step", 10_000, name="move", began=100, done=5_000, faulty=False),
         *journey("a", 0, 0, at=200),
@@ -87,6 +87,11 @@ def swap_the_sending_of_b_and_c(events: Events) -> None:
 
 # In a partition with scheduled messages, whose reported offsets are not checked.
 LOSE_C = [drop("stored", "c"), drop("delivered", "c"), change("sent", "c", due=1)]
+SKIP_B = change("acked", "b", answers=0, offset=-1)
+TAKE_C_FOR_B = [drop("stored", "c"), drop("delivered", "c"), change("acked", "c", offset=1)]
+KAFKAJS = change("client", library="kafkajs")
+LIBRDKAFKA = change("client", library="librdkafka")
+IDEMPOTENT = change("client", idempotent=True)
 STORE_C_TWICE = add(*journey("c", 0, 3, at=450)[2:])
 DELIVER_A_AGAIN = add(event("delivered", 11_100, member=0, partition=0, offset=0, value="a"))
 REJOIN_AFTERWARDS = add(event("assigned", 11_000, member=0, partitions=[0]))
@@ -109,7 +114,10 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("something_happened", [change("step", faulty=True, done=200), FAULT]),
     ("acknowledged_is_stored", LOSE_C),
     ("acknowledged_is_stored", [*LOSE_C, FAULT]),
-    ("acknowledged_is_stored", [*LOSE_C, change("acked", "c", answers=0)]),
+    ("acknowledged_is_stored", [*LOSE_C, change("acked", "c", answers=0), KAFKAJS]),
+    ("acknowledged_is_stored", [*LOSE_C, FAULT, KAFKAJS, IDEMPOTENT]),
+    ("acknowledged_is_stored", [*LOSE_C, FAULT, SKIP_B, KAFKAJS]),
+    ("acknowledged_is_stored", [*LOSE_C, FAULT, SKIP_B, IDEMPOTENT]),
     ("acknowledged_is_stored", [drop("stored", "later"), drop("delivered", "later")]),
     ("stored_was_sent", [add(*journey("stranger", 0, 3, at=450)[2:])]),
     ("stored_was_sent", [change("sent", "c", partition=1)]),
@@ -121,13 +129,14 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("stored_in_sending_order", [swap_the_sending_of_b_and_c]),
     (
         "stored_in_sending_order",
-        [swap_the_sending_of_b_and_c, FAULT, change("client", idempotent=True)],
+        [swap_the_sending_of_b_and_c, FAULT, IDEMPOTENT],
     ),
     ("stored_once", [STORE_C_TWICE]),
     ("stored_once", [STORE_C_TWICE, change("acked", "c", answers=2)]),
-    ("stored_once", [STORE_C_TWICE, FAULT, change("client", idempotent=True)]),
+    ("stored_once", [STORE_C_TWICE, FAULT, IDEMPOTENT]),
     ("stored_once", [add(*journey("later", 1, 1, at=950)[2:])]),
     ("retries_get_their_offsets", [change("acked", "c", offset=-1), FAULT]),
+    ("retries_get_their_offsets", [change("acked", "c", offset=-1), LIBRDKAFKA]),
     ("commits_are_kept", [change("looked", offset=1), FAULT]),
     ("commits_are_kept", [change("looked", offset=-1)]),
     (
@@ -160,11 +169,13 @@ ALLOWED: dict[str, list[Spoil]] = {
     "a clean record": [],
     "a retry without idempotence after a fault": [STORE_C_TWICE, FAULT],
     "disorder without idempotence after a fault": [swap_the_sending_of_b_and_c, FAULT],
-    "a success made up after a fault": [*LOSE_C, change("acked", "c", answers=0), FAULT],
+    "a success made up after a fault": [*LOSE_C, change("acked", "c", answers=0), FAULT, KAFKAJS],
+    "a sequence used again after a fault": [*TAKE_C_FOR_B, SKIP_B, KAFKAJS, IDEMPOTENT, FAULT],
+    "a success inferred after a fault": [change("acked", "c", offset=-1), LIBRDKAFKA, FAULT],
     "a message sent anew after a fault": [
         STORE_C_TWICE,
         FAULT,
-        change("client", idempotent=True),
+        IDEMPOTENT,
         change("acked", "c", answers=2),
     ],
     "a look that began before the commit": [change("looked", began=590, offset=-1)],
@@ -176,7 +187,7 @@ ALLOWED: dict[str, list[Spoil]] = {
     "a wait after two kills": [SLOW_ACK, KILL, KILL],
     "a step with its fault": [change("step", faulty=True), FAULT],
     "a burst of failed asynchronous commits": [*[DROPPED_COMMIT] * 20, DROPS_COMMITS],
-    "a client that must rejoin": [REJOIN, change("client", avoids_rebalances=False)],
+    "a client that must rejoin": [REJOIN, KAFKAJS],
 }
 
 
@@ -202,7 +213,7 @@ def test_waits_are_judged_only_on_request() -> None:
 def test_order_without_idempotence_is_judged_only_on_request() -> None:
     disorder = swap_the_sending_of_b_and_c
     assert broken(spoiled(disorder), judge_waits=False) == set()
-    idempotent = spoiled(disorder, change("client", idempotent=True))
+    idempotent = spoiled(disorder, IDEMPOTENT)
     assert broken(idempotent, judge_waits=False) == {"stored_in_sending_order"}
 
 
