@@ -41,4 +41,5 @@ heartbeats run, and the mover slows down while they lag. At that pace, on 16 + 1
 The mark for "lagging" was first a fixed 4 ms. On real machines that were 70% busy, nodes lagged by 8 to 15 ms with no move at all, so
 a move ran at its floor of a tenth throughout. The mark is now twice the lag at the move's start, from 4 to 25 ms.
 
-What is left comes in the first seconds, while targets load classes. [A training run](training-and-memory.md) takes most of that away.
+What is left comes in the first seconds, while targets load classes. [A training run](training-and-memory.md) takes most of that away,
+and [a later search](waits-in-a-move.md) took up the touched heap after all.
