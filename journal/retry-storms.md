@@ -40,7 +40,8 @@ These were not measured one by one.
 With a node killed as the storm began, a write waited 22 s. Two things piled work on the nodes that had least room:
 
 - Placement repeats the same three nodes in the same order, and members stood for election in that order. So **one** follower took all
-  1,212 partitions, and had twice its load. The order now turns with the partition's number.
+  1,212 partitions, and had twice its load. The order now turns with a hash of the partition. Its plain number
+  would not do: placement goes round in step with it, and one run split 483 to 190.
 - Three seconds later the controller replaced the dead node in 2,666 partitions, 1,000 at a time. Those handoffs took up to 5 s from seal
   to open. Replacements now have a pace, which falls while their leaders lag.
 

@@ -47,10 +47,10 @@ class RepairStoriesTest extends Stories {
 
   @Test
   void bothFollowersShareTheWorkOfADeadLeader() {
-    start(3, 0, 60);
+    start(3, 0, 300);
     scenario.recover();
     Machine dead = leader();
-    List<PartitionId> orphans = partitions(60).filter(it -> scenario.leader(it) == dead).toList();
+    List<PartitionId> orphans = partitions(300).filter(it -> scenario.leader(it) == dead).toList();
 
     dead.kill();
     scenario.runFor(1_000);

@@ -39,6 +39,8 @@ final class WorkerPart implements Part {
           "-XX:MaxInlineLevel=4",
           "-XX:FreqInlineSize=70",
           "-XX:InlineSmallCode=700",
+          "-XX:PerMethodTrapLimit=0", // Or the first storm would throw its compiled code away.
+          "-XX:PerBytecodeTrapLimit=0",
           "-XX:ActiveProcessorCount=4",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+DisplayVMOutputToStderr",

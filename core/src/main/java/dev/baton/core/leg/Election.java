@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,12 +217,12 @@ final class Election {
 
   /**
    * A node's place among the members that are up. Many partitions have the same members in the same
-   * order, so each turns its followers round by its own number. They then share a dead leader's
+   * order, so each turns its followers round by a hash of its id. They then share a dead leader's
    * work.
    */
   private int rank(int node) {
     var line = new ArrayList<>(Routes.nodes(ledger.leg()));
-    Collections.rotate(line.subList(1, line.size()), replica.id().topic() + replica.id().index());
+    Collections.rotate(line.subList(1, line.size()), Hashing.hash(replica.id().packed()));
     return (int)
         line.stream()
             .takeWhile(member -> member != node)
