@@ -62,24 +62,27 @@ class BalanceStoriesTest extends MaintenanceStories {
 
   @Test
   void membersThatShareAHostAfterARepairArePartedOnceTheLostHostIsBack() {
-    start(6, 0, 30);
-    for (Machine machine : realm.machines()) {
-      machine.moveToZone("only");
-      machine.moveToHost("host" + machine.id() % 3);
-      machine.kill();
-      machine.start();
-      scenario.recover();
-    }
-    List<Machine> lost = List.of(realm.machine(3), realm.machine(6));
-    lost.forEach(Machine::kill);
-    scenario.runUntil(
-        "they are replaced", () -> lost.stream().allMatch(it -> dataSeatsOf(it) == 0));
+    loseOneOfThreeHosts();
 
     scenario.recover();
     scenario.runFor(60_000);
 
     assertThat(partitions())
         .allSatisfy(each -> assertThat(each.members()).map(node -> node % 3).contains(0, 1, 2));
+  }
+
+  @Test
+  void membersGoOnSharingAHostWhileTheOtherIsNearlyOutOfDisk() {
+    List<Machine> full = loseOneOfThreeHosts();
+    scenario.runFor(5_000);
+
+    for (Machine machine : full) {
+      machine.start();
+      machine.process().reportDiskSpace(1, 1L << 40);
+    }
+    scenario.runFor(20_000);
+
+    assertThat(full).map(this::dataSeatsOf).containsOnly(0L);
   }
 
   @Test
@@ -96,6 +99,23 @@ class BalanceStoriesTest extends MaintenanceStories {
 
     assertThat(dataSeatsOf(leaving)).isZero();
     scenario.recover();
+  }
+
+  /** Gives the lost host's nodes, once they have been replaced. */
+  private List<Machine> loseOneOfThreeHosts() {
+    start(6, 0, 30);
+    for (Machine machine : realm.machines()) {
+      machine.moveToZone("only");
+      machine.moveToHost("host" + machine.id() % 3);
+      machine.kill();
+      machine.start();
+      scenario.recover();
+    }
+    List<Machine> lost = List.of(realm.machine(3), realm.machine(6));
+    lost.forEach(Machine::kill);
+    scenario.runUntil(
+        "they are replaced", () -> lost.stream().allMatch(it -> dataSeatsOf(it) == 0));
+    return lost;
   }
 
   private long dataSeatsOf(Machine machine) {

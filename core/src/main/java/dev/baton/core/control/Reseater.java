@@ -53,7 +53,7 @@ final class Reseater {
             count,
             List.of(),
             staying,
-            node -> staying.contains(node) || (isUp(item, node) && Balancer.isSettled(host, node)));
+            node -> staying.contains(node) || mayTakeSeat(item, node, leaving));
     if (chosen.size() < count
         || chosen.isEmpty()
         || !(leaving || placer.spread().isBetterSpread(chosen, members))) {
@@ -63,6 +63,13 @@ final class Reseater {
     int leader = chosen.contains(route.getLeader()) ? route.getLeader() : chosen.getFirst();
     steering.plan(item, route.getMoveId(), placer.reseat(route, chosen, leader));
     return true;
+  }
+
+  /** A better spread is not worth filling a disk, but a leaving node's seat must go somewhere. */
+  private boolean mayTakeSeat(Survey.Item item, int node, boolean ofALeavingNode) {
+    return isUp(item, node)
+        && Balancer.isSettled(host, node)
+        && (ofALeavingNode || !HealthGate.isDiskLow(host.directory(), node));
   }
 
   private boolean isUp(Survey.Item item, int node) {
