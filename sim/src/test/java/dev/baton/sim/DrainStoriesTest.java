@@ -1,17 +1,27 @@
 package dev.baton.sim;
 
+import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Maintenance.StopCheck;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.TopicTable;
 import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that are drained, stopped or decommissioned. */
@@ -130,6 +140,42 @@ class DrainStoriesTest extends MaintenanceStories {
 
     assertThat(reasonsNotToStop(holders.getLast()))
         .anyMatch(reason -> reason.contains("copy their history"));
+  }
+
+  /** In a large realm routes are retold slowly. Until then, the node has only the first legs. */
+  @Test
+  void aNodeThatHasJustStartedJudgesNoStopBeforeItHasTheRoutes() {
+    start(9, 0);
+    Machine leader = leader();
+    Machine lastTold =
+        realm.allBut(members()).stream()
+            .max(comparingInt(machine -> (machine.id() + leader.id()) % 9))
+            .orElseThrow();
+    fillRouteTable(leader, lastTold);
+    lastTold.kill();
+    lastTold.start();
+    scenario.runFor(300);
+    fillRouteTable(lastTold, leader);
+
+    Incarnation server = lastTold.process();
+    var judgedBy = new ArrayList<Route>();
+    Consumer<StopCheck> note = _ -> judgedBy.add(server.broker().route(partition));
+    for (int ms = 0; ms < 4_000; ms += 100) {
+      server.run(() -> server.maintenance().checkStop(ids(leader), note, _ -> {}));
+      scenario.runFor(100);
+    }
+
+    assertThat(judgedBy).isNotEmpty().allMatch(Route::getOpen);
+  }
+
+  /** With routes alone, as that many real partitions would take minutes. */
+  private void fillRouteTable(Machine machine, Machine sender) {
+    Leg leg = Leg.newBuilder().addMembers(Member.newBuilder().setNode(999)).build();
+    for (int index = 0; index < TopicTable.MAX_PARTITIONS; index++) {
+      var unknown = new PartitionId(partition.topic() + 1, index);
+      wires.slipIn(sender, machine, RouteTable.message(Routes.first(unknown, leg)));
+    }
+    scenario.runFor(500);
   }
 
   @Test

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** One node's {@link Maintenance}. */
 public final class NodeMaintenance implements Maintenance {
-  /** A node that has only just started has yet to hear from all its peers. */
+  /** A node that has only just started has yet to hear from all its peers, and their routes. */
   private static final long INFORMED_AFTER_MS = 1_000;
 
   private final Host host;
@@ -131,7 +131,8 @@ public final class NodeMaintenance implements Maintenance {
   /** Acts once this node's catalog is current, and its view of the others can be trusted. */
   private void informed(Consumer<Reply> failed, Runnable action) {
     if (host.directory().standing().getStage() != Standing.Stage.SERVING
-        || host.directory().upForMs(host.node()) < INFORMED_AFTER_MS) {
+        || host.directory().upForMs(host.node())
+            < INFORMED_AFTER_MS + host.routes().retellingMs()) {
       failed.accept(Replies.of(Status.NOT_YET, "node " + host.node() + " is not serving"));
       return;
     }

@@ -132,6 +132,11 @@ public final class RouteTable {
     }
   }
 
+  /** How long after a reset a link may have to wait for its turn. */
+  public long retellingMs() {
+    return all().size() / RETOLD_ROUTES_PER_MS;
+  }
+
   public static PeerMessage message(Route route) {
     return PeerMessage.newBuilder().setRoute(route).build();
   }
@@ -161,7 +166,7 @@ public final class RouteTable {
   private long turnMs(int node) {
     int turns = directory.nodes().size();
     long turn = Math.floorMod((long) directory.self().getNode() + node, turns);
-    return turn * all().size() / turns / RETOLD_ROUTES_PER_MS;
+    return turn * retellingMs() / turns;
   }
 
   private void inform(int node) {
