@@ -55,6 +55,8 @@ Random seeds, added late, failed 5 times in 6,000 and then 6 in 8,000, for four 
 
 A store's removals last only until its next start, which is harmless while every record is a fact. Offsets that `abandon` gives out again
 break that. Removing again at each start, from the journal, fails where a snapshot has left a hole, so the store got a durable `erase`.
+That was not enough, as one more seed in 8,000 showed: a survivor that had deleted a later copy than the best stored its records again
+when it replayed its journal. Such a node now takes a checkpoint first.
 
 Two first guesses were wrong:
 

@@ -6,13 +6,22 @@ import static java.util.Comparator.comparingInt;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +115,61 @@ class AbandonStoriesTest extends Stories {
     assertThat(losses)
         .map(loss -> loss.partition() + " " + loss.kind())
         .containsExactly("orders-0 EVERYTHING", "orders-1 EVERYTHING");
+  }
+
+  @Test
+  void recordsThatASurvivorHadDeletedDoNotComeBackUnderTheOffsetsOfAStaleCopy() {
+    start(Layout.wide(3, 3), 1); // Its journals are long enough to keep those records.
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    writeUnchecked("kept", 3);
+    scenario.runFor(1_000);
+    Machine stale = follower(0);
+    Machine asked = follower(1);
+    stale.powerOff();
+    writeUnchecked("lost", 3);
+    scenario.startMove(OLD, NEW);
+    awaitOpenOn(NEW);
+    awaitRelease();
+    scenario.runFor(2_000);
+    realm.retired(NEW);
+    stale.start();
+    abandonThrough(List.of(asked), NEW);
+    writeUnchecked("new", 4);
+    long end = writeUnchecked("new", 1);
+    scenario.runFor(500);
+
+    realm.machines().forEach(Machine::powerOff);
+    realm.heal();
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+
+    new Recovery(scenario).demandThatAllVerifies();
+    assertThat(count(Event.DIGEST_MISMATCH)).isZero();
+    assertThat(end).as("it went on from the stale copy").isBetween(6L, 7L);
+  }
+
+  /** The clients' checks would rightly object to offsets that are used again. */
+  private long writeUnchecked(String text, int batches) {
+    var payload = ByteString.copyFromUtf8(text);
+    var records = Records.newBuilder().setCount(1).setPayload(payload);
+    Request write =
+        Requests.write(
+            Entry.newBuilder().setRecords(records.setChecksum(Digests.checksum(payload))));
+    long offset = -1;
+    for (int batch = 0; batch < batches; batch++) {
+      offset =
+          scenario
+              .<Reply>insist(
+                  "a write",
+                  (via, next) ->
+                      via.ask(
+                          text,
+                          (server, done) -> server.broker().call(partition, write, done),
+                          _ -> {},
+                          next),
+                  Replies::isOk)
+              .getOffset();
+    }
+    return offset;
   }
 
   /** The first run finds one best copy. The second finds it tied with one that has caught up. */

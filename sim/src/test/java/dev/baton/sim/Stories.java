@@ -19,6 +19,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Errands;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires;
@@ -49,7 +50,11 @@ abstract class Stories {
   }
 
   void start(int oldNodes, int newNodes, int partitions) {
-    scenario = Scenario.start(1, oldNodes, newNodes);
+    start(Layout.of(oldNodes, newNodes), partitions);
+  }
+
+  void start(Layout layout, int partitions) {
+    scenario = Scenario.start(1, layout);
     realm = scenario.realm();
     wires = realm.wires();
     errands = new Errands(scenario.clients());

@@ -2,6 +2,8 @@ package dev.baton.core.leg;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 
 /**
@@ -16,9 +18,12 @@ public final class Checkpointer {
   /** Keeps checkpoints to a small share of the journal where the state is large. */
   private static final int MIN_JOURNAL_PER_STATE = 4;
 
+  private record Waiter(long position, Runnable done) {}
+
   private final Host host;
   private final Replicas replicas;
   private final long intervalBytes;
+  private final Deque<Waiter> waiters = new ArrayDeque<>(0);
   private long lastStart;
   private long lastSize;
 
@@ -33,13 +38,23 @@ public final class Checkpointer {
     checkLater();
   }
 
+  /** Runs the action once no restart would replay any record that has been appended so far. */
+  public void forgetAll(Runnable done) {
+    waiters.add(new Waiter(host.journal().position(), done));
+  }
+
   private void checkLater() {
     host.scheduler().after(CHECK_INTERVAL_MS, this::checkpointIfDue);
   }
 
   private void checkpointIfDue() {
+    while (!waiters.isEmpty() && waiters.getFirst().position() <= host.journal().startPosition()) {
+      waiters.removeFirst().done().run();
+    }
     long position = host.journal().position();
-    if (position - lastStart < Math.max(intervalBytes, lastSize * MIN_JOURNAL_PER_STATE)) {
+    boolean wanted = !waiters.isEmpty() && waiters.getLast().position() > lastStart;
+    if (!wanted
+        && position - lastStart < Math.max(intervalBytes, lastSize * MIN_JOURNAL_PER_STATE)) {
       checkLater();
       return;
     }

@@ -62,6 +62,11 @@ public final class Replicas {
     return List.copyOf(tombstones.values());
   }
 
+  /** The version of the route by which the partition left this node, or zero. */
+  public long departedAt(PartitionId partition) {
+    return tombstones.getOrDefault(partition, Route.getDefaultInstance()).getVersion();
+  }
+
   /** This node's copy of its cluster's control state, once it has one. */
   public @Nullable ControlContent control() {
     Replica replica = replicas.get(control);

@@ -144,7 +144,7 @@ public final class Node {
             counter,
             new Examiner(host, replicas, keeper),
             new VitalsTaker(host, replicas, catalog, calls),
-            new Salvager(host, replicas));
+            new Salvager(host, replicas, checkpointer));
     watches = new Watches(scheduler);
     routes.onChange(route -> watches.onChanged(Routes.partition(route)));
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);

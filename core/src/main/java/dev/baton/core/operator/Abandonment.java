@@ -56,6 +56,10 @@ final class Abandonment {
   private final List<String> heirs;
   private final Map<String, Placer> placers = new HashMap<>();
   private final List<Losses.Loss> losses = new ArrayList<>();
+
+  /** The latest version at which each partition left some survivor. */
+  private final Map<PartitionId, Long> departures = new HashMap<>();
+
   private final Inquiry.Round round;
 
   /** The round ends with its orders, as the next one would void them. */
@@ -108,7 +112,10 @@ final class Abandonment {
   private Losses giveUp(List<Holdings> holdings) {
     var copies = new HashMap<PartitionId, List<Copy>>();
     for (Holdings held : holdings) {
-      held.getDepartedList().forEach(host.routes()::offer);
+      for (Route left : held.getDepartedList()) {
+        host.routes().offer(left);
+        departures.merge(Routes.partition(left), left.getVersion(), Math::max);
+      }
       for (Copy copy : held.getCopiesList()) {
         host.routes().offer(copy.getRoute());
         copies.computeIfAbsent(Routes.partition(copy.getRoute()), _ -> new ArrayList<>()).add(copy);
@@ -169,6 +176,10 @@ final class Abandonment {
       order.setNext(legFrom(keeper, holders, item));
       var others = new TreeSet<>(holders);
       others.addAll(Routes.nodes(order.getNext()));
+      if (!copies.isEmpty() && departures.getOrDefault(item.id(), 0L) > order.getIndex()) {
+        // The best copy is stale, and files may still hold what was deleted of later ones.
+        heirs.stream().flatMap(this::nodesOf).forEach(others::add);
+      }
       others.remove(keeper);
       carryOut(item.id(), order, List.copyOf(others), keeper);
     }

@@ -1,5 +1,6 @@
 package dev.baton.core.salvage;
 
+import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -9,7 +10,9 @@ import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -26,12 +29,18 @@ public final class Salvager {
 
   private final Host host;
   private final Replicas replicas;
+  private final Checkpointer checkpointer;
+
+  /** The departures that a checkpoint has covered, so that a later round need not wait again. */
+  private final Map<PartitionId, Long> outOfJournal = new HashMap<>();
+
   private Inquiry.Round claim = Inquiry.Round.getDefaultInstance();
   private long priorityUntilMs = Long.MIN_VALUE;
 
-  public Salvager(Host host, Replicas replicas) {
+  public Salvager(Host host, Replicas replicas, Checkpointer checkpointer) {
     this.host = host;
     this.replicas = replicas;
+    this.checkpointer = checkpointer;
   }
 
   public Finding.Builder claim(Inquiry.Round round) {
@@ -59,11 +68,30 @@ public final class Salvager {
    */
   public void salvage(
       PartitionId partition, Inquiry.Salvage order, Consumer<Finding.Builder> done) {
+    // If this node has deleted a later copy than the best, a replay would store its records again.
+    long departedAt = replicas.departedAt(partition);
+    if (hadLaterCopy(partition, order) && outOfJournal.getOrDefault(partition, 0L) != departedAt) {
+      checkpointer.forgetAll(
+          () -> {
+            outOfJournal.put(partition, departedAt);
+            carryOut(partition, order, done);
+          });
+    } else {
+      carryOut(partition, order, done);
+    }
+  }
+
+  private boolean hadLaterCopy(PartitionId partition, Inquiry.Salvage order) {
+    return order.getSpansCount() > 0 && replicas.departedAt(partition) > order.getIndex();
+  }
+
+  private void carryOut(
+      PartitionId partition, Inquiry.Salvage order, Consumer<Finding.Builder> done) {
     if (!isCurrent(partition, order)) {
       done.accept(complied(false));
       return;
     }
-    eraseBeyond(partition, order.getSpansList());
+    eraseBeyond(partition, order);
     host.store()
         .flush(
             () -> {
@@ -88,12 +116,13 @@ public final class Salvager {
   }
 
   /** A store may be ahead of every state after a crash, and those offsets will be used again. */
-  private void eraseBeyond(PartitionId partition, List<Holdings.Span> spans) {
+  private void eraseBeyond(PartitionId partition, Inquiry.Salvage order) {
+    List<Holdings.Span> spans = order.getSpansList();
     spans.forEach(span -> host.store().erase(PartitionId.unpack(span.getKey()), span.getEnd()));
     for (int number = 0; partition.isData() && number < PartitionId.LANES; number++) {
       PartitionId lane = partition.lane(number);
       if (spans.stream().noneMatch(span -> span.getKey() == lane.packed())
-          && host.store().firstMissing(lane, 0) > 0) {
+          && (hadLaterCopy(partition, order) || host.store().firstMissing(lane, 0) > 0)) {
         host.store().erase(lane, 0);
       }
     }
