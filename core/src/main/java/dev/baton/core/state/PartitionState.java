@@ -88,11 +88,13 @@ public final class PartitionState {
     Route.Builder next = RouteFold.seal(route, seal);
     if (content instanceof DataContent data) {
       next.setSealOffset(data.endOffset());
+      boolean crosses =
+          seal.hasNext() && !seal.getNext().getCluster().equals(route.getLeg().getCluster());
       // Only closed chunks are verified, and all that earlier members hold must be.
-      if (next.getFormerCount() > 0) {
+      if (crosses || next.getFormerCount() > 0) {
         data.histories().forEach(History::closeChunk);
       }
-      if (seal.hasNext() && !seal.getNext().getCluster().equals(route.getLeg().getCluster())) {
+      if (crosses) {
         data.crossings().add(route, seal.getNext(), data);
       }
     }
