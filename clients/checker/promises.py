@@ -1,6 +1,7 @@
 """The seven promises of docs/guarantees.md, each as checks on one client's record."""
 
 import math
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -23,6 +24,11 @@ MAX_STALL_MS = 3_000
 # For each of two members, at each of the four changes of coordinator that a step can bring.
 MAX_BURSTS_OF_DROPPED_COMMITS = 8
 BURST_MS = 1_000
+
+# The libraries' words for a commit that met one. Any other failure of a commit is an error.
+CHANGE_OF_COORDINATOR = re.compile(
+    "RetriableCommitFailed|INVALID_COMMIT_OFFSET_SIZE|NOT_COORDINATOR|NodeNotReady|KafkaConnection"
+)
 
 Check = Callable[[Record], Iterator[str]]
 
@@ -199,14 +205,14 @@ def never_early(record: Record) -> Iterator[str]:
 
 def no_errors(record: Record) -> Iterator[str]:
     for error in record.errors:
-        if (step := record.planned_step(error.at)) and not _is_of_a_commit(error):
+        if (step := record.planned_step(error.at)) and not _is_dropped_commit(error):
             yield f"at {error.at}, during '{step.name}': {error.text}"
 
 
 def few_commits_are_dropped(record: Record) -> Iterator[str]:
     """Some libraries fail the asynchronous commits that meet a change of coordinator."""
     bursts: dict[Step, list[int]] = defaultdict(list)
-    for error in filter(_is_of_a_commit, record.errors):
+    for error in filter(_is_dropped_commit, record.errors):
         if not (step := record.planned_step(error.at)):
             continue
         if step.name == "steady" or not (
@@ -271,8 +277,8 @@ def _with_true_offsets(record: Record) -> list[Message]:
     return [each for each in record.messages.values() if each.partition not in unreliable]
 
 
-def _is_of_a_commit(error: Complaint) -> bool:
-    return error.text.startswith("commit: ")
+def _is_dropped_commit(error: Complaint) -> bool:
+    return error.text.startswith("commit: ") and bool(CHANGE_OF_COORDINATOR.search(error.text))
 
 
 def _is_owed_order(record: Record, message: Message) -> bool:
@@ -283,7 +289,7 @@ def _is_owed_order(record: Record, message: Message) -> bool:
 def _dropped_by_library(record: Record) -> set[str]:
     """After a fault, kafkajs can report success for a message that no broker has answered.
 
-    If that one was stored after all, a later one gets its sequence number, and passes for a retry.
+    If that one was stored after all, the next gets its sequence number, and passes for a retry.
     """
     if record.library != "kafkajs":
         return set()
@@ -294,8 +300,10 @@ def _dropped_by_library(record: Record) -> set[str]:
         if record.is_calm(message.settled):
             continue
         answered = message.acked and message.answers > 0
-        if stored[message.value]:
-            reused[message.partition] += record.idempotent and not answered
+        if stored[message.value] and answered:
+            reused[message.partition] = 0
+        elif stored[message.value]:
+            reused[message.partition] += record.idempotent
         elif not answered:
             dropped.add(message.value)
         elif reused[message.partition]:

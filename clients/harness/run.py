@@ -14,8 +14,11 @@ from clients.harness.realm import Realm
 from clients.harness.roster import Client
 from clients.harness.steps import Steps
 
-# Longer than any client's own limit on a request. The longest is kafka-python's consumer's.
-PATIENCE_S = 330
+# Longer than any client's own limit on a send or a session.
+PATIENCE_S = 150
+
+# Longer than kafka-python waits for a fetch from a node that has lost power.
+KAFKA_PYTHON_PATIENCE_S = 330
 
 
 @dataclass(frozen=True)
@@ -60,7 +63,11 @@ def run(plan: Plan, clients: list[Client], folder: Path, seed: int, baton: Path 
             application.stop_sending()
         _stragglers(applications, Application.is_settled)
         ends = auditor.read_everything()
-        _stragglers(applications, lambda each: each.has_read(ends[each.name]))
+        late = _stragglers(applications, lambda each: each.has_read(ends[each.name]))
+        if plan.cuts_links:
+            slow = [a for a in applications if a.name in late and a.name.startswith("kafka-python")]
+            more_s = KAFKA_PYTHON_PATIENCE_S - PATIENCE_S
+            _stragglers(slow, lambda each: each.has_read(ends[each.name]), more_s)
         auditor.stop_looking()
         auditor.look()
 
@@ -73,9 +80,13 @@ def _warm_up(applications: list[Application], plan: Plan, seed: int) -> None:
         raise RuntimeError(f"these clients did not get going: {', '.join(late)}")
 
 
-def _stragglers(waiting: list[Application], is_done: Callable[[Application], bool]) -> list[str]:
+def _stragglers(
+    waiting: list[Application],
+    is_done: Callable[[Application], bool],
+    patience_s: float = PATIENCE_S,
+) -> list[str]:
     """Waits for all applications, and names those for which it ran out of patience."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + patience_s
     while (waiting := [each for each in waiting if not is_done(each)]) and (
         time.monotonic() < deadline
     ):

@@ -117,6 +117,10 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("acknowledged_is_stored", [*LOSE_C, change("acked", "c", answers=0), KAFKAJS]),
     ("acknowledged_is_stored", [*LOSE_C, FAULT, KAFKAJS, IDEMPOTENT]),
     ("acknowledged_is_stored", [*LOSE_C, FAULT, SKIP_B, KAFKAJS]),
+    (
+        "acknowledged_is_stored",
+        [*LOSE_C, FAULT, change("acked", "a", at=260, answers=0), KAFKAJS, IDEMPOTENT],
+    ),
     ("acknowledged_is_stored", [*LOSE_C, FAULT, SKIP_B, IDEMPOTENT]),
     ("acknowledged_is_stored", [drop("stored", "later"), drop("delivered", "later")]),
     ("stored_was_sent", [add(*journey("stranger", 0, 3, at=450)[2:])]),
@@ -155,6 +159,7 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("no_errors", [ERROR]),
     ("no_errors", [change("acked", "c", event="failed", text="timed out")]),
     ("no_errors", [ERROR, DROPS_COMMITS]),
+    ("no_errors", [add(event("error", 800, text="commit: ILLEGAL_GENERATION")), DROPS_COMMITS]),
     ("few_commits_are_dropped", [DROPPED_COMMIT]),
     ("few_commits_are_dropped", [DROPPED_COMMIT, change("client", commit_failure="another")]),
     ("few_commits_are_dropped", [DROPPED_COMMIT, DROPS_COMMITS, change("step", name="steady")]),
