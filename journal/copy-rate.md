@@ -15,26 +15,60 @@ in its zone takes everything. Each node's `baton_history_copied_bytes_total`, re
 | All five copy, up to 1,505 MB each | 180 MB/s | 1.8 GB/s, and is about 95% busy |
 | The lone node goes on, to 3,012 MB | 400 MB/s | 0.9 GB/s |
 
-The disk writes twice what is copied, because `packs` merges its first packs. The job now times a move against the node that copied most,
+The disk wrote twice what was copied, because `packs` merged its first packs. The job now times a move against the node that copied most,
 as `move plan` already did.
 
 **Wrong guesses.** That followers idle while they wait for their leader's copy, and that digests make a long tail. All five nodes copied
 from the first second on, and at 60 MB/s six moves of 900 MB ended 1.1 to 2.5 s after the 15.2 s that the rate allows, their start included.
 
-## Smoother reads
+Merges are now paced (below), so a short copy is written once. With 3 GB unthrottled, alternating, on a machine whose load was 50 to 120:
 
-A paced read is paid for when it returns, so one allowance lets eight reads of 1 MB go at once. 3f60d78 pays in advance.
-The live load's acknowledgement p99 in ms, alternating, with 900 MB moving to three nodes at 60 MB/s:
-
-| Paid | | | |
+| Released after, s | | | |
 |---|---|---|---|
-| In advance | 108 | 61 | 64 |
-| On return | 44 | 28 | 360 |
+| Before 0992a64 | 22.9 | 18.3 | 20.9 |
+| At f2ebb7a | 12.3 | 14.5 | 12.3 |
 
-**Choice: on return**, which is simpler. The runs are too noisy to show a gain, and the controls' p99 ranged from 8 to 36 ms.
+That is 208 to 245 MB/s for the lone node, the move's start included. The later build also touches its heap in advance.
 
-## Open: live latency
+## Live latency
 
-In one trained run on a quieter machine, 10 GB moved to three nodes at 100 MB/s under a quarter of `depot`, in 1.01 times what the rate allows.
-The acknowledgement p99 was 92 ms against the control's 14, and the target is 1.5 times. The longest wait, 515 ms, came while the disk's
-writes doubled, after 4 GB. That is the size at which `packs` merges a full pack, and merges are not throttled. It is a suspect, not yet tested.
+In one trained run, 10 GB moved to three nodes at 100 MB/s under a quarter of `depot`, with an acknowledgement p99 of 92 ms against the
+control's 14. The target is 1.5 times. **It is still missed.** Four causes were removed, but no quiet machine was to be had to show their sum.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Garbage | Verifying and merging read every block into a new array. With the copy's own arrays, a target freed 9.0 to 9.6 GB in a move of 1.5 GB | Blocks are read into native memory that a thread keeps: 4.8 to 5.3 GB |
+| Freeing files | The disk discards at once. See the table below | Files shrink by 4 MiB at a time |
+| Merges | Each copied byte was written up to three times, at full speed | They go as fast as the waiting runs and dead space demand |
+| Bursts | One allowance let eight reads of 1 MB go at once, and a stall saved up 20 MB | A read is paid for in advance, and 50 ms are saved up |
+
+A small C program wrote and synced 3 KB every millisecond, beside three threads that each wrote 100 MB/s. Its p99 in ms, alternating:
+
+| | | | |
+|---|---|---|---|
+| Nothing is freed | 5.9 | 4.5 | 4.2 |
+| As much is freed, 4 MiB at a time | 8.2 | 7.5 | 7.1 |
+| 64 MiB at a time, as by deleting a segment | 34 | 44 | 37 |
+| Nothing is freed, and the writers use `O_DIRECT` | 5.3 | 3.6 | 4.9 |
+
+Paying in advance was first tried as 3f60d78, and dropped: p99 was 108, 61 and 64 ms, against 44, 28 and 360. In one more pair it was 255 against
+146, both set by the cut-over to cold targets. After that, each second's longest wait was 14 to 41 ms against 12 to 132. So it is kept for
+its smaller bursts, and not for a proven p99.
+
+**What is left.** The cleanest run, of 2.5 GB with other builds beside it, had a p99 of 120 ms against 11. In the next, threads were sampled:
+
+- **The disk that six nodes shared.** After the cut-over, each target's journal writer spent 5.3 to 5.7 s of 16 in spells of over 12 ms, mostly blocked,
+  and the longest came on all three at once. With the data in memory it was under 0.1 s. Other work used that disk too.
+- **The collector**, for 0.5 to 0.9% of the time, which is most of what a p99 allows. A copied byte is still allocated twice by its receiver, and twice by its sender.
+- **The cut-over** to targets that have compiled nothing: the compilers were 44% of a target's CPU.
+
+A move of 10 GB at f2ebb7a was released in 1.13 times what the rate allows, with no violation. The machine's load was 200, so its waits mean nothing.
+
+**Wrong guesses.** Ten collections a second, each set off by a large array, looked like the cause. They came only with the flight recorder on, which
+left 250 MB more on the heap. Regions of 4 MB changed nothing: pauses added up to 202 to 216 ms, against 150 to 226.
+
+## A backlog's reader
+
+Three nodes freed 34 GB to serve 4 GB. A read gives at least one batch, so a Fetch answer with a few bytes of room left read a batch of every
+other partition, and dropped each. It now stops when its largest batch would not fit again. The reader of 3 GB then took 19 s against 60, in one pair
+at loads of 160 and 260, and no node freed more than about 2 GB.
