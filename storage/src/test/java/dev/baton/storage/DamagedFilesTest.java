@@ -2,6 +2,7 @@ package dev.baton.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.management.ThreadMXBean;
 import dev.baton.core.model.PartitionId;
@@ -124,6 +125,20 @@ class DamagedFilesTest {
     } catch (IOException refused) {
       assertThat(refused).hasMessageContaining("damaged identity file");
     }
+  }
+
+  @Property(tries = 20)
+  void aNodeThatCannotTellWhatWasErasedRefusesToStart(@ForAll StoreFormat format, @ForAll long seed)
+      throws IOException {
+    var node = new SimulatedNode(seed, format);
+    node.start();
+    store(node, List.of(Samples.batch(0, 100), Samples.batch(1, 100)));
+    node.store().erase(PARTITION, 1);
+    node.store().flush(() -> {});
+    node.settle();
+    assertThat(node.disk.flipBit(path -> path.endsWith("erasures"))).isPresent();
+
+    assertThatIOException().isThrownBy(node::start).withMessageContaining("erasures");
   }
 
   /** The 24 bytes of the empty frame at the journal's end, in which its position comes second. */

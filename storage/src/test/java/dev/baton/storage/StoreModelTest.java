@@ -35,7 +35,7 @@ class StoreModelTest {
         node.run(node.random.nextInt(4));
         assertThat(node.failures).isEmpty();
         if (flipBits && node.random.nextInt(20) == 0) {
-          node.disk.flipBit(path -> path.startsWith(format.label()));
+          node.disk.flipBit(path -> path.startsWith(format.label()) && !path.endsWith("erasures"));
         }
       }
       if (node.random.nextInt(4) == 0) {

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The removals that outlast a restart. Each says that the files below some number hold nothing of a
@@ -21,7 +19,6 @@ public final class Erasures {
   /** All of a partition from an offset on. */
   public record Cut(PartitionId partition, long fromOffset) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(Erasures.class);
   private static final String FILE = "erasures";
   private static final int FIELDS = 3;
 
@@ -39,7 +36,10 @@ public final class Erasures {
           put(new Cut(PartitionId.unpack(fields.getLong()), fields.getLong()), fields.getLong());
         }
       } catch (DamagedFileException damage) {
-        LOG.warn("Erased records may be back in {}: run 'baton verify'", folder, damage);
+        // Without it, erased records would be served under offsets that have been used again.
+        throw new IOException(
+            folder + " has a damaged erasures file: empty the data folder to start the node blank",
+            damage);
       }
     }
   }
