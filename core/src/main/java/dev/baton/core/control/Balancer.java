@@ -28,7 +28,9 @@ final class Balancer {
   private static final long WARM_AFTER_MS = 10_000;
 
   static final int MAX_COPIES = 16;
-  private static final int MAX_STEPS_PER_ROUND = 8;
+
+  /** A larger cluster gets one for each node, or a zone that returns would wait many minutes. */
+  private static final int STEPS_PER_ROUND = 8;
 
   /** Gaps within this share of the larger load are left alone. */
   private static final int TOLERANCE_PERCENT = 10;
@@ -37,7 +39,7 @@ final class Balancer {
   private final Steering steering;
   private List<Integer> lightestNodes = List.of();
   private int copies;
-  private int steps;
+  private int stepsLeft;
 
   Balancer(Host host, Steering steering) {
     this.host = host;
@@ -63,13 +65,13 @@ final class Balancer {
   void begin(int copiesUnderWay, Placer placer) {
     lightestNodes = placer.lightestOfEachZone(this::mayTakeSeats);
     copies = copiesUnderWay;
-    steps = 0;
+    stepsLeft = Math.max(STEPS_PER_ROUND, host.directory().nodesOf(host.cluster()).size());
   }
 
   /** Takes each of this cluster's partitions that may be steered now. */
   void consider(Survey.Item item, Placer placer) {
     Route route = item.route();
-    if (steps == MAX_STEPS_PER_ROUND
+    if (stepsLeft == 0
         || route.hasPlanned()
         || steering.awaits(item)
         || item.id().topic() < PartitionId.GROUPS_TOPIC) {
@@ -80,13 +82,13 @@ final class Balancer {
       return;
     }
     if (route.getUnreleased()) {
-      steps += swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
+      stepsLeft -= swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
     } else if (copies < MAX_COPIES
         && swapSeat(item, members, lightestNodes, TOLERANCE_PERCENT, placer)) {
       copies++;
-      steps++;
+      stepsLeft--;
     } else if (swapLeader(item, members, placer)) {
-      steps++;
+      stepsLeft--;
     }
   }
 
