@@ -8,11 +8,15 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -52,6 +56,40 @@ class CrowdStoriesTest {
 
     assertThat(appendSizes.stream().mapToInt(size -> size).sum()).isEqualTo(100);
     assertThat(appendSizes).hasSizeLessThan(25);
+  }
+
+  @Test
+  void aCrowdOfShadowsGetsItsSnapshotsAFewAtATime() {
+    Scenario scenario = Scenario.start(1, Layout.wide(30, 0));
+    Realm realm = scenario.realm();
+    scenario.createTopic("orders", 1);
+    scenario.runFor(1_000);
+    List<Machine> leader = List.of(scenario.leader(PartitionId.CATALOG));
+    List<Machine> blank = realm.machines().subList(10, 30);
+    int answerMs = 300;
+    Set<Integer> served = new HashSet<>();
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void received(int node, Envelope envelope) {
+            for (PeerMessage message : Wires.messagesIn(envelope)) {
+              if (message.getPartition() == PartitionId.CATALOG.packed()
+                  && message.getAppend().hasSnapshot()) {
+                served.add(node);
+                realm.wires().stall(List.of(realm.machine(node)), leader, answerMs);
+              }
+            }
+          }
+        });
+
+    blank.forEach(Machine::kill);
+    blank.forEach(Machine::wipe);
+    blank.forEach(Machine::start);
+    scenario.runUntil("a snapshot", () -> !served.isEmpty());
+    scenario.runFor(answerMs - 50);
+
+    assertThat(served).hasSize(8);
+    scenario.runUntil("the other snapshots", () -> served.size() == blank.size());
   }
 
   @Test
