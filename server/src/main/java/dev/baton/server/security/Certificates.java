@@ -21,6 +21,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
 
 /**
@@ -57,13 +58,15 @@ public record Certificates(
     checkUsable(files, chain, trust);
     return new Certificates(
         chain[0],
-        build(SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2")),
+        build(files, SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2")),
         build(
+            files,
             SslContextBuilder.forServer(key, chain)
                 .protocols("TLSv1.3")
                 .trustManager(trust)
                 .clientAuth(ClientAuth.REQUIRE)),
         build(
+            files,
             SslContextBuilder.forClient()
                 .protocols("TLSv1.3")
                 .trustManager(trust)
@@ -75,8 +78,16 @@ public record Certificates(
     return new Pem(file, requireNonNull(texts.get(file)));
   }
 
-  private static SslContext build(SslContextBuilder builder) throws IOException {
-    return builder.sslProvider(SslProvider.OPENSSL).build();
+  /** BoringSSL is stricter than the parsers before it, and does not say which input it means. */
+  private static SslContext build(TlsFiles files, SslContextBuilder builder) throws IOException {
+    try {
+      return builder.sslProvider(SslProvider.OPENSSL).build();
+    } catch (SSLException e) {
+      throw new IOException(
+          "one of %s, %s and %s is damaged: %s"
+              .formatted(files.certificate(), files.key(), files.authorities(), Tls.rootCause(e)),
+          e);
+    }
   }
 
   /** A renewal replaces two files, so for a moment they may not belong together. */
