@@ -42,3 +42,22 @@ Both were mended on sight.
   and take writes. So each such topic keeps one bit.
 - Sharing route objects between simulated nodes looked enough for 100,000 partitions on 1,000 nodes. At 18,000 the heap held 9 GB, of which 5 GB
   were byte arrays, such as the disks in memory. So the two sizes were run apart.
+
+## What real machines found
+
+The simulator charges nothing for computing or for a full network, so it passed all of these. They showed with 100,000 partitions on 150 and
+on 1,000 real nodes, and in `northwind`.
+
+| What went wrong | How it showed | Change |
+|---|---|---|
+| A node with no replica watched every peer | 1,000 nodes had not all met after 100 s. Each machine took 80,000 packets a second and lost thousands | It watches only its two sentinels. All served after 55 s |
+| The catalog's relay sent a snapshot to every shadow at once | It ran out of memory, and so did each next relay, about 60 in a row | At most 8 snapshots, and 32 MB of entries, are in flight. The relay then lived, with 220 MB |
+| A node that was once taken for down redid everything for each link in one turn | It was taken for down again every 2 to 4 s, for 20 s. One pause cost 0.3 s in scanning replicas and as much in parsing routes | Links take turns, and a bit mask rules most replicas out. Not measured alone: some nodes of the 1,000 still flapped under load |
+| Topics created through many nodes at once all filled the same light nodes | One node led 1,132 partitions and another 3,014 | New seats are dealt out evenly. Most of 400 nodes then led 250 to 259 |
+| The mover took ordinary lag for overload | Of 2,000 handoffs a second, it made 55 to 290 | Lag is judged against that at the move's start |
+| The balancer took 8 steps a round, whatever the cluster's size | After an upgrade's first zone it gave back 6 leaders a second, and the next zone waited for it | A step for each node. Three zones of 30 took 243 s |
+
+Starting the 1,000 nodes in waves was tried first, on the guess that a burst of connections was to blame. The network was full before half of them were up.
+
+What is left is that one node sends the whole catalog to its cluster. Once it is lost in mid-change, 600 shadows may each need a snapshot, and they got
+about two a second. A tree of relays, or keeping the log's tail on every node, would mend that. Neither was built.
