@@ -1,6 +1,6 @@
 # Retry storms
 
-All runs are `scripts/measure stress` or `stress-kill` on one 32-core AMD EPYC virtual machine that had other work, one run each. A
+All runs are `scripts/measure stress` or `stress-kill` on one 32-core AMD EPYC virtual machine that had other work. A
 *quarter* is `--scale 0.25`: 6,000 partitions, 10,000 producers and 2,250 groups, on a quarter of the nodes.
 
 ## The problem
@@ -33,7 +33,7 @@ These were not measured one by one.
 | Every retry was replicated again, to be recognised in the fold | [A committed batch is acknowledged at once](deduplicate-in-the-fold.md) |
 | Targets ended all long polls after 150 ms throughout a move | [At most 500 a second](shedding-clients.md#the-long-poll-on-the-new-leader) |
 | Tasks had 1 ms of a turn and sockets had no limit, so finished syncs and heartbeats waited for several long turns | A turn runs all that is queued or due |
-| The 32 group shards moved in one step, and all members reconnected together. Writes waited 2.7 s | A shard counts for more of the move's pace. The end of a move now shows 0.2 to 0.7 s |
+| The 32 group shards moved in one step, and all members reconnected together. Writes waited 2.7 s | A shard counts for more of the move's pace. At the end of a move they then waited 0.2 to 0.7 s |
 
 ## A kill in the storm
 
@@ -45,7 +45,7 @@ With a node killed as the storm began, a write waited 22 s. Two things piled wor
 - Three seconds later the controller replaced the dead node in 2,666 partitions, 1,000 at a time. Those handoffs took up to 5 s from seal
   to open. Replacements now have a pace, which falls while their leaders lag.
 
-With both changes the longest write was 3.4 s. That run had 6 and 9 nodes, and the first had 5 and 8, where one node is alone in its zone and
+With both changes the longest write was 3.4, 5.0, 4.9 and 4.2 s in four runs. They had 6 and 9 nodes, and the first had 5 and 8, where one node is alone in its zone and
 holds every partition. So not all of the gain is theirs.
 
 ## What is left is CPU
@@ -57,7 +57,7 @@ client retries one batch at a time, so the last waits for eight round trips thro
 |---|--:|--:|--:|
 | A quarter | 2,500 | 8 | 9.1 s |
 | A half | 10,000 | 32 | 4.8 s |
-| A quarter | 25,000 | 32 | 2.6 s |
+| A quarter | 25,000 | 32 | 2.6, 2.9, 3.5 s |
 
 Serving writes before fetches was considered, and not built. Under such a load each fetch session is already down to two or three
 requests a second, so holding them back would free little, and would delay deliveries instead.
