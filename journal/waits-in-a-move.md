@@ -31,7 +31,9 @@ Steal explains much of this table, so only the first row against the sixth, at l
 the clients a further core. The parallel collector was not kept, as its full collections would show in a long run. Compiling every
 branch on the nodes gained nothing that could be seen, and at 70,000 requests a second their p99 was 97 ms with it and 68 without.
 
-So most of the gain is a better instrument, which Kafka's runs share. [The baseline](baseline.md) under the same bench shows the product's part.
+So most of the gain is a better instrument, which Kafka's runs share. [The baseline](baseline.md) does as well under the same bench, with no touched heap.
+And the stall is rarer, not gone: of the next three moves, one waited 1,832 ms, with sends 1,635 ms late. Several JVMs for the stock clients
+would be the next thing to try.
 
 A node takes its heap at the start only when the operator names one. The default stays small, as an idle node should be.
 
