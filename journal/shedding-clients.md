@@ -209,3 +209,10 @@ timed out after 30 s. A producer keeps sending, and so is reset as soon as the h
 `AbstractFetch` skips every partition of a node that has one pending, including those that the node takes up after its return.
 
 Keeping leaders off a crashed node for 30 s would spare those consumers that learn of the failover by chance, and not the others. So nothing changed.
+
+## The pause that kafka-python slept through
+
+The last 59 sends of a run expired after 120 s. kafka-python keeps a throttle across a reconnection, and has no timer for its end. The test's steady
+stream of new batches had always woken it, and an application that waits for each send makes none. Closing nearer to the throttle's end would be a race
+with a busy client's next request, so its silent new connection is closed instead. Through one slow move, with 16 such producers, at least 2 had a
+send fail before. With the second close none did, and the worst wait was 1.9 s (one run each).

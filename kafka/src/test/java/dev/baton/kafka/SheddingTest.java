@@ -107,6 +107,19 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
+  void closesKafkaPythonOnceMoreIfItComesBackInItsPauseAndSaysNothing() throws Exception {
+    realm.move(TOPIC, 0);
+    while (client.call(produce(0, batch(1)), 8, ProduceResponseData.class).throttleTimeMs() == 0) {
+      Thread.sleep(20);
+    }
+    assertThat(client.isClosedByBroker()).isTrue();
+
+    try (var again = new RawClient(realm.old)) {
+      assertThat(again.isClosedByBroker()).isTrue();
+    }
+  }
+
+  @Test
   void pointsAWaitingConsumerToTheLeader() throws IOException {
     client.send(fetchById(0, 0), 16);
     realm.move(TOPIC, 1);

@@ -56,6 +56,7 @@ public final class Shedder implements AutoCloseable {
   private final Clients clients;
   private final Leaders leaders;
   private final GroupWatchers watchers;
+  private final Sleepers sleepers = new Sleepers();
   private Scheduler.Timer timer = () -> {};
   private boolean vacating;
   private boolean draining;
@@ -95,6 +96,7 @@ public final class Shedder implements AutoCloseable {
     long nowMs = broker.scheduler().nowMs();
     leaders.followCatalog();
     watchers.forgetExpired();
+    sleepers.forgetExpired(nowMs);
     boolean cutOff = broker.isCutOff();
     for (Client client : clients.all()) {
       clients.barIfUnprotected(client);
@@ -102,6 +104,8 @@ public final class Shedder implements AutoCloseable {
         client.closeNow();
       } else if (client.usage().misdirectedAtMs != Usage.NEVER) {
         shedProducer(client, nowMs);
+      } else if (sleepers.mayBeAsleep(client)) {
+        client.closeIfQuiet();
       }
     }
     boolean reasonChanged =
@@ -126,7 +130,7 @@ public final class Shedder implements AutoCloseable {
         : Math.min(nowMs - misdirectedAtMs, client.ageMs() - MIN_CONNECTION_AGE_MS);
   }
 
-  private static void shedProducer(Client client, long nowMs) {
+  private void shedProducer(Client client, long nowMs) {
     Usage usage = client.usage();
     long overdueMs = overdueMs(client, nowMs);
     // A close can make kafkajs lose a request, and does not make it refresh.
@@ -138,6 +142,9 @@ public final class Shedder implements AutoCloseable {
       client.closeAfterAnswers();
     } else if (client.quietMs() > FRAGILE_QUIET_MS) {
       client.closeIfQuiet();
+      if (!usage.survivesAClose) {
+        sleepers.closedInPause(client, nowMs);
+      }
     }
   }
 
