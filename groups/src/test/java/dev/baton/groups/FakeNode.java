@@ -40,6 +40,9 @@ final class FakeNode implements Broker {
   /** Routes change silently, unless a test calls this. */
   Consumer<PartitionId> routeListener;
 
+  /** Whether this node can reach no coordinator. */
+  boolean cutOff;
+
   boolean vacating;
   int dataCalls;
 
@@ -90,7 +93,7 @@ final class FakeNode implements Broker {
     if (partition.isData()) {
       dataCalls++;
       scheduler().after(dataDelayMs, () -> done.accept(realm.apply(partition, request)));
-    } else if (realm.shardsDown) {
+    } else if (realm.shardsDown || cutOff) {
       scheduler().after(2_000, () -> done.accept(Replies.of(Status.NO_LEADER)));
     } else {
       term(partition)

@@ -17,6 +17,9 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MembershipTest extends RealmFixture {
   @Test
@@ -86,6 +89,7 @@ final class MembershipTest extends RealmFixture {
     assertThat(next.memberEpoch()).isEqualTo(joined.memberEpoch());
     assertThat(next.assignment()).isNull();
     assertThat(beat(staying(joined)).errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+    realm.clock.advance(3_000); // This leave comes by the older connection, so it waits.
     assertThat(beat(staying(joined).setMemberEpoch(-1)).errorCode()).isZero();
   }
 
@@ -104,6 +108,61 @@ final class MembershipTest extends RealmFixture {
     var group = client.ask(describe, ConsumerGroupDescribeResponseData.class).groups().get(0);
     assertThat(group.members().get(0).assignment().topicPartitions().get(0).topicName())
         .isEqualTo(TOPIC);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, false", "-1, true", "-2, false", "-2, true"})
+  void aLateLeaveSparesAKip848MemberThatIsBack(int epoch, boolean coordinatorChanges) {
+    var join = joining().setSubscribedTopicNames(List.of(TOPIC));
+    join.setInstanceId(epoch == -2 ? "static" : null);
+    var old = new Connection(realm.two);
+    var leave = staying(old.ask(join, ConsumerGroupHeartbeatResponseData.class));
+    leave.setInstanceId(join.instanceId()).setMemberEpoch(epoch);
+    realm.two.losesNextReply = true;
+    var late = old.send(leave, 1, ConsumerGroupHeartbeatResponseData.class);
+    realm.two.cutOff = true;
+    var back = beat(join);
+    assertThat(back.errorCode()).isZero();
+    realm.clock.advance(200);
+    if (coordinatorChanges) {
+      shard.handOff(realm.one);
+    }
+    realm.two.cutOff = false;
+
+    for (int beats = 0; beats < 4; beats++) {
+      realm.clock.advance(3_000);
+      assertThat(beat(staying(back)).errorCode()).isZero();
+    }
+    assertThat(late.getNow(null).errorCode()).isZero();
+  }
+
+  @Test
+  void aLeaveThatMayBeOldHoldsOnceItsMemberStaysSilent() {
+    var joined = beat(joining().setSubscribedTopicNames(List.of(TOPIC)));
+    var left =
+        new Connection(realm.two)
+            .send(staying(joined).setMemberEpoch(-1), 1, ConsumerGroupHeartbeatResponseData.class);
+    realm.clock.advance(3_000);
+    shard.handOff(realm.one);
+    realm.clock.advance(6_100);
+
+    assertThat(left.getNow(null).errorCode()).isZero();
+    assertThat(beat(staying(joined)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrdinaryLeaveDoesNotWait(boolean afterAHandoff) {
+    var joined = beat(joining().setSubscribedTopicNames(List.of(TOPIC)));
+    if (afterAHandoff) {
+      shard.handOff(realm.three);
+    }
+    var left =
+        client.send(
+            staying(joined).setMemberEpoch(-1), 1, ConsumerGroupHeartbeatResponseData.class);
+    realm.clock.advance(10);
+
+    assertThat(left.getNow(null).memberEpoch()).isEqualTo(-1);
   }
 
   @Test

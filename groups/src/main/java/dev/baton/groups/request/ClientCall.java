@@ -35,6 +35,12 @@ public record ClientCall(Origin origin, short version, ApiMessage request) {
     return new ClientCall(origin, version, other);
   }
 
+  /** The call as it is repeated at that time, by the clock of the node that received it. */
+  public ClientCall repeatedAt(long nowMs) {
+    Origin aged = origin.toBuilder().setWaitedMs(nowMs - origin.getReceivedAtMs()).build();
+    return new ClientCall(aged, version, request);
+  }
+
   public ByteString encode() {
     return GroupCall.newBuilder()
         .setFormat(FORMAT)

@@ -39,7 +39,7 @@ public final class Lanes {
   /** How long after its first loss a request is still repeated. */
   static final long REPEAT_FOR_MS = 2_000;
 
-  /** Within the 30 s that clients wait for an answer, so a member cannot have joined again. */
+  /** Within the 30 s that clients wait for an answer. The coordinator spares one that is back. */
   private static final long REPEAT_FAREWELL_FOR_MS = 20_000;
 
   private static final long REPEAT_PAUSE_MS = 10;
@@ -127,7 +127,8 @@ public final class Lanes {
         boolean farewell = ClientCall.isFarewell(job.call().request());
         long spanMs = farewell ? REPEAT_FAREWELL_FOR_MS : REPEAT_FOR_MS;
         long limitMs = Math.min(giveUpMs, scheduler.nowMs() + spanMs);
-        scheduler.after(REPEAT_PAUSE_MS, () -> attempt(job, limitMs));
+        var again = new Job(job.call().repeatedAt(scheduler.nowMs()), job.done());
+        scheduler.after(REPEAT_PAUSE_MS, () -> attempt(again, limitMs));
       } else {
         finish(job, job.call().failure(tryAgain(job.call().key())));
       }

@@ -2,6 +2,7 @@ package dev.baton.groups.shard;
 
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
+import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.Exchange;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class Membership {
   private final GroupShard shard;
   private final ShardLog log;
   private final KafkaShard kafka;
+  private final Farewells farewells;
 
   /** Joins and syncs that wait for other members. */
   private final Map<Seat, Exchange> parked = new LinkedHashMap<>();
@@ -51,6 +53,7 @@ public final class Membership {
     this.shard = shard;
     this.log = log;
     this.kafka = kafka;
+    farewells = new Farewells(shard.broker().scheduler(), log);
   }
 
   public void join(Exchange exchange, JoinGroupRequestData request) {
@@ -98,6 +101,15 @@ public final class Membership {
       var random = shard.random();
       request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
     }
+    if (ClientCall.isFarewell(request)) {
+      farewells.admit(exchange, request, () -> apply(exchange, request));
+    } else {
+      apply(exchange, request);
+      farewells.onHeard(exchange.origin(), request);
+    }
+  }
+
+  private void apply(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
     var response =
         kafka.write(groups -> groups.consumerGroupHeartbeat(exchange.context(), request));
     answerHeartbeat(
@@ -125,6 +137,7 @@ public final class Membership {
     List<Exchange> waiting = List.copyOf(parked.values());
     parked.clear();
     waiting.forEach(Exchange::handBack);
+    farewells.close();
   }
 
   /**
