@@ -105,6 +105,35 @@ class PeerTransportTest {
   }
 
   @Test
+  void whatWaitsForTheCoreIsLimitedForAllPeersTogether() throws InterruptedException {
+    var core = newLoop();
+    var sockets = newLoop();
+    var peers = new PeerPort(core, sockets, new Secret(SECRET), Encryption.NONE, Optional.empty());
+    int port = portOf(peers.bind(Loopback.ANY_PORT, received::add, lost::add));
+    Thread reader = sockets.submit(Thread::currentThread).syncUninterruptibly().getNow();
+    var stall = new CompletableFuture<Void>();
+    core.execute(stall::join);
+    Envelope tenth = FramesTest.carrying(PeerPort.MAX_WAITING_BYTES / 10);
+    int senders = 12;
+    try {
+      Stream.generate(() -> new Sender(Optional.empty()))
+          .limit(senders)
+          .forEach(sender -> sender.send(port, tenth));
+      while (core.pendingTasks() < 9 || reader.getState() != Thread.State.TIMED_WAITING) {
+        assertThat(core.pendingTasks()).isLessThan(10);
+        Thread.sleep(1);
+      }
+      assertThat(core.pendingTasks()).isEqualTo(9);
+    } finally {
+      stall.complete(null);
+    }
+    // The tenth waited, and was not dropped. The rest may have been given up by their senders.
+    for (int arrived = 0; arrived < 10; arrived++) {
+      next(received);
+    }
+  }
+
+  @Test
   void aListenerThatStopsReadingCostsABoundedBacklog() throws InterruptedException {
     var listenerLoop = newLoop();
     int port = listen(listenerLoop, 0, received::add);
