@@ -9,7 +9,8 @@ def verdict: if .passed then "passed" else "FAILED: \(.failures[:2] | join("; ")
 def summary:
   "\($title), \($name): \(.traffic.achievedPerSecond) of \(.traffic.intendedPerSecond) messages a second for \(.timedSeconds | round) s, \(verdict)",
   "  p50 / p99 / max in ms: worst wait \(.worstWait | percentiles), ack \(.latency.ack | percentiles), delivery \(.latency.delivery | percentiles), commit \(.latency.commit | percentiles), send delay \(.latency.sendDelay | percentiles)"
-    + (.latency.lateness | if .count > 0 then ", lateness \(percentiles)" else "" end),
+    + (.latency.lateness | if .count > 0 then ", lateness \(percentiles)" else "" end)
+    + (.latency.newcomer | if .count > 0 then ", newcomers \(percentiles)" else "" end),
   (select(.clientErrors + .rebalances > 0)
     | "  \(.clientErrors) client errors, \(.rebalances) rebalances: \([.incidents[] | select(.inWarmUp | not) | "\(.count) x \(.kind)"][:4] | join(", "))");
 

@@ -80,6 +80,12 @@ final class StressOptions {
   private @Nullable Integer pastProducers;
 
   @Option(
+      names = "--newcomers",
+      paramLabel = "N",
+      description = "Light: further producers a second, that time a write over fresh connections.")
+  private @Nullable Integer newcomers;
+
+  @Option(
       names = "--static-percent",
       paramLabel = "N",
       description = "Light: groups with static members.")
@@ -132,6 +138,7 @@ final class StressOptions {
             requireNonNullElse(wideProducers, base.wideProducers()),
             requireNonNullElse(widePartitions, base.widePartitions()),
             requireNonNullElse(pastProducers, base.pastProducers()),
+            requireNonNullElse(newcomers, base.newcomers()),
             requireNonNullElse(staticPercent, base.staticPercent()),
             requireNonNullElse(assignPercent, base.assignPercent()),
             requireNonNullElse(dormantGroups, base.dormantGroups()),

@@ -33,6 +33,10 @@ public final class Recorder {
   public final Incidents rebalances = new Incidents(clock);
   public final WaitMeter ackWaits;
   public final WaitMeter deliveryWaits;
+
+  /** From a fresh producer's start until its partition has taken a write from one. */
+  public final WaitMeter newcomerWaits;
+
   public final Latencies commitWaits = new Latencies();
   public final Latencies sendDelays = new Latencies();
 
@@ -81,6 +85,7 @@ public final class Recorder {
     partitions = Topic.partitionsOf(topics);
     ackWaits = new WaitMeter(clock, partitions.size());
     deliveryWaits = new WaitMeter(clock, partitions.size());
+    newcomerWaits = new WaitMeter(clock, partitions.size());
   }
 
   public void add(Count count, long amount) {

@@ -16,6 +16,7 @@ import java.util.List;
 public record CrowdPlan(
     List<List<PartitionLedger>> producers,
     int pastProducers,
+    int newcomersPerSecond,
     KeyedTraffic traffic,
     Schedule probes,
     String compression,

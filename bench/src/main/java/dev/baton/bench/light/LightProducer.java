@@ -51,6 +51,7 @@ final class LightProducer {
   private final List<Lane> busy = new ArrayList<>();
   private final Runnable pump = this::pump;
   private boolean askingForId;
+  private boolean written;
   private long producerId = RecordBatch.NO_PRODUCER_ID;
   private short producerEpoch;
 
@@ -69,6 +70,10 @@ final class LightProducer {
 
   boolean hasId() {
     return producerId != RecordBatch.NO_PRODUCER_ID;
+  }
+
+  boolean hasWritten() {
+    return written;
   }
 
   boolean isIdle() {
@@ -234,6 +239,7 @@ final class LightProducer {
     Errors error = Errors.forCode(outcome.errorCode());
     if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
       settle(batch, true);
+      written = true;
       batch.acknowledged(outcome.baseOffset());
       return;
     }

@@ -6,6 +6,7 @@ import dev.baton.bench.client.Schedule;
 import dev.baton.bench.client.Topic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The light producers of a process, and what they send: traffic, probes and storms. */
 final class ProducerCrowd {
@@ -27,10 +28,12 @@ final class ProducerCrowd {
   private final List<LightProducer> producers = new ArrayList<>();
   private final LightProducer prober;
   private final List<LightProducer> visitors = new ArrayList<>();
+  private final Newcomers newcomers;
   private int nextNumber = FIRST_NUMBER;
   private int visitsLeft;
   private long trafficDueNanos = Long.MAX_VALUE;
   private long probeDueNanos = Long.MAX_VALUE;
+  private long newcomerDueNanos = Long.MAX_VALUE;
   private long stopAtNanos = Long.MAX_VALUE;
 
   ProducerCrowd(Loop loop, CrowdPlan plan) {
@@ -40,6 +43,7 @@ final class ProducerCrowd {
     plan.producers().forEach(partitions -> producers.add(create(partitions)));
     prober = create(loop.recorder.partitions);
     visitsLeft = plan.pastProducers();
+    newcomers = new Newcomers(loop, plan.traffic(), this::create);
   }
 
   /** Starts the producers one by one, and then the traffic. */
@@ -50,6 +54,7 @@ final class ProducerCrowd {
     }
     trafficDueNanos = loop.nanosIn((long) producers.size() * gapMs);
     probeDueNanos = trafficDueNanos;
+    newcomerDueNanos = plan.newcomersPerSecond() > 0 ? trafficDueNanos : Long.MAX_VALUE;
     tick();
   }
 
@@ -65,13 +70,15 @@ final class ProducerCrowd {
 
   /** Falls to 0 once all that was due before the stop is acknowledged or has failed. */
   long unfinished() {
-    return pool.bufferedBytes + Math.max(0, stopAtNanos - trafficDueNanos);
+    return pool.bufferedBytes + newcomers.unfinished() + Math.max(0, stopAtNanos - trafficDueNanos);
   }
 
   void close() {
     trafficDueNanos = Long.MAX_VALUE;
     probeDueNanos = Long.MAX_VALUE;
+    newcomerDueNanos = Long.MAX_VALUE;
     producers.forEach(LightProducer::close);
+    newcomers.close();
     visitors.forEach(LightProducer::close);
     prober.close();
   }
@@ -121,8 +128,14 @@ final class ProducerCrowd {
       }
       probeDueNanos += plan.probes().nextGapNanos();
     }
+    while (newcomerDueNanos < untilNanos) {
+      List<PartitionLedger> partitions = loop.recorder.partitions;
+      newcomers.arrive(partitions.get(loop.random.nextInt(partitions.size())), newcomerDueNanos);
+      newcomerDueNanos += TimeUnit.SECONDS.toNanos(1) / plan.newcomersPerSecond();
+    }
+    newcomers.tick();
     visit();
-    if (trafficDueNanos < stopAtNanos) {
+    if (trafficDueNanos < stopAtNanos || newcomers.unfinished() > 0) {
       loop.after(0, this::tick);
     }
   }

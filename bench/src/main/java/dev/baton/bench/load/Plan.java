@@ -118,6 +118,7 @@ public record Plan(String run, Load load) {
     return new CrowdPlan(
         lightProducers(light, Topic.partitionsOf(live(topics)), random),
         light.pastProducers(),
+        light.newcomers(),
         traffic(
             live(topics), keys(), producers.messagesPerSecond() - witnessRate(), random.split()),
         probes(topics),

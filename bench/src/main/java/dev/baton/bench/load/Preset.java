@@ -69,6 +69,6 @@ public enum Preset {
         Map.of(),
         Scheduling.NONE,
         Backlog.NONE,
-        new Light(maxPartitions, wideProducers, 1_000, 0, 20, 10, 900, 0, 0, 0));
+        new Light(maxPartitions, wideProducers, 1_000, 0, 0, 20, 10, 900, 0, 0, 0));
   }
 }

@@ -102,6 +102,7 @@ public record Share(int index, int count) {
             any.applyAsInt(light.wideProducers()),
             light.widePartitions(),
             any.applyAsInt(light.pastProducers()),
+            light.newcomers() == 0 ? 0 : some.applyAsInt(light.newcomers()),
             light.staticPercent(),
             light.assignPercent(),
             any.applyAsInt(light.dormantGroups()),

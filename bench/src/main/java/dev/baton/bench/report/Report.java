@@ -81,12 +81,18 @@ public record Report(
    * @param sendDelay from the intended send until the producer was called; high values mean that
    *     sends blocked, or that the bench was short of CPU
    * @param lateness from the time for which a message was scheduled to its delivery
+   * @param newcomer from a fresh producer's start until its partition took a write from one
    */
   public record Latency(
-      Summary ack, Summary delivery, Summary commit, Summary sendDelay, Summary lateness) {}
+      Summary ack,
+      Summary delivery,
+      Summary commit,
+      Summary sendDelay,
+      Summary lateness,
+      Summary newcomer) {}
 
   /** The longest waits of the messages that were due in one second after the warm-up. */
-  public record Second(long second, double ackMs, double deliveryMs) {}
+  public record Second(long second, double ackMs, double deliveryMs, double newcomerMs) {}
 
   /** One line for each reason why the run fails under these limits; empty if it passes. */
   public List<String> failures(Limits limits) {

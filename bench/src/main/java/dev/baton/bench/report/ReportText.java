@@ -50,6 +50,9 @@ public final class ReportText {
     latencies();
     timeline("acknowledgement", Second::ackMs);
     timeline("delivery", Second::deliveryMs);
+    if (report.latency().newcomer().count() > 0) {
+      timeline("newcomer's", Second::newcomerMs);
+    }
     incidents();
     out.println();
     failures.forEach(failure -> out.println("FAILED: " + failure));
@@ -125,6 +128,9 @@ public final class ReportText {
     if (report.latency().lateness().count() > 0) {
       latencyRow("  lateness of scheduled", report.latency().lateness());
     }
+    if (report.latency().newcomer().count() > 0) {
+      latencyRow("  newcomer's first write", report.latency().newcomer());
+    }
   }
 
   private void latencyRow(String name, Summary latency) {
@@ -163,11 +169,12 @@ public final class ReportText {
         report.clientErrors(), report.rebalances());
     for (Incident each : report.incidents()) {
       out.printf(
-          "  %d x %s%s, first at %s: %s%n",
+          "  %d x %s%s, from %s to %s: %s%n",
           each.count(),
           each.kind(),
           each.inWarmUp() ? " in the warm-up" : "",
           when(each.firstAtEpochMs()),
+          when(each.lastAtEpochMs()),
           printable(each.firstDetail()));
     }
     for (Violation violation : report.violations()) {

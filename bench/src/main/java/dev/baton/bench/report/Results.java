@@ -53,7 +53,12 @@ public record Results(
   }
 
   public record Distributions(
-      Encoded ack, Encoded delivery, Encoded commit, Encoded sendDelay, Encoded lateness) {}
+      Encoded ack,
+      Encoded delivery,
+      Encoded commit,
+      Encoded sendDelay,
+      Encoded lateness,
+      Encoded newcomer) {}
 
   public static Results merge(List<Results> all) {
     long fromEpochMs = all.stream().mapToLong(Results::timedFromEpochMs).min().orElseThrow();
@@ -74,7 +79,8 @@ public record Results(
             merged.apply(Distributions::delivery),
             merged.apply(Distributions::commit),
             merged.apply(Distributions::sendDelay),
-            merged.apply(Distributions::lateness)),
+            merged.apply(Distributions::lateness),
+            merged.apply(Distributions::newcomer)),
         Incidents.merge(joined(all, Results::errors)),
         Incidents.merge(joined(all, Results::rebalances)),
         Violations.merge(joined(all, Results::violations)),
@@ -108,7 +114,8 @@ public record Results(
             summary(latencies.delivery()),
             summary(latencies.commit()),
             summary(latencies.sendDelay()),
-            summary(latencies.lateness())),
+            summary(latencies.lateness()),
+            summary(latencies.newcomer())),
         Incidents.countAfterWarmUp(errors),
         Incidents.countAfterWarmUp(rebalances),
         counts,
@@ -129,14 +136,15 @@ public record Results(
       for (Second second : each.timeline) {
         int at = Math.toIntExact(second.second() + shift);
         while (merged.size() <= at) {
-          merged.add(new Second(merged.size(), 0, 0));
+          merged.add(new Second(merged.size(), 0, 0, 0));
         }
         merged.set(
             at,
             new Second(
                 at,
                 Math.max(merged.get(at).ackMs(), second.ackMs()),
-                Math.max(merged.get(at).deliveryMs(), second.deliveryMs())));
+                Math.max(merged.get(at).deliveryMs(), second.deliveryMs()),
+                Math.max(merged.get(at).newcomerMs(), second.newcomerMs())));
       }
     }
     return merged;

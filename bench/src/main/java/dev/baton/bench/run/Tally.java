@@ -51,7 +51,8 @@ public record Tally(Plan plan, Recorder recorder) {
             recorder.deliveryWaits.latencies().encode(),
             recorder.commitWaits.encode(),
             recorder.sendDelays.encode(),
-            recorder.lateness.encode()),
+            recorder.lateness.encode(),
+            recorder.newcomerWaits.latencies().encode()),
         recorder.errors.list(),
         recorder.rebalances.list(),
         recorder.violations.list(),
@@ -90,7 +91,8 @@ public record Tally(Plan plan, Recorder recorder) {
                 new Second(
                     second,
                     Latencies.toMs(recorder.ackWaits.worstNanosIn(second)),
-                    Latencies.toMs(recorder.deliveryWaits.worstNanosIn(second))))
+                    Latencies.toMs(recorder.deliveryWaits.worstNanosIn(second)),
+                    Latencies.toMs(recorder.newcomerWaits.worstNanosIn(second))))
         .toList();
   }
 }

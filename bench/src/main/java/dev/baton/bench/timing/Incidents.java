@@ -9,11 +9,21 @@ import java.util.Map;
  */
 public final class Incidents {
   public record Incident(
-      String kind, boolean inWarmUp, long count, long firstAtEpochMs, String firstDetail) {
+      String kind,
+      boolean inWarmUp,
+      long count,
+      long firstAtEpochMs,
+      long lastAtEpochMs,
+      String firstDetail) {
     private Incident plus(Incident other) {
       Incident first = other.firstAtEpochMs < firstAtEpochMs ? other : this;
       return new Incident(
-          kind, inWarmUp, count + other.count, first.firstAtEpochMs, first.firstDetail);
+          kind,
+          inWarmUp,
+          count + other.count,
+          first.firstAtEpochMs,
+          Math.max(lastAtEpochMs, other.lastAtEpochMs),
+          first.firstDetail);
     }
   }
 
@@ -30,9 +40,10 @@ public final class Incidents {
   public synchronized void add(String kind, String detail) {
     long now = clock.nowNanos();
     boolean inWarmUp = !clock.isTimed(now);
+    long atEpochMs = clock.toEpochMs(now);
     byKind.merge(
         new Key(kind, inWarmUp),
-        new Incident(kind, inWarmUp, 1, clock.toEpochMs(now), detail),
+        new Incident(kind, inWarmUp, 1, atEpochMs, atEpochMs, detail),
         Incident::plus);
   }
 

@@ -15,6 +15,7 @@ import dev.baton.bench.light.CrowdPlan.Commit;
 import dev.baton.bench.light.CrowdPlan.GroupPlan;
 import dev.baton.bench.light.CrowdPlan.Habit;
 import dev.baton.bench.light.ToyBroker.Flaw;
+import dev.baton.bench.timing.Latencies;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -67,26 +68,53 @@ class CrowdTest {
         .doesNotContain(Recorder.UNCHECKED);
   }
 
-  private void run(Flaw flaw, Delays delays, boolean storm) throws Exception {
-    List<GroupPlan> groups =
-        List.of(group("steady", Habit.STEADY), group("dormant", Habit.DORMANT));
+  @Test
+  void aNewcomerThatMeetsSilenceIsServedOverAnotherConnection() throws Exception {
+    recorder.clock.startTiming();
+    try (ToyBroker broker = new ToyBroker(Flaw.NONE);
+        Crowd crowd = new Crowd(plan(Delays.NONE, List.of(), 20), broker.address(), recorder)) {
+      crowd.start();
+      await(() -> crowd.unsettledProducers() + 50 - Math.min(50, newcomers().count()));
+      broker.ignoreNextProducer();
+      long served = newcomers().count();
+      await(() -> served + 20 - newcomers().count());
+      crowd.stopSendingAt(recorder.clock.nowNanos());
+      crowd.stopProducers(PATIENCE);
+    }
+
+    assertThat(newcomers().maxMs()).isGreaterThanOrEqualTo(500).isFinite();
+    assertThat(count(Count.REQUEST_TIMEOUTS)).isZero();
+    assertThat(recorder.errors.list()).isEmpty();
+    assertThat(recorder.acknowledged.sum()).isEqualTo(recorder.sent.sum());
+  }
+
+  private Latencies.Summary newcomers() {
+    return recorder.newcomerWaits.latencies().summary();
+  }
+
+  private CrowdPlan plan(Delays delays, List<GroupPlan> groups, int newcomers) {
     var traffic =
         new KeyedTraffic(
             recorder.topics, new Zipf(10, 1), 200, 40, 80, delays, new SplittableRandom(1));
     Probes probes = new Probes(recorder.partitions, PATIENCE.toNanos(), 40);
-    var plan =
-        new CrowdPlan(
-            Collections.nCopies(PRODUCERS, recorder.partitions),
-            3,
-            traffic,
-            probes,
-            "lz4",
-            5,
-            groups,
-            1);
+    return new CrowdPlan(
+        Collections.nCopies(PRODUCERS, recorder.partitions),
+        3,
+        newcomers,
+        traffic,
+        probes,
+        "lz4",
+        5,
+        groups,
+        1);
+  }
+
+  private void run(Flaw flaw, Delays delays, boolean storm) throws Exception {
+    List<GroupPlan> groups =
+        List.of(group("steady", Habit.STEADY), group("dormant", Habit.DORMANT));
     recorder.clock.startTiming();
     try (ToyBroker broker = new ToyBroker(flaw);
-        Crowd crowd = new Crowd(plan, broker.address(), recorder)) {
+        Crowd crowd = new Crowd(plan(delays, groups, 0), broker.address(), recorder)) {
       crowd.start();
       await(() -> crowd.unsettledProducers() + crowd.unsettledGroups());
       await(() -> 50 - recorder.acknowledged.sum());

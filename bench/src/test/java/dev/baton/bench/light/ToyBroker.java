@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -76,6 +78,7 @@ final class ToyBroker implements AutoCloseable {
   private final Queue<Pending> pending =
       new PriorityQueue<>(Comparator.comparingLong(Pending::atEpochMs));
   private final Map<String, Long> commits = new HashMap<>();
+  private final AtomicBoolean ignoresNextProducer = new AtomicBoolean();
   private long producers;
 
   ToyBroker(Flaw flaw) throws IOException {
@@ -85,6 +88,11 @@ final class ToyBroker implements AutoCloseable {
 
   String address() {
     return "127.0.0.1:" + server.getLocalPort();
+  }
+
+  /** The next connection that asks for a producer id is kept open, and never answered. */
+  void ignoreNextProducer() {
+    ignoresNextProducer.set(true);
   }
 
   @Override
@@ -113,6 +121,10 @@ final class ToyBroker implements AutoCloseable {
         RequestHeader header = RequestHeader.parse(frame);
         ApiMessage request = header.apiKey().messageType.newRequest();
         request.read(new ByteBufferAccessor(frame), header.apiVersion());
+        if (request instanceof InitProducerIdRequestData && ignoresNextProducer.getAndSet(false)) {
+          in.transferTo(OutputStream.nullOutputStream());
+          return;
+        }
         if (request instanceof FetchRequestData) {
           Thread.sleep(5);
         }
