@@ -186,6 +186,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public NodeInfo broker(int id) {
+    return brokers().stream().filter(node -> node.getId() == id).findAny().orElse(null);
+  }
+
+  @Override
   public List<NodeInfo> brokers() {
     return realm.serving.stream().map(FakeNode::self).toList();
   }

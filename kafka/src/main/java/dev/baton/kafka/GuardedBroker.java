@@ -144,6 +144,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public @Nullable NodeInfo broker(int id) {
+    return core.broker(id);
+  }
+
+  @Override
   public List<NodeInfo> sheddingBrokers() {
     return core.sheddingBrokers();
   }

@@ -83,6 +83,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public NodeInfo broker(int id) {
+    return brokers().stream().filter(node -> node.getId() == id).findAny().orElse(null);
+  }
+
+  @Override
   public List<NodeInfo> brokers() {
     return Stream.of(realm.old, realm.fresh).filter(b -> b.serving).map(b -> b.self).toList();
   }

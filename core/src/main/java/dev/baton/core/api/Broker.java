@@ -64,6 +64,9 @@ public interface Broker {
    */
   List<NodeInfo> brokers();
 
+  /** That one of the {@link #brokers}, if it is one, at a cost that does not grow with them. */
+  @Nullable NodeInfo broker(int id);
+
   /**
    * Drained nodes that lead nothing any more, but still serve the clients that have yet to leave.
    */

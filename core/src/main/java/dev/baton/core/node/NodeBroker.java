@@ -58,6 +58,12 @@ record NodeBroker(
   }
 
   @Override
+  public @Nullable NodeInfo broker(int id) {
+    NodeInfo node = host.directory().info(id);
+    return node != null && serves(node, IN_SERVICE) ? node : null;
+  }
+
+  @Override
   public List<NodeInfo> sheddingBrokers() {
     return host.directory().nodes().stream().filter(node -> serves(node, SHEDDING)).toList();
   }

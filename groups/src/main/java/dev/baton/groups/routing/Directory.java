@@ -156,13 +156,6 @@ public final class Directory {
 
   private @Nullable NodeInfo servingLeader(PartitionId shard) {
     Route route = broker.route(shard);
-    if (route != null) {
-      for (NodeInfo node : broker.brokers()) {
-        if (node.getId() == route.getLeader()) {
-          return node;
-        }
-      }
-    }
-    return null;
+    return route == null ? null : broker.broker(route.getLeader());
   }
 }

@@ -7,8 +7,10 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
@@ -17,7 +19,6 @@ import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClust
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -31,6 +32,7 @@ public final class MetadataApi {
   private final Broker broker;
   private final Directory directory;
   private final TopicViews views;
+  private final BrokerLists brokerLists = new BrokerLists();
 
   public MetadataApi(Broker broker, Directory directory, Leaders leaders) {
     this.broker = broker;
@@ -72,21 +74,24 @@ public final class MetadataApi {
             .setControllerId(directory.controllerId());
     exchange.client().usage().toldOfNewBrokers |= directory.successor() != null;
     Map<Integer, Endpoint> serving = directory.serving();
-    serving.values().forEach(node -> addBroker(response, node));
+    // librdkafka, from 2.10, drops its connection to a broker that is no longer listed, and sends
+    // again what it had in flight there. Java keeps it, and is better off not knowing.
+    var alsoListed = new HashSet<Endpoint>();
     if (!exchange.client().usage().isJava) {
-      addSheddingBrokers(response);
+      alsoListed.addAll(directory.shedding());
     }
     if (wantsAll) {
-      broker.catalog().topics().forEach(topic -> addTopic(response, topic, serving));
+      broker.catalog().topics().forEach(topic -> addTopic(response, topic, serving, alsoListed));
     }
     for (MetadataRequestTopic asked : named) {
       Topic topic = find(asked);
       if (topic == null) {
         response.topics().add(missing(exchange, asked));
       } else {
-        addTopic(response, topic, serving);
+        addTopic(response, topic, serving, alsoListed);
       }
     }
+    response.setBrokers(brokerLists.of(serving, alsoListed));
     exchange.answer(Operations.allowAll(request, response));
   }
 
@@ -118,24 +123,15 @@ public final class MetadataApi {
     exchange.answer(response);
   }
 
-  /**
-   * librdkafka, from 2.10, drops its connection to a broker that is no longer listed, and sends
-   * again what it had in flight there. Java keeps such a connection, and is better off not knowing.
-   */
-  private void addSheddingBrokers(MetadataResponseData response) {
-    for (Endpoint node : directory.shedding()) {
-      if (response.brokers().find(node.id()) == null) {
-        addBroker(response, node);
-      }
-    }
-  }
-
   private @Nullable Topic find(MetadataRequestTopic asked) {
     return directory.topic(asked.name(), asked.topicId());
   }
 
   private void addTopic(
-      MetadataResponseData response, Topic topic, Map<Integer, Endpoint> serving) {
+      MetadataResponseData response,
+      Topic topic,
+      Map<Integer, Endpoint> serving,
+      Set<Endpoint> absentLeaders) {
     TopicViews.View view = views.of(topic, serving);
     response
         .topics()
@@ -145,22 +141,11 @@ public final class MetadataApi {
                 .setTopicId(directory.idOf(topic))
                 .setPartitions(view.partitions()));
     for (int leader : view.absentLeaders()) {
-      Endpoint node = response.brokers().find(leader) == null ? directory.known(leader) : null;
+      Endpoint node = directory.known(leader);
       if (node != null) {
-        addBroker(response, node);
+        absentLeaders.add(node);
       }
     }
-  }
-
-  private static void addBroker(MetadataResponseData response, Endpoint node) {
-    response
-        .brokers()
-        .add(
-            new MetadataResponseBroker()
-                .setNodeId(node.id())
-                .setHost(node.host())
-                .setPort(node.port())
-                .setRack(node.rack()));
   }
 
   private static boolean isById(MetadataRequestTopic asked) {

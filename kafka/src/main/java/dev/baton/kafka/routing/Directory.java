@@ -18,10 +18,15 @@ public final class Directory {
   /** The second half of Kafka's cluster id: "baton" in ASCII. Clients keep it, so it is fixed. */
   private static final long CLUSTER_ID_SUFFIX = 0x6261746F6EL;
 
+  /** Looking at all nodes takes time, so a large realm's list may be a little older. */
+  private static final int NODES_PER_MS_OF_AGE = 16;
+
   private final Broker broker;
   private List<NodeInfo> servingNodes = List.of();
   private Map<Integer, Endpoint> serving = Map.of();
-  private long servingCheckedAtMs = -1;
+  private List<Endpoint> shedding = List.of();
+  private @Nullable Endpoint successor;
+  private long nextLookMs = Long.MIN_VALUE;
   private long servingVersion;
 
   public Directory(Broker broker) {
@@ -70,18 +75,7 @@ public final class Directory {
 
   /** The nodes that serve clients, by id. */
   public Map<Integer, Endpoint> serving() {
-    long nowMs = broker.scheduler().nowMs();
-    if (nowMs != servingCheckedAtMs) {
-      servingCheckedAtMs = nowMs;
-      List<NodeInfo> nodes = broker.brokers();
-      if (!nodes.equals(servingNodes)) {
-        var endpoints = new LinkedHashMap<Integer, Endpoint>();
-        nodes.forEach(node -> endpoints.put(node.getId(), Endpoint.of(node)));
-        servingNodes = List.copyOf(nodes);
-        serving = Collections.unmodifiableMap(endpoints);
-        servingVersion++;
-      }
-    }
+    lookAtNodesIfDue();
     return serving;
   }
 
@@ -90,9 +84,9 @@ public final class Directory {
     return servingVersion;
   }
 
-  /** The nodes that are sending their last clients away. */
+  /** The nodes that were sending their last clients away when {@link #serving} was last asked. */
   public List<Endpoint> shedding() {
-    return broker.sheddingBrokers().stream().map(Endpoint::of).toList();
+    return shedding;
   }
 
   /** A node that may be down. */
@@ -103,18 +97,35 @@ public final class Directory {
 
   /** A serving node that will outlast this one, if this one is being vacated or drained. */
   public @Nullable Endpoint successor() {
-    if (!broker.isVacating() && !broker.isDraining()) {
-      return null;
-    }
-    return serving().values().stream()
-        .filter(node -> broker.isSuccessor(node.id()))
-        .findFirst()
-        .orElse(null);
+    lookAtNodesIfDue();
+    return successor;
   }
 
   /** Where admin clients send their requests. Any node can serve them, so it need only last. */
   public int controllerId() {
     Endpoint successor = successor();
     return successor == null ? broker.self().getId() : successor.id();
+  }
+
+  private void lookAtNodesIfDue() {
+    long nowMs = broker.scheduler().nowMs();
+    if (nowMs < nextLookMs) {
+      return;
+    }
+    List<NodeInfo> nodes = broker.brokers();
+    nextLookMs = nowMs + 1 + nodes.size() / NODES_PER_MS_OF_AGE;
+    if (!nodes.equals(servingNodes)) {
+      var endpoints = new LinkedHashMap<Integer, Endpoint>();
+      nodes.forEach(node -> endpoints.put(node.getId(), Endpoint.of(node)));
+      servingNodes = List.copyOf(nodes);
+      serving = Collections.unmodifiableMap(endpoints);
+      servingVersion++;
+    }
+    shedding = broker.sheddingBrokers().stream().map(Endpoint::of).toList();
+    successor =
+        serving.values().stream()
+            .filter(node -> broker.isSuccessor(node.id()))
+            .findFirst()
+            .orElse(null);
   }
 }
