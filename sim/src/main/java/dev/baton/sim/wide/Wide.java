@@ -57,6 +57,7 @@ public final class Wide implements Runnable {
     var run = new WideRun(seed, oldNodes, newNodes, System.out::println);
     run.create(partitions);
     run.idle();
+    run.loseRelay();
     run.move(pace);
     run.failNodes();
     run.check();

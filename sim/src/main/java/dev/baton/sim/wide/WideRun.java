@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
@@ -12,12 +13,14 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
 import dev.baton.sim.Scenario;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Violation;
+import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +46,9 @@ final class WideRun {
 
   /** Links that were in use have come to rest by then. */
   private static final long SETTLE_MS = 6_000;
+
+  /** Long enough for a leader to hear that its relay has an entry, and to let go of it. */
+  private static final long MID_CHANGE_MS = 100;
 
   private static final int IDLE_SECONDS = 5;
   private static final long LIMIT_MS = 60_000;
@@ -70,24 +76,52 @@ final class WideRun {
     say("start: %d and %d nodes serve after %d ms", oldNodes, newNodes, bootedMs);
   }
 
-  void create(int count) {
+  /** Returns what the catalog's copies cost. */
+  CopyTraffic create(int count) {
     long startMs = realm.timeline().nowMs();
+    var traffic = new CopyTraffic(PartitionId.CATALOG);
+    realm.addWitness(traffic);
     add(scenario.createTopic("written", WRITTEN_PARTITIONS).topic(), WRITTEN_PARTITIONS);
-    Incarnation server = onlooker();
+    long slowestMs = 0;
     while (partitions.size() < count) {
-      String name = "empty-" + partitions.size();
       int size = Math.min(PARTITIONS_PER_TOPIC, count - partitions.size());
-      List<Reply> replies = new ArrayList<>();
-      server.run(() -> server.broker().topics().create(name, size, -1, Map.of(), replies::add));
-      scenario.runUntil("create a topic", () -> !replies.isEmpty());
-      if (!Replies.isOk(replies.getFirst())) {
-        throw new Violation("Progress (create a topic)", replies.getFirst().getReason());
-      }
-      add(requireNonNull(server.broker().catalog().topic(name)).getNumber(), size);
+      slowestMs = Math.max(slowestMs, createTopic(size));
     }
     demandHealth();
-    say("create: %d partitions are open after %d ms", count, realm.timeline().nowMs() - startMs);
+    awaitCatalog();
+    realm.removeWitness(traffic);
+    say(
+        "create: %d partitions are open after %d ms, and the slowest topic took %d ms",
+        count, realm.timeline().nowMs() - startMs, slowestMs);
+    say("catalog: %s", traffic);
     write();
+    return traffic;
+  }
+
+  /**
+   * Cuts the power of the node that takes the catalog into the target, when a change has reached
+   * that node but not its cluster. The node is then started again.
+   */
+  CopyTraffic loseRelay() {
+    Machine relay = realm.machine(findRelay());
+    Wires.Mend mend = realm.wires().cutOneWay(List.of(relay), realm.cluster(NEW));
+    long startMs = realm.timeline().nowMs();
+    change();
+    scenario.runFor(MID_CHANGE_MS);
+    relay.powerOff();
+    mend.mend();
+    var traffic = new CopyTraffic(PartitionId.CATALOG);
+    realm.addWitness(traffic);
+    change();
+    awaitCatalog();
+    realm.removeWitness(traffic);
+    say(
+        "relay lost: every node has the catalog after %d ms; %s",
+        realm.timeline().nowMs() - startMs, traffic);
+    relay.start();
+    realm.demandAllServing(LIMIT_MS);
+    demandHealth();
+    return traffic;
   }
 
   Loads idle() {
@@ -103,7 +137,11 @@ final class WideRun {
   Loads move(int handoffsPerSecond) {
     List<Long> spreadMs = timeSomeHandoffs();
     var request = new MoveRequest(OLD, NEW, List.of(), handoffsPerSecond, 0);
+    long startMs = realm.timeline().nowMs();
     scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    say("move: started after %d ms", realm.timeline().nowMs() - startMs);
+    var floors = new CopyTraffic(PartitionId.control(OLD));
+    realm.addWitness(floors);
     startGauges();
     long limitSeconds = 2L * partitions.size() / handoffsPerSecond + LIMIT_MS / 1000;
     var left = new ArrayDeque<>(partitions);
@@ -120,6 +158,8 @@ final class WideRun {
     }
     say("move: all released after %d s", gauges.seconds());
     Loads loads = reportLoads();
+    realm.removeWitness(floors);
+    say("the source's control: %s", floors);
     say("route: from a leg's Open to every node, %s", summary(spreadMs));
     write();
     return loads;
@@ -157,6 +197,61 @@ final class WideRun {
       }
     }
     say("check: every node has every route, and no invariant broke");
+  }
+
+  /** Returns how long the answer took. */
+  private long createTopic(int size) {
+    long startMs = realm.timeline().nowMs();
+    String name = "empty-" + partitions.size();
+    Broker broker = onlooker().broker();
+    ask("create a topic", done -> broker.topics().create(name, size, -1, Map.of(), done));
+    add(requireNonNull(broker.catalog().topic(name)).getNumber(), size);
+    return realm.timeline().nowMs() - startMs;
+  }
+
+  private void change() {
+    Broker broker = onlooker().broker();
+    Topic topic = requireNonNull(broker.catalog().topic("written"));
+    var set = Map.of("retention.ms", Long.toString(realm.wallClockMs()));
+    ask("change a topic", done -> broker.topics().configure(topic, set, List.of(), done));
+  }
+
+  private void ask(String what, Consumer<Consumer<Reply>> request) {
+    List<Reply> replies = new ArrayList<>();
+    onlooker().run(() -> request.accept(replies::add));
+    scenario.runUntil(what, () -> !replies.isEmpty());
+    if (!Replies.isOk(replies.getFirst())) {
+      throw new Violation("Progress (" + what + ")", replies.getFirst().getReason());
+    }
+  }
+
+  /** The first node of the target to learn of a change. */
+  private int findRelay() {
+    List<Integer> informed = new ArrayList<>();
+    var witness =
+        new Witness() {
+          @Override
+          public void applied(Member by, PartitionId partition, long index, Entry entry) {
+            if (entry.hasCatalogChange() && realm.machine(by.getNode()).cluster().equals(NEW)) {
+              informed.add(by.getNode());
+            }
+          }
+        };
+    realm.addWitness(witness);
+    change();
+    scenario.runFor(1_000);
+    realm.removeWitness(witness);
+    return informed.getFirst();
+  }
+
+  private void awaitCatalog() {
+    long version = onlooker().broker().catalog().version();
+    for (Incarnation server : realm.serving()) {
+      if (server.broker().catalog().version() < version) {
+        scenario.runUntil(
+            server + " has the catalog", () -> server.broker().catalog().version() >= version);
+      }
+    }
   }
 
   private long fail(String what, int node, Consumer<Machine> fault) {
