@@ -1,5 +1,6 @@
 package dev.baton.server;
 
+import dev.baton.core.leg.Relaying;
 import dev.baton.core.node.Node;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
@@ -51,7 +52,12 @@ record Recovery(
     var node =
         new Node(
             new Node.Config(
-                self, info(), text(config.seeds()), text(config.link()), config.checkpointBytes()),
+                self,
+                info(),
+                text(config.seeds()),
+                text(config.link()),
+                config.checkpointBytes(),
+                Relaying.DEFAULT),
             new Node.Ports(
                 scheduler,
                 new SplittableRandom(entropy.nextLong()),

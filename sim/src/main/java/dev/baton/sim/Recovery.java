@@ -21,6 +21,7 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Trace;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -43,6 +44,7 @@ final class Recovery {
     realm.demandAllServing(Scenario.STEP_LIMIT_MS);
     scenario.drain(producers);
     demand("every request is answered", () -> firstOf(scenario.checks().answers.owed()));
+    demand("every node has the catalog", this::laggingCatalog);
     demandThatMaintenanceEnds();
     scenario.insist("list topics", new TopicAdmin(clients)::list, Replies::isOk);
     clients.partitions().forEach(partition -> scenario.write(partition, 1));
@@ -119,6 +121,16 @@ final class Recovery {
 
   private void demand(String goal, Supplier<@Nullable Object> obstacle) {
     realm.demand(goal, Scenario.STEP_LIMIT_MS, obstacle);
+  }
+
+  /** A later change would hide a node that its relay has forgotten, so this comes first. */
+  private @Nullable Object laggingCatalog() {
+    Comparator<Incarnation> byVersion =
+        Comparator.comparingLong(it -> it.broker().catalog().version());
+    List<Incarnation> servers = realm.serving().stream().sorted(byVersion).toList();
+    return servers.isEmpty() || byVersion.compare(servers.getFirst(), servers.getLast()) == 0
+        ? null
+        : servers.getFirst() + " is behind " + servers.getLast();
   }
 
   private @Nullable Object unfinishedMove() {

@@ -33,6 +33,8 @@ class SeedsTest {
             "RELEASED",
             "TAIL_REPLACED",
             "SNAPSHOT_INSTALLED",
+            "RELAY_BRANCHED",
+            "RELAY_BYPASSED",
             "HISTORY_COPIED",
             "CHECKPOINTED",
             "DELIVERED",

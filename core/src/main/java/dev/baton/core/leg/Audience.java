@@ -1,25 +1,44 @@
 package dev.baton.core.leg;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Directory;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import org.agrona.collections.Hashing;
 
-/** Chooses whom a leader feeds. Facts cross to another cluster once, and are relayed there. */
+/**
+ * Chooses whom a replica feeds, each with the shadows that it should feed in turn. Facts cross to
+ * another cluster once, and are relayed there.
+ *
+ * <p>Control and the catalog have a shadow on every node, and reach them through a tree. Whoever
+ * has too many to feed divides them into branches, and leaves each branch to one of its nodes.
+ */
 final class Audience {
-  private Audience() {}
+  private final Replica replica;
+  private final Directory directory;
+  private final Map<Integer, List<Integer>> chosen = new LinkedHashMap<>();
 
-  /** Each node to feed, with the shadows that it should feed in turn. */
+  private Audience(Replica replica) {
+    this.replica = replica;
+    this.directory = replica.host().directory();
+  }
+
   static Map<Integer, List<Integer>> ofLeader(Replica replica) {
     Host host = replica.host();
-    var audience = new LinkedHashMap<Integer, List<Integer>>();
+    var local = new ArrayList<Integer>();
     var remote = new LinkedHashMap<String, List<Integer>>();
     for (int node : candidates(replica)) {
       NodeInfo info = host.directory().info(node);
@@ -27,13 +46,21 @@ final class Audience {
         continue;
       }
       if (info.getCluster().equals(host.cluster())) {
-        audience.put(node, List.of());
+        local.add(node);
       } else {
         remote.computeIfAbsent(info.getCluster(), _ -> new ArrayList<>()).add(node);
       }
     }
-    remote.values().forEach(nodes -> audience.put(nodes.removeFirst(), nodes));
-    return audience;
+    var audience = new Audience(replica);
+    audience.divide(local);
+    remote.values().forEach(nodes -> audience.leaveTo(audience.relayAmong(nodes), nodes));
+    return audience.chosen;
+  }
+
+  static Map<Integer, List<Integer>> ofRelay(Replica replica, List<Integer> shadows) {
+    var audience = new Audience(replica);
+    audience.divide(shadows.stream().filter(node -> replica.participant(node) != null).toList());
+    return audience.chosen;
   }
 
   /** Whether every node has a copy of the partition, whatever its route says. */
@@ -53,5 +80,52 @@ final class Audience {
           .forEach(node -> nodes.add(node.getId()));
     }
     return nodes;
+  }
+
+  /**
+   * Nodes that the route names are fed directly, as a leader needs their progress. Any other's
+   * branch follows from its id, so a node that comes or goes disturbs no other.
+   */
+  private void divide(List<Integer> nodes) {
+    int fanOut = isEveryone(replica.id()) ? replica.relaying().fanOut() : 0;
+    var branches = new TreeMap<Integer, List<Integer>>();
+    for (int node : nodes) {
+      if (fanOut == 0 || nodes.size() <= fanOut || Routes.names(replica.route(), node)) {
+        chosen.put(node, List.of());
+      } else {
+        // With this node's id in the hash, the branch's relay divides it afresh.
+        int hash = Hashing.hash((long) replica.host().node() << Integer.SIZE | node);
+        branches.computeIfAbsent(Math.floorMod(hash, fanOut), _ -> new ArrayList<>()).add(node);
+      }
+    }
+    for (List<Integer> branch : branches.values()) {
+      steadiest(branch)
+          .ifPresentOrElse(
+              relay -> leaveTo(relay, branch),
+              () -> branch.forEach(node -> chosen.put(node, List.of())));
+    }
+  }
+
+  private int relayAmong(List<Integer> cluster) {
+    int first = cluster.getFirst();
+    return Routes.names(replica.route(), first) ? first : steadiest(cluster).orElse(first);
+  }
+
+  /** A node that has just started or flapped is likely to lag, and would hold up its branch. */
+  private Optional<Integer> steadiest(List<Integer> nodes) {
+    return nodes.stream()
+        .filter(node -> requireNonNull(directory.standing(node)).getBranches())
+        .min(Comparator.comparingLong(directory::changedAtMs));
+  }
+
+  /** A node that the relay cannot reach stays in its charge, so that it says when it can again. */
+  private void leaveTo(int relay, List<Integer> nodes) {
+    nodes.remove(Integer.valueOf(relay));
+    chosen.put(relay, nodes);
+    Feed feed = replica.feeds().to(relay);
+    if (feed != null && !feed.unreached.isEmpty()) {
+      var unreached = new HashSet<>(feed.unreached);
+      nodes.stream().filter(unreached::contains).forEach(node -> chosen.put(node, List.of()));
+    }
   }
 }

@@ -15,6 +15,9 @@ final class Feed {
   /** The shadows that the receiver feeds in turn. */
   List<Integer> relayTo = List.of();
 
+  /** Those of them that it has no link to. */
+  List<Integer> unreached = List.of();
+
   long sentIndex;
 
   /** The entries after this index may be in flight, or needed again. */

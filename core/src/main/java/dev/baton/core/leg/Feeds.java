@@ -22,11 +22,14 @@ final class Feeds {
   private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
   /**
-   * Control and the catalog have more shadows than this in a large realm. They are then fed
-   * together, with a rest of a millisecond for each of them, so their number does not multiply the
-   * work. Nor does it multiply the memory: together they have in flight what this many would.
+   * Control and the catalog have more feeds than this in a large realm. Their shadows are then fed
+   * together, with a rest between rounds, so the rate of changes does not multiply the work.
+   * Together they have in flight what this many would.
    */
   private static final int FEEDS_OF_A_CROWD = 8;
+
+  /** Each round travels down the whole tree. A crowd of more feeds rests a millisecond for each. */
+  private static final int MIN_REST_MS = 25;
 
   private final Replica replica;
   private final Ledger ledger;
@@ -75,9 +78,8 @@ final class Feeds {
   /** Feeds exactly these nodes, each with the shadows that it relays to. It uses up the map. */
   void retarget(Map<Integer, List<Integer>> audience) {
     for (Feed feed : feeds) {
-      if (!audience.containsKey(feed.node) && !feed.relayTo.isEmpty()) {
-        feed.relayTo = List.of();
-        send(feed, append(feed, ledger.commitIndex()).setQuiet(true));
+      if (!audience.containsKey(feed.node)) {
+        discharge(feed);
       }
     }
     feeds.removeIf(feed -> !audience.containsKey(feed.node));
@@ -92,7 +94,12 @@ final class Feeds {
 
   /** Forgets a node's progress, which may be that of an earlier incarnation. */
   void forget(int node) {
-    feeds.removeIf(feed -> feed.node == node);
+    Feed feed = to(node);
+    // A relay may have been charged again since it reset its own end of the link.
+    if (feed != null && replica.participant(node) != null) {
+      discharge(feed);
+    }
+    feeds.remove(feed);
   }
 
   /** Asks all members to confirm the term, and returns the round that their Acks must reach. */
@@ -151,6 +158,13 @@ final class Feeds {
     feed.sentIndex = Math.max(feed.sentIndex, index);
     feed.windowStart = Math.max(feed.windowStart, index);
     feed.relayed = ack.getRelayedList();
+    if (!feed.unreached.equals(ack.getUnreachedList())) {
+      feed.unreached = ack.getUnreachedList();
+      if (feed.unreached.stream().anyMatch(node -> replica.participant(node) != null)) {
+        replica.report(Observer.Event.RELAY_BYPASSED);
+      }
+      replica.retarget();
+    }
   }
 
   /**
@@ -186,7 +200,7 @@ final class Feeds {
     }
     if (fedShadow && !shadowsRest && isCrowd()) {
       shadowsRest = true;
-      replica.host().scheduler().after(feeds.size(), this::endRest);
+      replica.host().scheduler().after(Math.max(MIN_REST_MS, feeds.size()), this::endRest);
     }
     return newsLeft;
   }
@@ -207,8 +221,18 @@ final class Feeds {
 
   private void assign(Feed feed, List<Integer> relayTo) {
     feed.prompted |= !feed.relayTo.equals(relayTo);
+    if (term == 0 && feed.relayTo.isEmpty() && !relayTo.isEmpty()) {
+      replica.report(Observer.Event.RELAY_BRANCHED);
+    }
     feed.toMember = leads(feed.node);
     feed.relayTo = relayTo;
+  }
+
+  private void discharge(Feed feed) {
+    if (!feed.relayTo.isEmpty()) {
+      feed.relayTo = List.of();
+      send(feed, append(feed, ledger.commitIndex()).setQuiet(true));
+    }
   }
 
   private boolean leads(int node) {
@@ -248,7 +272,11 @@ final class Feeds {
     feed.rewoundInRound = ++round;
     feed.sentIndex = ledger.commitIndex();
     feed.windowStart = feed.sentIndex;
-    send(feed, append(feed, feed.sentIndex).setSnapshot(ledger.state().snapshot()));
+    Append.Builder append = append(feed, feed.sentIndex).setSnapshot(ledger.state().snapshot());
+    // A tree may change while the snapshot is on its way, so the charge follows its answer.
+    boolean inTree = Audience.isEveryone(replica.id());
+    send(feed, inTree ? append.clearRelayTo() : append);
+    feed.prompted = inTree;
   }
 
   private void sendEntries(Feed feed) {

@@ -6,10 +6,7 @@ import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes what others append: facts from anyone, and uncommitted entries from the leg's leader.
@@ -20,18 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
   private final Replica replica;
   private final Ledger ledger;
+  private final Relay relay;
   private long settledIndex;
   private boolean leaderHasHistory;
 
-  /** The leader for which this shadow feeds others. */
-  private @Nullable Member upstream;
-
-  private Ballot upstreamBallot = Ballot.NONE;
-  private List<Integer> relayTo = List.of();
+  /** The shadows that this relay has last said that it cannot reach. */
+  private List<Integer> unreached = List.of();
 
   Follower(Replica replica) {
     this.replica = replica;
     this.ledger = replica.ledger();
+    this.relay = new Relay(replica);
   }
 
   long settledIndex() {
@@ -42,29 +38,26 @@ final class Follower {
     return leaderHasHistory;
   }
 
-  /** The shadows to relay to, none of which relays further. */
-  Map<Integer, List<Integer>> audience() {
-    var audience = new LinkedHashMap<Integer, List<Integer>>();
-    if (upstreamBallot.leg() >= ledger.legNumber()) {
-      for (int node : relayTo) {
-        if (replica.participant(node) != null) {
-          audience.put(node, List.of());
-        }
-      }
-    }
-    return audience;
+  /** The shadows to relay to. */
+  List<Integer> shadows() {
+    return relay.shadows();
   }
 
-  /** A shadow may relay for a leader, and to nodes, that its own state does not name yet. */
   boolean concerns(int node) {
-    return relayTo.contains(node) || (upstream != null && upstream.getNode() == node);
+    return relay.concerns(node);
   }
 
   void onReset(int node) {
-    if (upstream != null && upstream.getNode() == node) {
-      upstream = null;
-      upstreamBallot = Ballot.NONE;
-      relayTo = List.of();
+    relay.onReset(node);
+  }
+
+  /** Tells those who count on this relay which shadows they must feed themselves. */
+  void reportUnreached() {
+    List<Integer> latest =
+        shadows().stream().filter(node -> replica.participant(node) == null).toList();
+    if (!latest.equals(unreached)) {
+      unreached = latest;
+      relay.charges().forEach(charge -> sendWhenDurable(charge.giver(), asShadow()));
     }
   }
 
@@ -72,6 +65,7 @@ final class Follower {
     var sender = new Ballot(leg, append.getTerm());
     if (replica.leadership() != null) {
       if (sender.compareTo(new Ballot(ledger.legNumber(), ledger.term())) <= 0) {
+        relay.onAppend(from, sender, append);
         acknowledge(
             from, append, outdated(sender) ? refusal(append).setTerm(ledger.term()) : asShadow());
         return;
@@ -80,12 +74,10 @@ final class Follower {
     }
     boolean continues = takeFacts(append);
     settledIndex = Math.max(settledIndex, append.getSettledIndex());
+    relay.onAppend(from, sender, append);
     if (sender.term() != 0 && leg == ledger.legNumber() && replica.mayTakePart()) {
       acknowledge(from, append, asMember(from, append, continues));
       return;
-    }
-    if (sender.term() != 0 && sender.compareTo(upstreamBallot) >= 0) {
-      relayFor(from, sender, append.getRelayToList());
     }
     if (replica.route().getCopyFirst() && !replica.mayTakePart()) {
       learnOfHistory(append);
@@ -95,8 +87,10 @@ final class Follower {
 
   /** The leader seals only when the shadows behind a relay have caught up, so it must hear. */
   void onRelayedAck() {
-    if (upstream != null && replica.route().hasPlanned()) {
-      sendWhenDurable(upstream, asShadow());
+    for (Relay.Charge charge : relay.charges()) {
+      if (charge.isFromLeader() && replica.route().hasPlanned()) {
+        sendWhenDurable(charge.giver(), asShadow());
+      }
     }
   }
 
@@ -144,7 +138,7 @@ final class Follower {
   }
 
   private Ack.Builder asShadow() {
-    Ack.Builder ack = Ack.newBuilder().setIndex(ledger.commitIndex());
+    Ack.Builder ack = Ack.newBuilder().setIndex(ledger.commitIndex()).addAllUnreached(unreached);
     for (int node : replica.route().getPlanned().getNodesList()) {
       Feed feed = replica.feeds().to(node);
       if (feed != null && feed.receiver != null) {
@@ -165,16 +159,6 @@ final class Follower {
 
   private boolean outdated(Ballot sender) {
     return sender.term() != 0 && sender.leg() == ledger.legNumber();
-  }
-
-  private void relayFor(Member leader, Ballot ballot, List<Integer> shadows) {
-    boolean changed = !shadows.equals(relayTo) || !ballot.equals(upstreamBallot);
-    upstream = leader;
-    upstreamBallot = ballot;
-    relayTo = shadows;
-    if (changed) {
-      replica.retarget();
-    }
   }
 
   private void acknowledge(Member to, Append append, Ack.Builder ack) {

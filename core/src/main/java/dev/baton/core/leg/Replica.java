@@ -204,7 +204,11 @@ public final class Replica {
   /** Works out anew whom this replica feeds, and whom a leader should hand over to. */
   void retarget() {
     replicas.neighbours().reconsider();
-    feeds.retarget(leadership == null ? follower.audience() : Audience.ofLeader(this));
+    feeds.retarget(
+        leadership == null ? Audience.ofRelay(this, follower.shadows()) : Audience.ofLeader(this));
+    if (Audience.isEveryone(id)) {
+      follower.reportUnreached();
+    }
     if (leadership != null) {
       leadership.reconsiderHandoff();
     }
@@ -295,6 +299,10 @@ public final class Replica {
     return host;
   }
 
+  Relaying relaying() {
+    return replicas.relaying();
+  }
+
   Ledger ledger() {
     return ledger;
   }
@@ -378,7 +386,11 @@ public final class Replica {
     boolean crowded =
         replicas.logUsage().bytes > MAX_KEPT_BYTES_ON_NODE
             || log.bytes(log.baseIndex(), ledger.commitIndex()) > MAX_KEPT_BYTES;
-    log.forgetThrough(crowded ? ledger.commitIndex() : feeds.settledIndex());
+    long unneeded = crowded ? ledger.commitIndex() : feeds.settledIndex();
+    log.forgetThrough(
+        Audience.isEveryone(id)
+            ? relaying().beforeTail(log, unneeded, ledger.commitIndex())
+            : unneeded);
   }
 
   private static PeerMessage.Builder resignation(long term) {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replicas {
   private final Host host;
+  private final Relaying relaying;
   private final PartitionId control;
   private final ReplicaListener listener;
   private final PartitionMap<Replica> replicas = new PartitionMap<>();
@@ -40,8 +41,9 @@ public final class Replicas {
   private final Flusher flusher;
   private final Neighbours neighbours;
 
-  public Replicas(Host host, ReplicaListener listener) {
+  public Replicas(Host host, Relaying relaying, ReplicaListener listener) {
     this.host = host;
+    this.relaying = relaying;
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;
     this.neighbours = new Neighbours(host, this);
@@ -231,6 +233,10 @@ public final class Replicas {
 
   Host host() {
     return host;
+  }
+
+  Relaying relaying() {
+    return relaying;
   }
 
   ReplicaListener listener() {

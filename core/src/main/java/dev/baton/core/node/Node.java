@@ -31,6 +31,7 @@ import dev.baton.core.inquiry.VitalsTaker;
 import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Relaying;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
@@ -56,6 +57,7 @@ import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Standing;
 import dev.baton.core.salvage.Salvager;
 import dev.baton.core.service.Services;
 import java.util.List;
@@ -77,7 +79,12 @@ public final class Node {
    * @param checkpointBytes how much journal may build up before a checkpoint
    */
   public record Config(
-      Member self, NodeInfo info, List<String> seeds, List<String> link, long checkpointBytes) {}
+      Member self,
+      NodeInfo info,
+      List<String> seeds,
+      List<String> link,
+      long checkpointBytes,
+      Relaying relaying) {}
 
   public record Ports(
       Scheduler scheduler,
@@ -116,6 +123,7 @@ public final class Node {
   public Node(Config config, Ports ports) {
     Scheduler scheduler = ports.scheduler();
     var directory = new Directory(config.self(), config.info(), scheduler, ports.observer());
+    directory.setStanding(Standing.newBuilder().setBranches(config.relaying().branches()));
     List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
     var peers = new Peers(directory, greet, ports.network(), scheduler, new FromPeers());
     var routes = new RouteTable(directory, peers, scheduler);
@@ -129,7 +137,7 @@ public final class Node {
             directory,
             peers,
             routes);
-    replicas = new Replicas(host, new FromReplicas());
+    replicas = new Replicas(host, config.relaying(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
     calls = new Calls(host);
     shared = new SharedState(host, replicas, calls);

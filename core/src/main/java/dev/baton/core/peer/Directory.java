@@ -157,6 +157,12 @@ public final class Directory {
         : link == null || !link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
   }
 
+  /** When the node last came up or went down, as this one saw it. */
+  public long changedAtMs(int node) {
+    Link link = links.get(node);
+    return link == null ? startedAtMs : link.changedAtMs;
+  }
+
   static boolean takesPart(Standing standing) {
     return standing.getStage() == Standing.Stage.ADMITTED
         || standing.getStage() == Standing.Stage.SERVING;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Relaying;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
@@ -149,7 +150,8 @@ class CallsTest {
             .setRoute(Routes.first(PARTITION, leg))
             .setControl(ControlState.getDefaultInstance())
             .build();
-    Replica replica = new Replicas(caller.host, new ReplicaListener() {}).create(empty);
+    Replica replica =
+        new Replicas(caller.host, Relaying.DEFAULT, new ReplicaListener() {}).create(empty);
     Leadership term = requireNonNull(requireNonNull(replica).leadership());
     caller.calls.serve(PARTITION, term, (_, done) -> done.accept(Replies.OK));
     return term;

@@ -55,7 +55,12 @@ public final class Incarnation {
     node =
         new Node(
             new Node.Config(
-                member, machine.info(), machine.seeds(), machine.link(), checkpointBytes),
+                member,
+                machine.info(),
+                machine.seeds(),
+                machine.link(),
+                checkpointBytes,
+                realm.layout().relaying(id)),
             new Node.Ports(
                 loop,
                 dice.fork(),

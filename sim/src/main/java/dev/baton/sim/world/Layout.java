@@ -1,6 +1,8 @@
 package dev.baton.sim.world;
 
+import dev.baton.core.leg.Relaying;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a realm is built from. The cluster "old" has nodes 1, 2 and so on, and the cluster "new" has
@@ -11,6 +13,7 @@ import java.util.List;
  * @param hopMicros the least delay inside a cluster
  * @param linkMicros the least delay between the clusters
  * @param diskMicros the least time that a disk takes for its work
+ * @param relayings each process relays in one of these ways
  */
 public record Layout(
     int oldNodes,
@@ -21,20 +24,46 @@ public record Layout(
     int hopMicros,
     int linkMicros,
     int diskMicros,
-    int checkpointBytes) {
+    int checkpointBytes,
+    List<Relaying> relayings) {
   public static final String OLD = "old";
   public static final String NEW = "new";
 
   private static final List<Integer> SIZES = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7);
   private static final List<String> STORES = List.of("segments", "packs");
+  private static final List<Relaying> USUAL = List.of(Relaying.DEFAULT);
+
+  /** Small enough for trees in these clusters. Zero stands for an earlier build. */
+  private static final List<Integer> FAN_OUTS = List.of(0, 1, 1, 2, 2, 8);
+
+  private static final List<Integer> TAILS = List.of(0, 0, 4, 8_192);
 
   public static Layout of(int oldNodes, int newNodes) {
-    return new Layout(oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 16 << 10);
+    return new Layout(oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 16 << 10, USUAL);
   }
 
   /** With as much journal between checkpoints as a real node has, as its states are large. */
   public static Layout wide(int oldNodes, int newNodes) {
-    return new Layout(oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 128 << 20);
+    return new Layout(
+        oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 128 << 20, USUAL);
+  }
+
+  public Layout with(Relaying... ways) {
+    return new Layout(
+        oldNodes,
+        oldStore,
+        newNodes,
+        newStore,
+        zones,
+        hopMicros,
+        linkMicros,
+        diskMicros,
+        checkpointBytes,
+        List.of(ways));
+  }
+
+  Relaying relaying(long incarnation) {
+    return relayings.get(Math.floorMod(incarnation, relayings.size()));
   }
 
   int firstNewNode() {
@@ -51,6 +80,9 @@ public record Layout(
         dice.spread(50, 2_000),
         dice.spread(200, 15_000),
         dice.spread(100, 5_000),
-        dice.spread(8 << 10, 256 << 10));
+        dice.spread(8 << 10, 256 << 10),
+        Stream.generate(() -> new Relaying(dice.pick(FAN_OUTS), dice.pick(TAILS)))
+            .limit(dice.between(1, 3))
+            .toList());
   }
 }

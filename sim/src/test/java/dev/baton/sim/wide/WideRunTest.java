@@ -18,6 +18,7 @@ class WideRunTest {
     assertThat(idle.controller().linksAwake()).isEqualTo(59);
     assertThat(idle.ordinary().envelopes()).isLessThan(idle.controller().envelopes() / 4);
 
+    assertThat(run.loseRelay().snapshots()).isZero();
     assertThat(run.move(400).ordinary().linksAwake()).isLessThan(30);
     assertThat(run.failNodes()).as("simulated ms without a leader").isBetween(1L, 1_000L);
     run.check();

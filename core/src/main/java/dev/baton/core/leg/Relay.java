@@ -1,0 +1,90 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.model.Ballot;
+import dev.baton.core.proto.Append;
+import dev.baton.core.proto.Member;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Remembers which shadows a replica has been asked to feed.
+ *
+ * <p>Each such <em>charge</em> stands until its giver changes it, their link is reset or its leg
+ * ends. While a tree of relays is rearranged, a node may hold several, and a former giver's last
+ * word may come after the new one's. So all are kept, and the one heard last is followed. Following
+ * them all could let two relays keep each other's charges alive for ever.
+ */
+final class Relay {
+  /** The giver's term is zero if it is a relay too. */
+  record Charge(Member giver, Ballot ballot, List<Integer> shadows) {
+    boolean isFromLeader() {
+      return ballot.term() != 0;
+    }
+  }
+
+  private final Replica replica;
+
+  /** At most one from each node, in the order in which they were last heard. */
+  private final List<Charge> charges = new ArrayList<>(0);
+
+  Relay(Replica replica) {
+    this.replica = replica;
+  }
+
+  List<Charge> charges() {
+    return charges;
+  }
+
+  List<Integer> shadows() {
+    charges.removeIf(charge -> charge.ballot().leg() < replica.ledger().legNumber());
+    return charges.isEmpty() ? List.of() : charges.getLast().shadows();
+  }
+
+  /** A shadow may relay for a leader, and to nodes, that its own state does not name yet. */
+  boolean concerns(int node) {
+    for (int i = 0; i < charges.size(); i++) {
+      if (charges.get(i).giver().getNode() == node || charges.get(i).shadows().contains(node)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void onReset(int node) {
+    charges.removeIf(charge -> charge.giver().getNode() == node);
+  }
+
+  void onAppend(Member from, Ballot sender, Append append) {
+    if ((charges.isEmpty() && append.getRelayToCount() == 0) || !isHeeded(sender, append)) {
+      return;
+    }
+    var heard = new Charge(from, sender, append.getRelayToList());
+    List<Integer> before = shadows();
+    charges.removeIf(
+        charge -> charge.giver().equals(from) || (charge.isFromLeader() && heard.isFromLeader()));
+    if (!heard.shadows().isEmpty()) {
+      charges.add(heard);
+    }
+    if (!shadows().equals(before)) {
+      replica.retarget();
+    }
+  }
+
+  private boolean isHeeded(Ballot sender, Append append) {
+    boolean inTree = Audience.isEveryone(replica.id());
+    // Facts that were asked for have no round, and a snapshot may have been overtaken.
+    if (append.getRelayToCount() == 0
+        && (append.getRound() == 0 || (inTree && append.hasSnapshot()))) {
+      return false;
+    }
+    if (sender.term() == 0) {
+      return inTree && replica.relaying().branches();
+    }
+    for (Charge charge : charges) {
+      if (charge.isFromLeader() && charge.ballot().compareTo(sender) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
