@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What only happens with many nodes, or with more partitions than one turn of the loop takes. */
@@ -92,6 +93,28 @@ class CrowdStoriesTest {
 
     assertThat(served).hasSize(8);
     scenario.runUntil("the other snapshots", () -> served.size() == blank.size());
+  }
+
+  @Test
+  void aNodeThatStartsServesOnlyOnceItsLinksHaveHadTheirTurnsToBringRoutes() {
+    Scenario scenario = Scenario.start(1, Layout.wide(12, 0));
+    int topic = scenario.createTopic("orders", 6_000).topic();
+    scenario.runFor(1_000);
+    Machine machine = scenario.realm().machine(12);
+    machine.kill();
+    scenario.runFor(1_000);
+
+    machine.start();
+    Incarnation restarted = requireNonNull(machine.process());
+    scenario.runUntil("it serves", restarted::isServing);
+
+    // All that it knew by itself of other nodes' partitions is their first legs, not yet open.
+    assertThat(
+            IntStream.range(0, 6_000)
+                .mapToObj(index -> restarted.broker().route(new PartitionId(topic, index)))
+                .filter(route -> route.getVersion() == 0)
+                .count())
+        .isZero();
   }
 
   @Test

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * STARTING  --registered, and its copy of control has the floors-->  ADMITTED
- * ADMITTED  --its copy of the catalog is current-->                  SERVING
+ * ADMITTED  --its copy of the catalog and its routes are current-->  SERVING
  * any       --its catalog retires its cluster, or removes it-->      RETIRED
  * </pre>
  */
@@ -142,12 +142,12 @@ public final class Lifecycle {
           if (stage() == Standing.Stage.STARTING) {
             enter(Standing.Stage.ADMITTED);
             replicas.onAdmitted();
-            checkCatalog(host.scheduler().nowMs() + CATALOG_PATIENCE_MS);
+            checkCatalog(host.scheduler().nowMs());
           }
         });
   }
 
-  private void checkCatalog(long patientUntilMs) {
+  private void checkCatalog(long admittedAtMs) {
     NodeInfo self = host.directory().selfInfo();
     Consumer<Reply> checked =
         reply -> {
@@ -156,14 +156,18 @@ public final class Lifecycle {
               || refuseIfUnfit()) {
             return;
           }
+          long waitedMs = host.scheduler().nowMs() - admittedAtMs;
+          // Until every link has had its turn to bring routes, clients would be told old ones.
+          long routesDueInMs = host.routes().retellingMs() - waitedMs;
           if (reply.getStatus() == Status.REFUSED) {
             host.observer().refused(reply.getReason());
-          } else if (Replies.isOk(reply)
-              || (host.scheduler().nowMs() > patientUntilMs && mayUseOwnCopy())) {
+          } else if (routesDueInMs > 0) {
+            host.scheduler().after(routesDueInMs, () -> checkCatalog(admittedAtMs));
+          } else if (Replies.isOk(reply) || (waitedMs > CATALOG_PATIENCE_MS && mayUseOwnCopy())) {
             enter(Standing.Stage.SERVING);
             onServing.run();
           } else {
-            host.scheduler().after(RETRY_MS, () -> checkCatalog(patientUntilMs));
+            host.scheduler().after(RETRY_MS, () -> checkCatalog(admittedAtMs));
           }
         };
     if (catalog.content().isEnlisted(self)) {

@@ -134,7 +134,7 @@ public final class RouteTable {
 
   /** How long after a reset a link may have to wait for its turn. */
   public long retellingMs() {
-    return all().size() / RETOLD_ROUTES_PER_MS;
+    return ANNOUNCE_DELAY_MS + allTurnsMs();
   }
 
   public static PeerMessage message(Route route) {
@@ -166,7 +166,11 @@ public final class RouteTable {
   private long turnMs(int node) {
     int turns = directory.nodes().size();
     long turn = Math.floorMod((long) directory.self().getNode() + node, turns);
-    return turn * retellingMs() / turns;
+    return turn * allTurnsMs() / turns;
+  }
+
+  private long allTurnsMs() {
+    return all().size() / RETOLD_ROUTES_PER_MS;
   }
 
   private void inform(int node) {
