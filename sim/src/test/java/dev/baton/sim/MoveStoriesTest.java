@@ -147,6 +147,10 @@ class MoveStoriesTest extends Stories {
     start(3, 3);
     realm.cluster(NEW).forEach(machine -> machine.drive().slowDown(200));
     var producer = new Producer(scenario.clients(), partition);
+    // Its first connection comes after a random wait, which the seal might otherwise beat.
+    producer.produce(1);
+    scenario.drain(List.of(producer));
+    long offsetBeforeMove = bounds(leader()).orElseThrow().getOffset();
     scenario.startMove(OLD, NEW);
 
     for (int ms = 0; !phase().equals("released"); ms += 2) {
@@ -156,7 +160,7 @@ class MoveStoriesTest extends Stories {
     }
 
     scenario.drain(List.of(producer));
-    assertThat(route().getSealOffset()).isPositive();
+    assertThat(route().getSealOffset()).isGreaterThan(offsetBeforeMove);
     assertThat(bounds(leader()).orElseThrow().getOffset()).isGreaterThan(route().getSealOffset());
     scenario.recover();
   }

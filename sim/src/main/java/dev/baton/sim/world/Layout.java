@@ -71,18 +71,23 @@ public record Layout(
   }
 
   public static Layout random(Dice dice) {
-    return new Layout(
-        dice.pick(SIZES),
-        dice.pick(STORES),
-        dice.pick(SIZES),
-        dice.pick(STORES),
-        dice.between(1, 4),
-        dice.spread(50, 2_000),
-        dice.spread(200, 15_000),
-        dice.spread(100, 5_000),
-        dice.spread(8 << 10, 256 << 10),
-        Stream.generate(() -> new Relaying(dice.pick(FAN_OUTS), dice.pick(TAILS)))
-            .limit(dice.between(1, 3))
-            .toList());
+    var layout =
+        new Layout(
+            dice.pick(SIZES),
+            dice.pick(STORES),
+            dice.pick(SIZES),
+            dice.pick(STORES),
+            dice.between(1, 4),
+            dice.spread(50, 2_000),
+            dice.spread(200, 15_000),
+            dice.spread(100, 5_000),
+            dice.spread(8 << 10, 256 << 10),
+            USUAL);
+    // Dice of their own, so that these draws shift no others.
+    var ways = new Dice(layout.checkpointBytes());
+    return layout.with(
+        Stream.generate(() -> new Relaying(ways.pick(FAN_OUTS), ways.pick(TAILS)))
+            .limit(ways.between(1, 3))
+            .toArray(Relaying[]::new));
   }
 }
