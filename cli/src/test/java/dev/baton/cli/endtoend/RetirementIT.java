@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.nio.ShortBuffer;
@@ -50,6 +52,7 @@ class RetirementIT {
     realm.baton("move", "start", "--from", "old", "--to", "new", "--handoffs-per-second", 500);
     realm.baton("retire", "old", "--wait", "--timeout", "2m");
     assertShowsTheMove(get(admin, "/metrics"), get(admin, "/v1/overview"));
+    assertSaysThatItIsRetired(realm.node(1001).admin());
 
     realm.local("down", "--cluster", "old");
     realm.local("signpost", "--cluster", "old");
@@ -58,6 +61,19 @@ class RetirementIT {
     assertThat(send(old, "late")).isEqualTo(1);
     assertThat(Program.run("kcat", "-b", old, "-C", "-t", TOPIC, "-p", 0, "-e", "-q").lines())
         .containsExactly("early", "late");
+  }
+
+  private void assertSaysThatItIsRetired(String admin) throws Exception {
+    var answers =
+        List.of(
+            send(request(admin, "/v1/users")),
+            send(request(admin, "/v1/upgrade")),
+            send(request(admin, "/v1/move/cancel").POST(BodyPublishers.noBody())));
+    for (HttpResponse<String> answer : answers) {
+      assertThat(answer.statusCode()).as(answer.uri().getPath()).isEqualTo(503);
+      assertThat(answer.body()).contains("node 1001 is retired");
+    }
+    realm.baton("retire", "old", "--admin", admin);
   }
 
   private static void assertShowsTheMove(String metrics, String overview) throws Exception {
@@ -92,12 +108,18 @@ class RetirementIT {
   }
 
   private String get(String address, String path) throws Exception {
+    return send(request(address, path)).body();
+  }
+
+  private HttpRequest.Builder request(String address, String path) throws Exception {
     String secret = Files.readString(realm.dir().resolve("secret")).strip();
-    var request = HttpRequest.newBuilder(URI.create("http://" + address + path));
+    return HttpRequest.newBuilder(URI.create("http://" + address + path))
+        .header("Authorization", "Bearer " + secret);
+  }
+
+  private static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
     try (var http = HttpClient.newHttpClient()) {
-      return http.send(
-              request.header("Authorization", "Bearer " + secret).build(), BodyHandlers.ofString())
-          .body();
+      return http.send(request.build(), BodyHandlers.ofString());
     }
   }
 }

@@ -130,9 +130,13 @@ public final class NodeMaintenance implements Maintenance {
 
   /** Acts once this node's catalog is current, and its view of the others can be trusted. */
   private void informed(Consumer<Reply> failed, Runnable action) {
-    if (host.directory().standing().getStage() != Standing.Stage.SERVING
-        || host.directory().upForMs(host.node())
-            < INFORMED_AFTER_MS + host.routes().retellingMs()) {
+    Standing.Stage stage = host.directory().standing().getStage();
+    boolean settled =
+        stage == Standing.Stage.SERVING
+            && host.directory().upForMs(host.node())
+                >= INFORMED_AFTER_MS + host.routes().retellingMs();
+    // A retired node is told so by its catalog.
+    if (!settled && stage != Standing.Stage.RETIRED) {
       failed.accept(Replies.of(Status.NOT_YET, "node " + host.node() + " is not serving"));
       return;
     }
