@@ -18,10 +18,18 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsRequestData.AlterConfigsResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData.AlterableConfig;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -112,6 +120,57 @@ class AdminTest extends OnFakeRealm {
     assertThatThrownBy(() -> alter(AlterConfigOp.OpType.SET, name, value))
         .hasCauseInstanceOf(InvalidConfigurationException.class);
     assertThat(realm.get(() -> realm.topic("a"))).isNull();
+  }
+
+  @Test
+  void aGroupWithATopicsNameDoesNotSpoilTheTopicsChange() throws Exception {
+    var change =
+        List.of(new AlterConfigOp(new ConfigEntry("retention.ms", "5"), AlterConfigOp.OpType.SET));
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, TOPIC);
+    var group = new ConfigResource(ConfigResource.Type.GROUP, TOPIC);
+
+    var results = admin.incrementalAlterConfigs(Map.of(topic, change, group, change)).values();
+
+    results.get(topic).get();
+    assertThatThrownBy(results.get(group)::get).hasCauseInstanceOf(InvalidRequestException.class);
+    assertThat(config(TOPIC, "retention.ms").value()).isEqualTo("5");
+  }
+
+  @Test
+  void theOlderAlterResetsWhatItLeavesOut() throws Exception {
+    alter(AlterConfigOp.OpType.SET, "max.message.bytes", "500");
+    var request = new AlterConfigsRequestData();
+    for (var type : List.of(ConfigResource.Type.TOPIC, ConfigResource.Type.GROUP)) {
+      var resource = new AlterConfigsResource().setResourceType(type.id()).setResourceName(TOPIC);
+      resource.configs().add(new AlterableConfig().setName("retention.ms").setValue("5"));
+      request.resources().add(resource);
+    }
+
+    assertThat(client.call(request, 2, AlterConfigsResponseData.class).responses())
+        .extracting(result -> Errors.forCode(result.errorCode()))
+        .containsExactly(Errors.NONE, Errors.INVALID_REQUEST);
+    assertThat(config(TOPIC, "retention.ms").value()).isEqualTo("5");
+    assertThat(config(TOPIC, "max.message.bytes").isDefault()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BROKER, '', NONE",
+    "BROKER, 1, NONE",
+    "BROKER, one, INVALID_REQUEST",
+    "GROUP, any, NONE",
+    "GROUP, '', INVALID_REQUEST",
+    "BROKER_LOGGER, 1, INVALID_REQUEST"
+  })
+  void describesNoConfigsButATopics(ConfigResource.Type type, String name, Errors error)
+      throws Exception {
+    var resource = new DescribeConfigsResource().setResourceType(type.id()).setResourceName(name);
+    var request = new DescribeConfigsRequestData().setResources(List.of(resource));
+
+    var result = client.call(request, 4, DescribeConfigsResponseData.class).results().getFirst();
+
+    assertThat(Errors.forCode(result.errorCode())).isEqualTo(error);
+    assertThat(result.configs()).isEmpty();
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
@@ -37,9 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** DescribeConfigs, IncrementalAlterConfigs and AlterConfigs. Only topics have configs. */
 public final class ConfigsApi {
-  /** Tools ask for these in passing, and cope better with no configs than with an error. */
-  private static final Set<ConfigResource.Type> WITHOUT_CONFIGS =
-      Set.of(ConfigResource.Type.BROKER, ConfigResource.Type.GROUP);
+  /** A group may have a topic's name, and is another resource all the same. */
+  private record Resource(byte type, String name) {}
 
   private record Change(String name, OpType operation, @Nullable String value) {}
 
@@ -66,9 +64,15 @@ public final class ConfigsApi {
       outcomes.attempt(
           asked,
           done -> {
-            if (!WITHOUT_CONFIGS.contains(ConfigResource.Type.forId(asked.resourceType()))) {
-              Topic topic = topic(outcomes, asked.resourceType(), asked.resourceName());
-              result.setConfigs(describe(topic, asked, request.includeSynonyms()));
+            String name = asked.resourceName();
+            // Tools ask for the first two in passing, and cope better with none than with an error.
+            switch (ConfigResource.Type.forId(asked.resourceType())) {
+              case BROKER -> require(name.matches("[0-9]*"), "A broker's id must be a number");
+              case GROUP -> require(!name.isEmpty(), "A group's name must not be empty");
+              default -> {
+                Topic topic = topic(outcomes, asked.resourceType(), name);
+                result.setConfigs(describe(topic, asked, request.includeSynonyms()));
+              }
             }
             done.accept(Replies.OK);
           },
@@ -82,8 +86,11 @@ public final class ConfigsApi {
       return;
     }
     var response = new IncrementalAlterConfigsResponseData();
-    var names = request.resources().stream().map(AlterConfigsResource::resourceName).toList();
-    var outcomes = new Outcomes(exchange, directory, response, names);
+    var subjects =
+        request.resources().stream()
+            .map(asked -> new Resource(asked.resourceType(), asked.resourceName()))
+            .toList();
+    var outcomes = new Outcomes(exchange, directory, response, subjects);
     for (AlterConfigsResource asked : request.resources()) {
       var result =
           new AlterConfigsResourceResponse()
@@ -91,7 +98,7 @@ public final class ConfigsApi {
               .setResourceName(asked.resourceName());
       response.responses().add(result);
       outcomes.attempt(
-          asked.resourceName(),
+          new Resource(asked.resourceType(), asked.resourceName()),
           done -> {
             Topic topic = topicToAlter(outcomes, asked.resourceType(), asked.resourceName());
             var changes = asked.configs().stream().map(ConfigsApi::change).toList();
@@ -108,8 +115,11 @@ public final class ConfigsApi {
       return;
     }
     var response = new AlterConfigsResponseData();
-    var names = request.resources().stream().map(asked -> asked.resourceName()).toList();
-    var outcomes = new Outcomes(exchange, directory, response, names);
+    var subjects =
+        request.resources().stream()
+            .map(asked -> new Resource(asked.resourceType(), asked.resourceName()))
+            .toList();
+    var outcomes = new Outcomes(exchange, directory, response, subjects);
     for (var asked : request.resources()) {
       var result =
           new AlterConfigsResponseData.AlterConfigsResourceResponse()
@@ -117,7 +127,7 @@ public final class ConfigsApi {
               .setResourceName(asked.resourceName());
       response.responses().add(result);
       outcomes.attempt(
-          asked.resourceName(),
+          new Resource(asked.resourceType(), asked.resourceName()),
           done -> {
             Topic topic = topicToAlter(outcomes, asked.resourceType(), asked.resourceName());
             var changes = new ArrayList<Change>();
@@ -213,18 +223,19 @@ public final class ConfigsApi {
   }
 
   private static Topic topicToAlter(Outcomes outcomes, byte resourceType, String name) {
-    if (name.isEmpty()) {
-      throw new InvalidRequestException("In Baton default configs cannot be changed");
-    }
+    require(!name.isEmpty(), "In Baton default configs cannot be changed");
     return topic(outcomes, resourceType, name);
   }
 
   private static Topic topic(Outcomes outcomes, byte resourceType, String name) {
-    if (resourceType != ConfigResource.Type.TOPIC.id()) {
-      throw new InvalidRequestException("In Baton only topics have configs");
-    }
-
+    require(resourceType == ConfigResource.Type.TOPIC.id(), "In Baton only topics have configs");
     org.apache.kafka.common.internals.Topic.validate(name);
     return outcomes.existing(name, Uuid.ZERO_UUID);
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new InvalidRequestException(otherwise);
+    }
   }
 }
