@@ -43,7 +43,6 @@ public final class Crossings {
     crossings.replaceAll(earlier -> earlier.toBuilder().clearGroupOffsets().build());
     crossings.add(
         Crossing.newBuilder()
-            .setMoveId(sealed.getMoveId())
             .setLeg(sealed.getLeg().getNumber())
             .setFrom(Routes.seats(sealed.getLeg()))
             .setTo(Routes.seats(next))
