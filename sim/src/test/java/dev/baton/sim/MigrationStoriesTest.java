@@ -3,6 +3,7 @@ package dev.baton.sim;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Inspection.Depth;
@@ -57,6 +58,24 @@ class MigrationStoriesTest extends Stories {
         .map(MovePlan.Check::name)
         .containsExactly("disk");
     assertThat(start(request(0, false)).getReason()).contains("node 12 needs");
+  }
+
+  @Test
+  void aPlanAndTheStatusForetellTheTimeThatTheHandoffsTake() {
+    start(3, 3, 300);
+    var paced = new MoveRequest(OLD, NEW, List.of(), 20, 0);
+    MovePlan plan = ask((operator, done) -> operator.planMove(paced, done, _ -> {}));
+    start(paced);
+    long startedMs = realm.wallClockMs();
+    long secondsLeft = status().progress().secondsLeft();
+
+    while (status().planned() > 0) {
+      scenario.runFor(100);
+    }
+
+    long tookMs = realm.wallClockMs() - startedMs;
+    assertThat(plan.handoffSeconds() * 1000).isCloseTo(tookMs, within(1_000L));
+    assertThat(secondsLeft * 1000).isCloseTo(tookMs, within(1_000L));
   }
 
   @Test

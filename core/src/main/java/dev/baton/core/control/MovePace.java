@@ -38,11 +38,17 @@ public final class MovePace {
   private long pacedSinceMs;
   private double easyLagMs;
 
-  /** How long a move takes to hand over that many partitions, if nothing slows it. */
-  public static long secondsFor(int partitions, Move move) {
+  /** How many plain handoffs this partition's counts as. */
+  public static int costOf(PartitionId partition, int partitionsInRealm) {
+    boolean shard = partition.topic() == PartitionId.GROUPS_TOPIC;
+    return shard ? 1 + partitionsInRealm / PARTITIONS_PER_SHARD_HANDOFF : 1;
+  }
+
+  /** How long a move takes to start handoffs of that total {@link #costOf}, if nothing slows it. */
+  public static long secondsFor(long cost, Move move) {
     long seconds = 0;
-    for (double left = partitions; left > 0; seconds++) {
-      left -= handoffsPerSecond(move, seconds * 1000);
+    for (double left = cost; left > 0; seconds++) {
+      left -= handoffsPerSecond(move, seconds * 1000 + 500);
     }
     return seconds;
   }
@@ -67,8 +73,7 @@ public final class MovePace {
   }
 
   void spend(PartitionId moved, int partitionsInRealm) {
-    boolean shard = moved.topic() == PartitionId.GROUPS_TOPIC;
-    allowance -= shard ? 1 + partitionsInRealm / PARTITIONS_PER_SHARD_HANDOFF : 1;
+    allowance -= costOf(moved, partitionsInRealm);
   }
 
   private static double handoffsPerSecond(Move move, long ageMs) {

@@ -48,6 +48,7 @@ final class MoveWatch {
   private final Inquiries inquiries;
   private final PartitionMap<Change> changes = new PartitionMap<>();
   private final Meter handoffs = new Meter();
+  private final Meter handoffCost = new Meter();
   private Collection<NodeCount> counts = List.of();
   private long countedMoveId;
   private long countedAtMs;
@@ -108,7 +109,12 @@ final class MoveWatch {
     }
     if (last != null && !last.cluster().equals(cluster)) {
       handoffs.add(1, nowMs);
+      handoffCost.add(costOf(partition), nowMs);
     }
+  }
+
+  private int costOf(PartitionId partition) {
+    return MovePace.costOf(partition, host.routes().all().size());
   }
 
   /** The web page asks often, so the partitions are examined in slices between requests. */
@@ -153,7 +159,7 @@ final class MoveWatch {
             move.getCopyFirst(),
             move.getHandoffsPerSecond(),
             MoveScope.copyBytesPerSecond(move)),
-        progress(move, planned + shadowing, draining, running && gate.isEmpty() && stuck.isEmpty()),
+        progress(move, tally.unsealedCost, draining, running && gate.isEmpty() && stuck.isEmpty()),
         stuck);
   }
 
@@ -170,11 +176,12 @@ final class MoveWatch {
     return last == null ? 0 : Math.min(host.scheduler().nowMs() - last.atMs(), sinceStartMs);
   }
 
-  private MoveStatus.Progress progress(Move move, int unsealed, int draining, boolean advancing) {
+  private MoveStatus.Progress progress(
+      Move move, long unsealedCost, int draining, boolean advancing) {
     double handoffRate = handoffs.perSecond(host.scheduler().nowMs());
     long copyRate = sum(NodeCount::getCopyBytesPerSecond);
     long bytesLeft =
-        unsealed + draining == 0
+        unsealedCost + draining == 0
             ? 0
             : sum(NodeCount::getUnsentReplicaBytes) + sum(NodeCount::getMissingBytes);
     double copyLimit =
@@ -182,8 +189,9 @@ final class MoveWatch {
     boolean warm = termsAgeMs() >= WARM_AFTER_MS;
     double copySeconds =
         bytesLeft / (warm && copyRate > copyLimit * IDLE_SHARE ? copyRate : copyLimit);
+    double costRate = handoffCost.perSecond(host.scheduler().nowMs());
     double handoffSeconds =
-        warm && handoffRate >= 1 ? unsealed / handoffRate : MovePace.secondsFor(unsealed, move);
+        warm && costRate >= 1 ? unsealedCost / costRate : MovePace.secondsFor(unsealedCost, move);
     return new MoveStatus.Progress(
         Math.round(handoffRate),
         copyRate,
@@ -202,6 +210,7 @@ final class MoveWatch {
     final Map<Phase, Integer> inPhase = new EnumMap<>(Phase.class);
     final List<Survey.Item> withoutQuorum = new ArrayList<>();
     int unsettled;
+    long unsealedCost;
 
     Tally(Move move) {
       scope = new MoveScope(move);
@@ -215,6 +224,7 @@ final class MoveWatch {
       if (scope.selects(item)) {
         Phase phase = scope.phase(item.route());
         inPhase.merge(phase, 1, Integer::sum);
+        unsealedCost += phase == Phase.PLANNED || phase == Phase.SHADOWING ? costOf(item.id()) : 0;
         unsettled += scope.isSettled(item.route()) ? 0 : 1;
         obstacles.examine(item, phase, stillMs(item.id(), scope.move()));
       }

@@ -59,7 +59,9 @@ final class Preflight {
 
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
   MovePlan plan(Optional<String> conflict, RealmStatus status) {
-    long handoffSeconds = MovePace.secondsFor(moving.size(), move);
+    int inRealm = host.routes().all().size();
+    long cost = moving.stream().mapToLong(item -> MovePace.costOf(item.id(), inRealm)).sum();
+    long handoffSeconds = MovePace.secondsFor(cost, move);
     long busiestBytes = room.busiestNodesBytes();
     long copySeconds =
         (long) Math.ceil(COPY_OVERHEAD * busiestBytes / MoveScope.copyBytesPerSecond(move));

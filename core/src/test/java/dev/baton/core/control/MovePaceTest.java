@@ -1,9 +1,12 @@
 package dev.baton.core.control;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Move;
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +34,24 @@ class MovePaceTest {
   @Test
   void aSmallRealmsGroupShardsCostNoMoreThanItsPartitions() {
     assertThat(startedInASecond(PartitionId.shardOf("any"), 200, 0)).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1200, 0", "24000, 0", "24000, 400", "100000, 50"})
+  void theEstimateIsWhatThePaceTakes(int partitions, int perSecond) {
+    Move move = MOVE.toBuilder().setHandoffsPerSecond(perSecond).build();
+    var left = new ArrayDeque<>(nCopies(PartitionId.GROUP_SHARDS, PartitionId.shardOf("any")));
+    left.addAll(nCopies(partitions, DATA));
+    long cost = left.stream().mapToLong(it -> MovePace.costOf(it, partitions)).sum();
+
+    long nowMs = 0;
+    for (; !left.isEmpty(); nowMs += MovePace.STEP_MS) {
+      for (pace.refill(move, nowMs, 0); pace.allows() && !left.isEmpty(); ) {
+        pace.spend(left.remove(), partitions);
+      }
+    }
+
+    assertThat(MovePace.secondsFor(cost, move) * 1000).isCloseTo(nowMs, within(1_000L));
   }
 
   private int startedInASecond(PartitionId kind, int partitionsInRealm, int lagMs) {
