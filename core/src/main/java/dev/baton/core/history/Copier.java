@@ -33,6 +33,7 @@ final class Copier {
   private final HistoryPeers peers;
   private final Verifier verifier;
   private final Pace pace;
+  private final Shortfalls shortfalls;
   private final Meter copied = new Meter();
 
   /** History that has too few copies goes first, and is not throttled. */
@@ -46,6 +47,7 @@ final class Copier {
     this.peers = peers;
     this.verifier = verifier;
     this.pace = new Pace(host.scheduler(), pacedBytesPerSecond, this::next);
+    this.shortfalls = new Shortfalls(host);
   }
 
   Meter copied() {
@@ -89,6 +91,7 @@ final class Copier {
       }
       Verifier.Hole hole = nextHole(job);
       if (hole == null) {
+        job.passedOver().forEach((key, end) -> shortfalls.onFailedTry(job.replica(), key, end));
         host.scheduler().after(job.passedOver().isEmpty() ? 0 : RETRY_MS, job.done());
       } else {
         read(job, hole);
@@ -135,6 +138,7 @@ final class Copier {
               .orElse(history.endOffset());
       job.passedOver().put(history.key(), chunkEnd);
     } else {
+      shortfalls.onCopied(history.key());
       host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
     }
     long bytes = 0;

@@ -134,6 +134,10 @@ final class Obstacles {
     if (!full.isEmpty()) {
       return new Block("nodes " + full + " are nearly out of disk", "make room on them", stillMs);
     }
+    LostHistory lost = LostHistory.of(route, directory);
+    if (lost != null && former.stream().anyMatch(directory::isUp)) {
+      return new Block("some of its history is on no node that is up", "see baton status", stillMs);
+    }
     if (former.stream().noneMatch(directory::isUp)) {
       return ifDown(former, "nodes %s, which hold its history, are down", "start one of them");
     }

@@ -34,6 +34,7 @@ public final class StatusReport {
   private final Map<Integer, Integer> leads = new HashMap<>();
   private final Map<Integer, Integer> seats = new HashMap<>();
   private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
+  private final List<RealmStatus.Problem> lacking = new ArrayList<>();
   private final List<RealmStatus.Problem> degraded = new ArrayList<>();
   private int moving;
 
@@ -69,9 +70,12 @@ public final class StatusReport {
             .mapToLong(Standing::getScheduled)
             .sum(),
         unavailable.size(),
-        degraded.size(),
+        lacking.size() + degraded.size(),
         moving,
-        Stream.concat(unavailable.stream(), degraded.stream()).limit(MAX_PROBLEMS).toList());
+        Stream.of(unavailable, lacking, degraded)
+            .flatMap(List::stream)
+            .limit(MAX_PROBLEMS)
+            .toList());
   }
 
   public Health examine(Survey.Item item) {
@@ -89,6 +93,7 @@ public final class StatusReport {
     Collections.sort(down);
     Collections.sort(restarted);
     String name = item.name();
+    LostHistory lost = LostHistory.of(route, host.directory());
     if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
       unavailable.add(noQuorum(name, down, restarted));
       return Health.UNAVAILABLE;
@@ -97,6 +102,9 @@ public final class StatusReport {
         || host.directory().participant(route.getLeader(), item.id()) == null) {
       unavailable.add(new RealmStatus.Problem(name, "a leader is taking over", ""));
       return Health.UNAVAILABLE;
+    } else if (lost != null) {
+      lacking.add(new RealmStatus.Problem(name, lost.cause(), lost.remedy()));
+      return Health.MEMBER_DOWN;
     } else if (!down.isEmpty()) {
       degraded.add(
           new RealmStatus.Problem(

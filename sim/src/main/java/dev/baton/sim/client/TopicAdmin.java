@@ -69,7 +69,7 @@ public final class TopicAdmin {
     }
   }
 
-  private void delete(Connection through, Topic topic, Consumer<Optional<Reply>> next) {
+  public void delete(Connection through, Topic topic, Consumer<Optional<Reply>> next) {
     checks.errors.deletionAsked(topic.getNumber());
     through.<Reply>ask(
         "delete topic" + topic.getNumber(),
