@@ -6,7 +6,7 @@ one_record=(--load northwind --scale 0.05 --producers 4000 --linger-ms 0 --dorma
 job_control() {
   servers_up
   run_load load "$@"
-  report load 'summary, timeline'
+  report_waits load
   cpu_for_a_million "$(report load .traffic.achievedPerSecond)"
 }
 
@@ -23,7 +23,7 @@ time_move() {
   ((status)) || "$1"
   fill_time
   finish load
-  report load 'summary, timeline'
+  report_waits load
   check_move load
 }
 
@@ -32,12 +32,12 @@ time_move() {
 job_rate() {
   local rate misses=0 under_25=0 under_100=0 workers
   workers=$(taskset -c "$CLIENT_CORES" nproc)
-  echo "$system rate: messages a second, ack p50 / p99 / max ms, delivery p99, send delay p99, servers' cores"
+  echo "$system rate: messages a second, ack p50 / p99 / max ms, delivery p99, send delay p99, servers' cores, stolen cores"
   for rate in $RATES; do
     servers_anew
     run_load step "${one_record[@]}" --rate "$rate" --warm-up 30s \
       --workers $((rate / 4000 < workers ? rate / 4000 + 1 : workers)) "$@"
-    echo "$(report step '"  \(.traffic.achievedPerSecond), \(.latency | "\(.ack | percentiles), \(.delivery.p99Ms | ms), \(.sendDelay.p99Ms | ms)")"'), $cores, $(report step verdict)"
+    echo "$(report step '"  \(.traffic.achievedPerSecond), \(.latency | "\(.ack | percentiles), \(.delivery.p99Ms | ms), \(.sendDelay.p99Ms | ms)")"'), $cores, $stolen, $(report step verdict)"
     [[ $(report step 'keeps(25)') == false ]] || under_25=$rate
     if [[ $(report step 'keeps(100)') == true ]]; then under_100=$rate misses=0; else ((++misses < 2)) || break; fi
   done
@@ -134,5 +134,5 @@ job_restart() {
   echo "All replicas whole $(seconds_since "$since") s after the node's start"
   sleep 3
   finish load
-  report load 'summary, timeline'
+  report_waits load
 }

@@ -16,7 +16,8 @@ seconds_since() { calc "($EPOCHREALTIME - $1) * 10 | round / 10"; }
 start_load() {
   local files=$work/$1
   rm -f "$files".*
-  taskset -c "$CLIENT_CORES" "$baton" bench --bootstrap "$bootstrap" --commit sync --json \
+  BATON_JAVA_OPTS="${BATON_JAVA_OPTS:-} -Xlog:gc:file=$files.gc:timemillis" \
+    taskset -c "$CLIENT_CORES" "$baton" bench --bootstrap "$bootstrap" --commit sync --json \
     ${SECURE:+--client-config "$work/realm/client.properties"} \
     --ready-file "$files.ready" --start-file "$files.start" --stop-file "$files.stop" "${@:2}" \
     >"$files.json" 2>"$files.log" &
@@ -31,19 +32,24 @@ start_load() {
 begin() {
   local name
   for name; do touch "$work/$name.start"; done
-  began=$EPOCHREALTIME began_cpu_s=$(server_cpu_s)
+  began=$EPOCHREALTIME began_cpu_s=$(server_cpu_s) began_stolen_s=$(stolen_s)
 }
 
-# finish NAME...: stops these loads, and waits for their reports. Sets `cores`, the servers' use.
+# finish NAME...: stops these loads, and waits for their reports. Sets `cores`, the servers' use,
+# and `stolen`, the cores that a virtual machine's host gave to others.
 finish() {
   local name
-  cores=$(calc "($(server_cpu_s) - $began_cpu_s) / ($EPOCHREALTIME - $began) * 100 | round / 100")
+  cores=$(cores_for "$(server_cpu_s) - $began_cpu_s")
+  stolen=$(cores_for "$(stolen_s) - $began_stolen_s")
   for name; do touch "$work/$name.stop"; done
   for name; do
     wait "${load_pids[$name]}" || status=1
     [[ -s $work/$name.json ]] || fail "$name gave no report: $(tail -n 4 "$work/$name.log")"
   done
 }
+
+# cores_for CPU_SECONDS: spreads them over the time since `begin`.
+cores_for() { calc "($1) / ($EPOCHREALTIME - $began) * 100 | round / 100"; }
 
 # Waits out whatever is left of SECONDS_TIMED.
 fill_time() { sleep "$(calc "[$began + $SECONDS_TIMED - $EPOCHREALTIME, 0] | max | ceil")"; }
@@ -62,6 +68,14 @@ report() {
     "include \"report\"; $2" "$work/$1.json"
 }
 
+# report_waits NAME: a stock load's waits, and what delayed it that was not the servers' doing.
+report_waits() {
+  report "$1" 'summary, timeline'
+  awk -F'[][ ]' -v from="$(report "$1" .timedFromEpochMs)" -v seconds="$(report "$1" .timedSeconds)" -v stolen="$stolen" '
+    / Pause / && $2 + 0 > from && $2 - $NF < from + 1000 * seconds && $NF + 0 > longest { longest = $NF + 0 }
+    END { printf "The load paused for at most %d ms, and the host stole %s cores\n", longest, stolen }' "$work/$1.gc"
+}
+
 cpu_for_a_million() {
   echo "Servers: $cores cores, $(calc "$cores * 1e6 / $1 | round") s of CPU for a million messages"
 }
@@ -72,6 +86,8 @@ server_cpu_s() {
   for pid in $(server_pids); do cut -d')' -f2 "/proc/$pid/stat"; done |
     awk -v hz="$(getconf CLK_TCK)" '{ticks += $12 + $13} END {print ticks / hz}'
 }
+
+stolen_s() { awk -v hz="$(getconf CLK_TCK)" '/^cpu / {printf "%.2f\n", $9 / hz}' /proc/stat; }
 
 resident_kb() { awk '/^VmRSS/ {print $2}' "/proc/$1/status"; }
 

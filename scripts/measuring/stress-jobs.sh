@@ -84,7 +84,7 @@ job_upgrade() {
   baton_local upgrade "$work/realm" --cluster old "${options[@]}" || status=1
   echo "The upgrade ended after $(seconds_since "$began") s"
   finish load
-  report load 'summary, timeline'
+  report_waits load
   check_move load
 }
 

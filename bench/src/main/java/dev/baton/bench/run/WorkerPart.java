@@ -34,6 +34,8 @@ final class WorkerPart implements Part {
           "-Xmx2g",
           "-Xmn128m",
           "-XX:+AlwaysPreTouch",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1ExpandByPercentOfAvailable=0", // Or one pause might double the heap and touch it.
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
           "-XX:MaxInlineLevel=4",

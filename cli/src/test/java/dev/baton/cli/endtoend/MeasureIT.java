@@ -2,13 +2,18 @@ package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Small versions of the stress jobs of scripts/measure. They check every answer, and no speed. */
+/** Small versions of the jobs of scripts/measure. They check every answer, and no speed. */
 @Execution(ExecutionMode.CONCURRENT)
 class MeasureIT {
   private static final Map<String, String> SMALL =
@@ -58,6 +63,28 @@ class MeasureIT {
   void keepsPendingMessagesThroughAMove() throws Exception {
     assertThat(measure(Map.of("PENDING", "5000"), "pending" + TINY_LOAD + " --rate 5000"))
         .contains("All still pending");
+  }
+
+  /** A tiny young generation keeps the collector busy, which is when G1 wants a larger heap. */
+  @Test
+  void growsTheLoadsHeapInSmallSteps(@TempDir Path kept) throws Exception {
+    var settings =
+        Map.of(
+            "BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx4g -XX:G1HeapRegionSize=1m -Xmn2m",
+            "NODE_JAVA_OPTS", "-Xmx256m -Xmn64m",
+            "KEEP", kept.toString());
+
+    assertThat(measure(settings, "control" + TINY_LOAD)).contains("The load paused for at most");
+
+    int[] heapMb =
+        Pattern.compile("M\\((\\d+)M\\)")
+            .matcher(Files.readString(kept.resolve("load.gc")))
+            .results()
+            .mapToInt(pause -> Integer.parseInt(pause.group(1)))
+            .toArray();
+    assertThat(IntStream.range(1, heapMb.length).map(n -> heapMb[n] - heapMb[n - 1]))
+        .isNotEmpty()
+        .allMatch(grownMb -> grownMb <= 32);
   }
 
   private static String measure(Map<String, String> settings, String arguments) throws Exception {
