@@ -42,9 +42,12 @@ public final class AdminClient {
   /** A little longer than a node takes to answer that it has given up. */
   private static final long MAX_ANSWER_WAIT_MS = 12_000;
 
+  private static final Duration SEARCH_PATIENCE = Duration.ofMillis(500);
+
   private final List<Address> nodes;
   private final AdminAccess access;
   private final Duration timeout;
+  private final Duration searchPatience;
 
   /**
    * Throws {@link IllegalArgumentException} for a malformed address.
@@ -53,12 +56,18 @@ public final class AdminClient {
    * @param timeout for one whole call, over all nodes
    */
   public AdminClient(List<String> addresses, AdminAccess access, Duration timeout) {
+    this(addresses, access, timeout, SEARCH_PATIENCE);
+  }
+
+  AdminClient(
+      List<String> addresses, AdminAccess access, Duration timeout, Duration searchPatience) {
     if (addresses.isEmpty()) {
       throw new IllegalArgumentException("no admin address was given");
     }
     this.nodes = addresses.stream().map(String::strip).map(Address::parse).distinct().toList();
     this.access = access;
     this.timeout = timeout;
+    this.searchPatience = searchPatience;
   }
 
   /** For admin ports without TLS. */
@@ -148,7 +157,7 @@ public final class AdminClient {
   }
 
   Response call(Route route, byte[] body) throws AdminException {
-    var search = new NodeSearch(nodes, access.tls(), timeout.toMillis());
+    var search = new NodeSearch(nodes, access.tls(), timeout.toMillis(), searchPatience.toMillis());
     AdminException failure = null;
     int opinions = 0;
     while (opinions < MAX_OPINIONS || route == Route.INIT) {

@@ -124,7 +124,8 @@ class AdminClientTest {
   void asksANodeThatDoesNotServeIfThereIsNoOther() throws Exception {
     first.whyNotReady = Optional.of("the node is starting");
     try (var frozen = Loopback.listen()) {
-      assertThat(client(frozen.getLocalPort(), first.port).status()).isEqualTo(first.status());
+      var addresses = addresses(frozen.getLocalPort(), first.port);
+      assertThat(new AdminClient(addresses, SECRET, PATIENCE).status()).isEqualTo(first.status());
     }
   }
 
@@ -165,9 +166,13 @@ class AdminClientTest {
     assertThat(second.asked).containsExactly("pause", "back");
   }
 
+  /** It waits for a serving node that is slow, so a stall cannot change whom it asks. */
   private static AdminClient client(int... ports) {
-    return new AdminClient(
-        Arrays.stream(ports).mapToObj(Loopback::address).toList(), SECRET, PATIENCE);
+    return new AdminClient(addresses(ports), new AdminAccess(SECRET, null), PATIENCE, PATIENCE);
+  }
+
+  private static List<String> addresses(int... ports) {
+    return Arrays.stream(ports).mapToObj(Loopback::address).toList();
   }
 
   private static AdminException failureOf(ThrowingCallable call) {

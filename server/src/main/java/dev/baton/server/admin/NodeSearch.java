@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class NodeSearch {
   private static final long HEAD_START_MS = 100;
 
-  /** How long a silent node is waited for, once another has answered. */
-  private static final long PATIENCE_MS = 500;
-
   private static final int MAX_FAILURES_NAMED = 3;
 
   private record Probe(Address node, boolean serving, @Nullable String failure) {}
@@ -42,13 +39,17 @@ public final class NodeSearch {
   private final Queue<Address> unprobed;
   private final @Nullable SSLSocketFactory tls;
   private final long deadlineNanos;
+  private final long patienceMs;
   private final BlockingQueue<Probe> finished = new LinkedBlockingQueue<>();
   private final Queue<Address> notServing = new ArrayDeque<>();
   private final Map<Address, String> failures = new LinkedHashMap<>();
   private int running;
   private boolean anyAnswered;
 
-  public NodeSearch(List<Address> nodes, @Nullable SSLSocketFactory tls, long timeoutMs) {
+  /** {@code patienceMs} is how long a silent node is waited for, once another has answered. */
+  public NodeSearch(
+      List<Address> nodes, @Nullable SSLSocketFactory tls, long timeoutMs, long patienceMs) {
+    this.patienceMs = patienceMs;
     this.tls = tls;
     unprobed = new ArrayDeque<>(nodes);
     deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
@@ -65,7 +66,7 @@ public final class NodeSearch {
       if (!unprobed.isEmpty()) {
         start(unprobed.remove());
       }
-      long waitMs = !unprobed.isEmpty() ? HEAD_START_MS : anyAnswered ? PATIENCE_MS : remainingMs();
+      long waitMs = !unprobed.isEmpty() ? HEAD_START_MS : anyAnswered ? patienceMs : remainingMs();
       // Half of the time is kept for asking a node that has answered.
       Probe probe =
           finished.poll(Math.min(waitMs, remainingMs() / (anyAnswered ? 2 : 1)), MILLISECONDS);
