@@ -35,6 +35,7 @@ public final class Directory {
   private final Set<String> retiredClusters = new HashSet<>();
   private Standing standing = Standing.getDefaultInstance();
   private @Nullable List<NodeInfo> sortedNodes;
+  private @Nullable Map<String, List<NodeInfo>> nodesByCluster;
   private @Nullable Set<String> addresses;
   private int linksUp;
   private long lastStranger;
@@ -105,7 +106,13 @@ public final class Directory {
   }
 
   public List<NodeInfo> nodesOf(String cluster) {
-    return nodes().stream().filter(node -> node.getCluster().equals(cluster)).toList();
+    if (nodesByCluster == null) {
+      nodesByCluster =
+          nodes().stream()
+              .collect(
+                  Collectors.groupingBy(NodeInfo::getCluster, Collectors.toUnmodifiableList()));
+    }
+    return nodesByCluster.getOrDefault(cluster, List.of());
   }
 
   public @Nullable NodeInfo info(int node) {
@@ -277,6 +284,7 @@ public final class Directory {
 
   private void nodesChanged() {
     sortedNodes = null;
+    nodesByCluster = null;
     addresses = null;
   }
 
