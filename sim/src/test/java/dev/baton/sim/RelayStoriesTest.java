@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.leg.Relaying;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Topic;
@@ -21,6 +22,7 @@ import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -118,9 +120,40 @@ class RelayStoriesTest {
         .hasSizeGreaterThan(4);
   }
 
-  /** A charge that was never withdrawn would show as a change that arrives twice. */
+  @Test
+  void aRelayKeepsItsBranchesThroughAFormerGiversLastWordsAndFactsThatItAskedFor() {
+    start(1, Layout.wide(30, 30).with(PAIRS));
+    change();
+    Hop crossing = firstHopInto(Layout.NEW);
+    Machine relay = realm.machine(crossing.to());
+    Machine giver = realm.machine(crossing.from());
+    Machine formerGiver = realm.allBut(List.of(relay, giver)).getLast();
+    Map<Integer, List<Integer>> charges = new HashMap<>();
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void received(int node, Envelope envelope) {
+            envelope.getMessagesList().stream()
+                .filter(it -> it.hasAppend() && envelope.getFrom().getNode() == relay.id())
+                .forEach(it -> charges.put(node, it.getAppend().getRelayToList()));
+          }
+        });
+
+    slipIn(formerGiver, relay, Append.newBuilder().setRound(1).addRelayTo(giver.id()));
+    slipIn(formerGiver, relay, Append.newBuilder().setRound(1));
+    scenario.runFor(3_000);
+    slipIn(giver, relay, Append.newBuilder());
+    scenario.runFor(3_000);
+
+    assertThat(charges.values().stream().mapToInt(List::size).sum()).isEqualTo(30 - 1 - 2);
+  }
+
+  /**
+   * A charge that was never withdrawn would show as a change that arrives twice. In seed 76 a
+   * charge crosses a reset, and in seed 205 a snapshot is overtaken.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2, 76, 205})
   void aStormLeavesExactlyOneTree(long seed) {
     start(seed, Layout.wide(12, 18).with(PAIRS, new Relaying(3, 0), Relaying.DEFAULT));
     var dice = new Dice(seed);
@@ -178,6 +211,15 @@ class RelayStoriesTest {
     Topic topic = requireNonNull(server.broker().catalog().topic(topicNumber));
     var set = Map.of("retention.ms", Long.toString(realm.wallClockMs()));
     server.run(() -> server.broker().topics().configure(topic, set, List.of(), _ -> {}));
+  }
+
+  private void slipIn(Machine from, Machine to, Append.Builder append) {
+    var message =
+        PeerMessage.newBuilder()
+            .setPartition(PartitionId.CATALOG.packed())
+            .setLeg(scenario.route(PartitionId.CATALOG).getLeg().getNumber())
+            .setAppend(append.setQuiet(true));
+    realm.wires().slipIn(from, to, message.build());
   }
 
   private List<Hop> hopsOf(PartitionId partition) {
