@@ -59,5 +59,5 @@ on 1,000 real nodes, and in `northwind`.
 
 Starting the 1,000 nodes in waves was tried first, on the guess that a burst of connections was to blame. The network was full before half of them were up.
 
-What is left is that one node sends the whole catalog to its cluster. Once it is lost in mid-change, 600 shadows may each need a snapshot, and they got
-about two a second. A tree of relays, or keeping the log's tail on every node, would mend that. Neither was built.
+That left one node sending the whole catalog to its cluster. Once it was lost in mid-change, 600 shadows each needed a snapshot, and they got
+about two a second. [A tree of relays](a-tree-of-relays.md) mends that.
