@@ -209,6 +209,32 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
+  void dismissesLongIdleClientsAFewAtATime() throws Exception {
+    realm.stopClock();
+    List<RawClient> idle = new ArrayList<>();
+    for (int n = 0; n < 60; n++) {
+      idle.add(new RawClient(realm.old));
+      idle.getLast().call(metadata(TOPIC), 13, MetadataResponseData.class);
+    }
+    realm.skipMs(10_000);
+    realm.run(() -> realm.old.vacating = true);
+    realm.await(() -> realm.old.dependentClients == idle.size());
+    realm.move(TOPIC, 0);
+    realm.move(TOPIC, 1);
+
+    realm.skipMs(1_250);
+    realm.await(() -> realm.old.dependentClients < idle.size());
+    assertThat(realm.get(() -> realm.old.dependentClients)).isGreaterThan(1);
+
+    realm.skipMs(1_250);
+    for (RawClient each : idle) {
+      try (each) {
+        assertThat(each.isClosedByBroker()).isTrue();
+      }
+    }
+  }
+
+  @Test
   void dismissesAnUntoldClientThatNeverFallsIdle() throws IOException {
     client.call(HELLO, 3, ApiVersionsResponseData.class);
     realm.run(() -> realm.old.vacating = true);

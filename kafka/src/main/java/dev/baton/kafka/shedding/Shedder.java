@@ -185,6 +185,11 @@ public final class Shedder implements AutoCloseable {
 
   /** Some never fall idle, yet get no answer that sends them on: a polling admin client is one. */
   private void dismissIfDue(Client client, long nowMs) {
+    // Every client has a long-idle connection here, and would otherwise refresh at the same
+    // instant.
+    if (nowMs - lastLedAtMs < client.jitterMs(STAY_MS)) {
+      return;
+    }
     Usage usage = client.usage();
     long jitterMs = client.jitterMs(DISMISSAL_SPREAD_MS);
     long idleMs = (usage.runsGroups ? GROUP_STAY_MS : STAY_MS) + jitterMs;
