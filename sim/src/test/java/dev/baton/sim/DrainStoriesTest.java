@@ -22,6 +22,7 @@ import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that are drained, stopped or decommissioned. */
@@ -54,6 +55,32 @@ class DrainStoriesTest extends MaintenanceStories {
     assertThat(count(Event.ELECTED)).isEqualTo(elections);
     assertThat(count(Event.MEMBER_REPLACED)).isZero();
     scenario.recover();
+  }
+
+  @Test
+  void theCheckBeforeAStopCountsEveryPartitionOfEachSlice() {
+    start(3, 0, 600);
+    scenario.runFor(5_000);
+
+    // With the group shards, the catalog and control.
+    assertThat(reasonsNotToStop(leader(), follower(0)).getFirst())
+        .startsWith("634 partitions")
+        .contains("no quorum");
+  }
+
+  @Test
+  void nodesThatDrainTogetherShareOnePace() {
+    start(9, 0, 900);
+    scenario.runFor(20_000);
+    List<Machine> zone = Stream.of(0, 3, 6).map(realm.machines()::get).toList();
+    long renewed = count(Event.RENEWED);
+
+    drain(zone.toArray(Machine[]::new));
+    scenario.runUntil("the handoffs begin", () -> count(Event.RENEWED) > renewed);
+    scenario.runFor(400);
+
+    // Each alone would have handed over 80 by now.
+    assertThat(count(Event.RENEWED) - renewed).isBetween(60L, 140L);
   }
 
   @Test

@@ -36,6 +36,8 @@ public final class Drainer {
 
   private static final long TURN_MS = 20;
   private static final long IDLE_TURN_MS = 100;
+
+  /** Nodes that drain together share these, as a whole zone at this pace would swamp the rest. */
   private static final int HANDOFFS_PER_TURN = 4;
 
   /** A node that leads very many partitions goes faster, to be done in this time. */
@@ -79,7 +81,13 @@ public final class Drainer {
     }
     var placer = new Placer(host.cluster(), host.directory());
     host.routes().all().forEach(placer::count);
-    long perTurn = Math.max(HANDOFFS_PER_TURN, led.size() * TURN_MS / LONGEST_ROUND_MS);
+    long together =
+        host.directory().nodesOf(host.cluster()).stream()
+            .filter(node -> host.directory().isDraining(node.getId()))
+            .count();
+    long perTurn =
+        Math.max(
+            Math.ceilDiv(HANDOFFS_PER_TURN, together), led.size() * TURN_MS / LONGEST_ROUND_MS);
     // A whole cluster's signals come at once, and the pause lets its nodes hear of each other's.
     host.scheduler().after(IDLE_TURN_MS, () -> turn(placer, perTurn));
   }

@@ -45,15 +45,15 @@ public final class NodeMaintenance implements Maintenance {
 
   @Override
   public void checkStop(List<Integer> nodes, Consumer<StopCheck> done, Consumer<Reply> failed) {
-    informed(
+    surveyed(
         failed,
-        () -> {
+        survey -> {
           Optional<Integer> unknown =
               nodes.stream().filter(node -> host.directory().info(node) == null).findFirst();
           if (unknown.isPresent()) {
             failed.accept(Replies.refused("the realm has no node " + unknown.get()));
           } else {
-            List<String> reasons = survey().reasonsNotToStop(nodes);
+            List<String> reasons = survey.reasonsNotToStop(nodes);
             done.accept(new StopCheck(reasons.isEmpty(), reasons));
           }
         });
@@ -67,7 +67,9 @@ public final class NodeMaintenance implements Maintenance {
           if (nodes.stream().allMatch(node -> host.directory().duties().of(node) == Duty.REMOVED)) {
             done.accept(Replies.OK);
           } else if (nodes.stream().allMatch(host.directory().duties()::isLeaving)) {
-            remove(nodes, done);
+            long version = catalog.version();
+            StopSurvey.take(
+                host, catalog.content(), survey -> remove(nodes, version, survey, done));
           } else {
             Reply begun = Replies.of(Status.NOT_YET, "nodes " + nodes + " have begun to leave");
             write(
@@ -90,7 +92,7 @@ public final class NodeMaintenance implements Maintenance {
   @Override
   public void advanceUpgrade(
       String driver, boolean restarting, Consumer<UpgradeStatus> done, Consumer<Reply> failed) {
-    informed(failed, () -> upgrades.advance(driver, restarting, done, failed));
+    surveyed(failed, survey -> upgrades.advance(driver, restarting, survey, done, failed));
   }
 
   @Override
@@ -105,7 +107,7 @@ public final class NodeMaintenance implements Maintenance {
 
   @Override
   public void upgradeStatus(Consumer<UpgradeStatus> done, Consumer<Reply> failed) {
-    informed(failed, () -> done.accept(upgrades.status()));
+    surveyed(failed, survey -> done.accept(upgrades.status(survey)));
   }
 
   @Override
@@ -114,8 +116,7 @@ public final class NodeMaintenance implements Maintenance {
   }
 
   /** The version shuts out a topic that was placed on the nodes during the check. */
-  private void remove(List<Integer> nodes, Consumer<Reply> done) {
-    StopSurvey survey = survey();
+  private void remove(List<Integer> nodes, long version, StopSurvey survey, Consumer<Reply> done) {
     Optional<String> obstacle =
         survey
             .seatsOf(nodes)
@@ -124,7 +125,7 @@ public final class NodeMaintenance implements Maintenance {
     if (obstacle.isPresent()) {
       done.accept(Replies.of(Status.NOT_YET, obstacle.get()));
     } else {
-      write(assign(nodes, Duty.REMOVED).setCheckedVersion(catalog.version()), done);
+      write(assign(nodes, Duty.REMOVED).setCheckedVersion(version), done);
     }
   }
 
@@ -143,8 +144,8 @@ public final class NodeMaintenance implements Maintenance {
     catalog.confirm(Replies.then(_ -> action.run(), failed));
   }
 
-  private StopSurvey survey() {
-    return new StopSurvey(host.directory(), host.routes(), catalog.content());
+  private void surveyed(Consumer<Reply> failed, Consumer<StopSurvey> action) {
+    informed(failed, () -> StopSurvey.take(host, catalog.content(), action));
   }
 
   private void write(MaintenanceChange.Builder change, Consumer<Reply> done) {

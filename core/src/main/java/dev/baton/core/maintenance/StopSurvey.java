@@ -1,19 +1,23 @@
 package dev.baton.core.maintenance;
 
 import dev.baton.core.control.Survey;
+import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Directory;
-import dev.baton.core.peer.RouteTable;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.state.CatalogContent;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -21,21 +25,40 @@ import java.util.stream.Stream;
 /** One look at the realm's routes and links, for what stands in the way of stopping nodes. */
 final class StopSurvey {
   private final Directory directory;
-  private final List<Survey.Item> items;
+  private final Collection<Lineup> lineups;
   private final List<String> unheardClusters;
 
-  StopSurvey(Directory directory, RouteTable routes, CatalogContent catalog) {
+  private StopSurvey(
+      Directory directory, Collection<Lineup> lineups, List<String> unheardClusters) {
     this.directory = directory;
-    List<String> clusters =
-        catalog.maintenance().activeNodes().stream().map(NodeInfo::getCluster).distinct().toList();
-    unheardClusters =
-        clusters.stream().filter(cluster -> Survey.control(cluster, routes).isEmpty()).toList();
-    Stream<Survey.Item> controls =
-        clusters.stream().flatMap(cluster -> Survey.control(cluster, routes).stream());
-    items =
-        Stream.concat(Survey.of(catalog, routes).stream(), controls)
-            .filter(item -> !item.route().getDeleted())
-            .toList();
+    this.lineups = lineups;
+    this.unheardClusters = unheardClusters;
+  }
+
+  /** An upgrade asks all the time, so the partitions are gathered in slices between requests. */
+  static void take(Host host, CatalogContent catalog, Consumer<StopSurvey> done) {
+    var lineups = new LinkedHashMap<Lineup.Key, Lineup>();
+    Consumer<Survey.Item> gather =
+        item -> {
+          if (!item.route().getDeleted()) {
+            lineups.merge(Lineup.keyOf(item), Lineup.of(item), Lineup::plus);
+          }
+        };
+    Slices.run(
+        host.scheduler(),
+        Survey.lazily(catalog, host.routes()),
+        gather,
+        () -> {
+          var unheardClusters = new ArrayList<String>();
+          for (String cluster : clustersOf(catalog)) {
+            List<Survey.Item> control = Survey.control(cluster, host.routes());
+            control.forEach(gather);
+            if (control.isEmpty()) {
+              unheardClusters.add(cluster);
+            }
+          }
+          done.accept(new StopSurvey(host.directory(), lineups.values(), unheardClusters));
+        });
   }
 
   /** None, if the nodes may be stopped together and no client would notice. */
@@ -124,20 +147,28 @@ final class StopSurvey {
   /** What the node leads, as a share of what it would if all members led equally often. */
   double shareOfLeads(int node) {
     // A node may rightly lead one busy partition, or many light ones.
-    return Math.max(shareOfLeads(node, _ -> 1), shareOfLeads(node, Routes::weight));
+    return Math.max(shareOfLeads(node, Lineup::partitions), shareOfLeads(node, Lineup::weight));
   }
 
-  private double shareOfLeads(int node, ToDoubleFunction<Route> measure) {
+  private double shareOfLeads(int node, ToDoubleFunction<Lineup> measure) {
     double due = 0;
     double led = 0;
-    for (Route route : routes().toList()) {
+    for (Lineup lineup : lineups) {
+      Route route = lineup.route();
       if (Routes.member(route.getLeg(), node) != null) {
-        due += measure.applyAsDouble(route) / route.getLeg().getMembersCount();
-        led += route.getLeader() == node ? measure.applyAsDouble(route) : 0;
+        due += measure.applyAsDouble(lineup) / route.getLeg().getMembersCount();
+        led += route.getLeader() == node ? measure.applyAsDouble(lineup) : 0;
       }
     }
     // The balancer leaves a gap of one alone.
     return due == 0 ? 1 : (led + 1) / due;
+  }
+
+  private static List<String> clustersOf(CatalogContent catalog) {
+    return catalog.maintenance().activeNodes().stream()
+        .map(NodeInfo::getCluster)
+        .distinct()
+        .toList();
   }
 
   private boolean isLed(Route route) {
@@ -185,13 +216,17 @@ final class StopSurvey {
   }
 
   private Stream<Route> routes() {
-    return items.stream().map(Survey.Item::route);
+    return lineups.stream().map(Lineup::route);
   }
 
   private Optional<String> some(Predicate<Route> test, String predicate) {
-    List<Survey.Item> found = items.stream().filter(item -> test.test(item.route())).toList();
+    List<Lineup> found = lineups.stream().filter(lineup -> test.test(lineup.route())).toList();
+    int partitions = found.stream().mapToInt(Lineup::partitions).sum();
     return found.stream()
         .findFirst()
-        .map(one -> "%d partitions, such as %s, %s".formatted(found.size(), one.name(), predicate));
+        .map(
+            one ->
+                "%d partitions, such as %s, %s"
+                    .formatted(partitions, one.example().name(), predicate));
   }
 }

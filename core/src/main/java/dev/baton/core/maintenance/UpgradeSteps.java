@@ -51,11 +51,17 @@ record UpgradeSteps(Host host, CatalogContent catalog) {
     if (wave.isEmpty()) {
       return nextWave(next);
     }
+    var restarts = new Restarts(host.directory(), current);
     boolean restarted =
         same
             && wave.stream().allMatch(host.directory()::isUp)
             && switch (current.getStep()) {
-              case RESTARTING -> new Wave(host, catalog).isRestarted();
+              case RESTARTING ->
+                  nodes.stream()
+                      .filter(node -> wave.contains(node.getId()))
+                      .allMatch(
+                          node ->
+                              restarts.hasRestarted(node.getId()) && restarts.hasRightBuild(node));
               case RENEWING, RETURNING -> true;
               default -> false;
             };

@@ -56,17 +56,21 @@ final class Upgrades {
   }
 
   void advance(
-      String driver, boolean restarting, Consumer<UpgradeStatus> done, Consumer<Reply> failed) {
+      String driver,
+      boolean restarting,
+      StopSurvey survey,
+      Consumer<UpgradeStatus> done,
+      Consumer<Reply> failed) {
     Upgrade current = table().upgrade();
     if (!current.getDriver().equals(driver)) {
       failed.accept(Replies.refused("another command has taken the upgrade over"));
       return;
     }
     if (current.getState() != State.RUNNING) {
-      done.accept(status());
+      done.accept(status(survey));
       return;
     }
-    Verdict verdict = new Wave(host, catalog.content()).judge(restarting);
+    Verdict verdict = new Wave(host, catalog.content(), survey).judge(restarting);
     if (verdict instanceof Verdict.Wait && silenceMs(current) < DRIVER_HEARTBEAT_MS) {
       done.accept(status(current, verdict));
       return;
@@ -97,7 +101,7 @@ final class Upgrades {
     }
   }
 
-  UpgradeStatus status() {
+  UpgradeStatus status(StopSurvey survey) {
     Upgrade current = table().upgrade();
     if (current.getState() != State.RUNNING) {
       return status(current, new Verdict.Proceed());
@@ -106,7 +110,7 @@ final class Upgrades {
         current,
         silenceMs(current) >= DRIVER_GONE_MS
             ? new Verdict.Wait("its command has stopped: run it again", List.of())
-            : new Wave(host, catalog.content()).judge(false));
+            : new Wave(host, catalog.content(), survey).judge(false));
   }
 
   private Reply mayStart(UpgradeRequest request, Upgrade current) {

@@ -3,7 +3,6 @@ package dev.baton.core.maintenance;
 import dev.baton.core.leg.Host;
 import dev.baton.core.peer.Directory;
 import dev.baton.core.proto.Duty;
-import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Upgrade;
@@ -48,15 +47,17 @@ final class Wave {
   private final Upgrade upgrade;
   private final List<Integer> wave;
   private final List<NodeInfo> cluster;
+  private final Restarts restarts;
   private final StopSurvey survey;
   private final long stepAgeMs;
 
-  Wave(Host host, CatalogContent catalog) {
+  Wave(Host host, CatalogContent catalog, StopSurvey survey) {
     directory = host.directory();
     upgrade = catalog.maintenance().upgrade();
     wave = upgrade.getWaveList();
     cluster = catalog.maintenance().activeNodesOf(upgrade.getCluster());
-    survey = new StopSurvey(directory, host.routes(), catalog);
+    restarts = new Restarts(directory, upgrade);
+    this.survey = survey;
     stepAgeMs = host.scheduler().wallClockMs() - upgrade.getStepStartedMs();
   }
 
@@ -84,11 +85,6 @@ final class Wave {
     return verdict;
   }
 
-  /** Whether all the wave's nodes have restarted with the right build. */
-  boolean isRestarted() {
-    return waveNodes().allMatch(node -> hasRestarted(node.getId()) && hasRightBuild(node));
-  }
-
   private Verdict check() {
     Optional<String> weakness = weakness();
     if (weakness.isPresent()) {
@@ -102,7 +98,7 @@ final class Wave {
   }
 
   private Verdict awaitRestart(boolean restarting) {
-    List<NodeInfo> due = waveNodes().filter(node -> !hasRestarted(node.getId())).toList();
+    List<NodeInfo> due = waveNodes().filter(node -> !restarts.hasRestarted(node.getId())).toList();
     if (restarting) {
       return await(Optional.of("the restart command is running"));
     }
@@ -124,16 +120,16 @@ final class Wave {
       return Optional.empty();
     }
     if (ours && step == Step.RESTARTING) {
-      return hasRestarted(id) && !hasRightBuild(node)
+      return restarts.hasRestarted(id) && !restarts.hasRightBuild(node)
           ? Optional.of(
               "node %d came back with build %s, not %s"
-                  .formatted(id, buildOf(node), upgrade.getBuild()))
+                  .formatted(id, restarts.buildOf(node), upgrade.getBuild()))
           : Optional.empty();
     }
     if (directory.downForMs(id) >= DOWN_AFTER_MS) {
       return Optional.of("node " + id + " is down");
     }
-    if (upgrade.containsIncarnations(id) && hasRestarted(id)) {
+    if (upgrade.containsIncarnations(id) && restarts.hasRestarted(id)) {
       return Optional.of("node " + id + " has restarted unasked");
     }
     return ours || directory.duties().of(id) == Duty.IN_SERVICE
@@ -167,20 +163,6 @@ final class Wave {
     return waits
         ? Optional.of("nodes %s lead %d%% of their share".formatted(wave, (int) (100 * share)))
         : notServing();
-  }
-
-  private boolean hasRestarted(int node) {
-    Member present = directory.incarnation(node);
-    return present != null && present.getIncarnation() != upgrade.getIncarnationsOrDefault(node, 0);
-  }
-
-  private boolean hasRightBuild(NodeInfo node) {
-    return upgrade.getBuild().isEmpty() || upgrade.getBuild().equals(buildOf(node));
-  }
-
-  /** A node tells its peers before it tells the catalog. */
-  private String buildOf(NodeInfo node) {
-    return Optional.ofNullable(directory.info(node.getId())).orElse(node).getBuild();
   }
 
   private Stream<NodeInfo> waveNodes() {
