@@ -50,6 +50,25 @@ class UpgradeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void theBalancerRestsWhileAWaveWaitsForFullStrength() {
+    start(3, 0, 900);
+    Machine first = realm.machines().getFirst();
+    drain(first);
+    awaitSafeToStop(first);
+    order((core, done) -> core.undrain(ids(first), done));
+    scenario.runUntil("leads are returning", () -> leadsOf(first) > 10);
+
+    begin("a", OLD, "v2");
+    scenario.runFor(500);
+    long leads = leadsOf(first);
+    scenario.runFor(5_000);
+    assertThat(leadsOf(first)).isEqualTo(leads);
+
+    order((core, done) -> core.cancelUpgrade(done));
+    scenario.runUntil("leads return again", () -> leadsOf(first) > leads + 100);
+  }
+
+  @Test
   void itHaltsWhenAnotherNodeDiesAndResumesWhereItWas() {
     start(3, 0);
     begin("a", OLD, "v2");

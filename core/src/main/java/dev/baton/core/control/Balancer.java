@@ -29,8 +29,8 @@ final class Balancer {
 
   static final int MAX_COPIES = 16;
 
-  /** A larger cluster gets one for each node, or a zone that returns would wait many minutes. */
-  private static final int STEPS_PER_ROUND = 8;
+  /** A large cluster gets more, one for each node in a round, or a zone would be slow to return. */
+  private static final int STEPS_PER_SECOND = 160;
 
   /** Gaps within this share of the larger load are left alone. */
   private static final int TOLERANCE_PERCENT = 10;
@@ -39,7 +39,7 @@ final class Balancer {
   private final Steering steering;
   private List<Integer> lightestNodes = List.of();
   private int copies;
-  private int stepsLeft;
+  private long stepsLeft;
 
   Balancer(Host host, Steering steering) {
     this.host = host;
@@ -61,11 +61,13 @@ final class Balancer {
         host.directory().duties().backForMs(node));
   }
 
-  /** Begins a round, in which that many partitions are being copied already. */
-  void begin(int copiesUnderWay, Placer placer) {
+  /** Begins a round, of which there is one in each such interval. */
+  void begin(int copiesUnderWay, long intervalMs, Placer placer) {
     lightestNodes = placer.lightestOfEachZone(this::mayTakeSeats);
     copies = copiesUnderWay;
-    stepsLeft = Math.max(STEPS_PER_ROUND, host.directory().nodesOf(host.cluster()).size());
+    stepsLeft =
+        Math.max(
+            STEPS_PER_SECOND * intervalMs / 1000, host.directory().nodesOf(host.cluster()).size());
   }
 
   /** Takes each of this cluster's partitions that may be steered now. */

@@ -157,13 +157,19 @@ public final class Controller {
       if (!current || mover.advance(backlog, placer) || isBehind()) {
         anotherIsDue = true;
         end();
-      } else if (MoveScope.takesEverythingFrom(move, host.cluster())
-          && move.getState() != Move.State.PAUSED) {
+      } else if (isBalancingInVain(move)) {
         end();
       } else {
-        balancer.begin(copies, placer);
+        balancer.begin(copies, intervalMs(), placer);
         forOurs(item -> balancer.consider(item, placer), this::end);
       }
+    }
+
+    /** An upgrade's next wave waits for a moment with no handoff, and will upset the balance. */
+    private boolean isBalancingInVain(Move move) {
+      return catalog.content().maintenance().isAboutToDrain(host.cluster())
+          || (MoveScope.takesEverythingFrom(move, host.cluster())
+              && move.getState() != Move.State.PAUSED);
     }
 
     private void forOurs(Consumer<Survey.Item> work, Runnable next) {

@@ -58,6 +58,12 @@ public final class MaintenanceTable {
         || upgrade.getState() == Upgrade.State.HALTED;
   }
 
+  public boolean isAboutToDrain(String cluster) {
+    return upgrade.getState() == Upgrade.State.RUNNING
+        && upgrade.getStep() == Upgrade.Step.CHECKING
+        && upgrade.getCluster().equals(cluster);
+  }
+
   /** The enlisted nodes that are neither removed nor retired. */
   public List<NodeInfo> activeNodes() {
     return catalog.nodes().stream()

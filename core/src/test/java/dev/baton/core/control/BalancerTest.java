@@ -64,7 +64,8 @@ class BalancerTest {
               .toList();
       var balancer = new Balancer(controller.host, new Steering(controller.calls, () -> {}));
       Placer placer = placer();
-      balancer.begin((int) routes.values().stream().filter(Balancer::isCopying).count(), placer);
+      balancer.begin(
+          (int) routes.values().stream().filter(Balancer::isCopying).count(), 50, placer);
       items.forEach(item -> balancer.consider(item, placer));
       realm.scheduler.runFor(10);
       List<PeerMessage> plans = nodes.stream().flatMap(node -> node.received.stream()).toList();

@@ -141,7 +141,7 @@ public final class FleetCommand {
         List<LocalNode> nodes = FleetPlan.existing(plan).install(host, realm.folder());
         realm.launch(nodes);
         List<Integer> ids = nodes.stream().map(LocalNode::id).toList();
-        output.print(ids, "Started nodes " + ids + ".");
+        output.print(ids, "Nodes " + ids + " are started.");
       }
       return ExitCode.OK;
     }
