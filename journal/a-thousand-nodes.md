@@ -61,3 +61,34 @@ Starting the 1,000 nodes in waves was tried first, on the guess that a burst of 
 
 That left one node sending the whole catalog to its cluster. Once it was lost in mid-change, 600 shadows each needed a snapshot, and they got
 about two a second. [A tree of relays](a-tree-of-relays.md) mends that.
+
+## An upgrade by zones
+
+In `northwind`, the first zone's return was followed by 30 s of false failovers: 23,000 elections, and waits of up to 9.8 s. We first blamed the 24,000
+renewals that came just before, each of which tells every node its route. But the renewals were over in 4 s, and the trouble began only with the `returning` step.
+And of the two nodes on each machine, only the first was ever taken for down by many. Those were the nodes that the test asked for the upgrade's status.
+
+That request, like the driver's own, passed over every partition twice for each node of the wave, in one task of the protocol loop. A wave of one node had hidden it.
+
+| Option | Verdict |
+|---|---|
+| One pass for the whole wave | Still several passes in one task, growing with the partitions |
+| Gather the partitions in slices, by their members and leader, and judge those few groups | Chosen |
+
+Repeating it on one machine, with 18 nodes and 24,000 partitions, showed a second fault. A wave waits for every partition to be at full strength, and a
+partition whose leader the balancer has just changed is not. So each wave waited until the balancer had nothing left to do, at about 45 steps a second. Its
+steps were counted for each round, and rounds get rarer with size. They are now counted by time, and it rests while a wave waits.
+
+| One run each | Cores | Time | Elections | Worst wait |
+|---|--:|---|--:|--:|
+| Before, untrained | 12 | One zone of three in 438 s | 622 | 1.42 s |
+| With the slices, untrained | 12 | One zone in 440 s | 456 | 1.47 s |
+| And the balancer's changes, trained | 18 | All three in 170 s | 3 | 1.55 s |
+
+A wave there has only six nodes, and only the driver asked, so the table says little about the slices.
+
+## Work that grew with the nodes, for each request
+
+A profile of 150 nodes on one machine showed the search for a group's coordinator. It built the list of all brokers, for every forwarded heartbeat. Reading for
+more of that kind found the same for every new connection, and a fresh list in every Metadata answer. All three now cost the same at any size, and were not
+measured apart. That machine was far too small for the run itself: it moved everything with no violation or client error, and writes waited up to 35 s.
