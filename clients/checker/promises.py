@@ -159,9 +159,10 @@ def members_resume_from_commits(record: Record) -> Iterator[str]:
 
 
 def retries_get_their_offsets(record: Record) -> Iterator[str]:
-    """librdkafka takes a later batch's success for that of a failed one, and does not retry."""
+    """With idempotence, librdkafka takes a later batch's success for that of a failed one."""
+    infers = record.library == "librdkafka" and record.idempotent
     for message in _with_true_offsets(record):
-        inferred = record.library == "librdkafka" and not record.is_calm(message.settled)
+        inferred = infers and not record.is_calm(message.settled)
         if message.acked and message.answers and message.offset < 0 and not inferred:
             yield f"{message.value} was acknowledged with no offset at {message.settled}"
 

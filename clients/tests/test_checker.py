@@ -88,6 +88,7 @@ def swap_the_sending_of_b_and_c(events: Events) -> None:
 # In a partition with scheduled messages, whose reported offsets are not checked.
 LOSE_C = [drop("stored", "c"), drop("delivered", "c"), change("sent", "c", due=1)]
 SKIP_B = change("acked", "b", answers=0, offset=-1)
+NO_OFFSET = change("acked", "c", offset=-1)
 TAKE_C_FOR_B = [drop("stored", "c"), drop("delivered", "c"), change("acked", "c", offset=1)]
 KAFKAJS = change("client", library="kafkajs")
 LIBRDKAFKA = change("client", library="librdkafka")
@@ -139,8 +140,9 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("stored_once", [STORE_C_TWICE, change("acked", "c", answers=2)]),
     ("stored_once", [STORE_C_TWICE, FAULT, IDEMPOTENT]),
     ("stored_once", [add(*journey("later", 1, 1, at=950)[2:])]),
-    ("retries_get_their_offsets", [change("acked", "c", offset=-1), FAULT]),
-    ("retries_get_their_offsets", [change("acked", "c", offset=-1), LIBRDKAFKA]),
+    ("retries_get_their_offsets", [NO_OFFSET, IDEMPOTENT, FAULT]),
+    ("retries_get_their_offsets", [NO_OFFSET, LIBRDKAFKA, IDEMPOTENT]),
+    ("retries_get_their_offsets", [NO_OFFSET, LIBRDKAFKA, FAULT]),
     ("commits_are_kept", [change("looked", offset=1), FAULT]),
     ("commits_are_kept", [change("looked", offset=-1)]),
     (
@@ -176,7 +178,7 @@ ALLOWED: dict[str, list[Spoil]] = {
     "disorder without idempotence after a fault": [swap_the_sending_of_b_and_c, FAULT],
     "a success made up after a fault": [*LOSE_C, change("acked", "c", answers=0), FAULT, KAFKAJS],
     "a sequence used again after a fault": [*TAKE_C_FOR_B, SKIP_B, KAFKAJS, IDEMPOTENT, FAULT],
-    "a success inferred after a fault": [change("acked", "c", offset=-1), LIBRDKAFKA, FAULT],
+    "a success inferred after a fault": [NO_OFFSET, LIBRDKAFKA, IDEMPOTENT, FAULT],
     "a message sent anew after a fault": [
         STORE_C_TWICE,
         FAULT,
