@@ -64,8 +64,8 @@ about two a second. [A tree of relays](a-tree-of-relays.md) mends that.
 
 ## An upgrade by zones
 
-In `northwind`, the first zone's return was followed by 30 s of false failovers: 23,000 elections, and waits of up to 9.8 s. We first blamed the 24,000
-renewals that came just before, each of which tells every node its route. But the renewals were over in 4 s, and the trouble began only with the `returning` step.
+In `northwind`, the first zone's return was followed by 30 s of false failovers: about 24,000 elections, and waits of up to 9.8 s. We first blamed the 24,000
+renewals that came just before, each of which tells every node its route. But the trouble began only after them, with the `returning` step.
 And of the two nodes on each machine, only the first was ever taken for down by many. Those were the nodes that the test asked for the upgrade's status.
 
 That request, like the driver's own, passed over every partition twice for each node of the wave, in one task of the protocol loop. A wave of one node had hidden it.
