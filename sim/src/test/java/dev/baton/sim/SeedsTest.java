@@ -48,6 +48,12 @@ class SeedsTest {
             "run: a cluster is abandoned");
   }
 
+  /** A former relay's last report once hid a planned member's progress, so control never sealed. */
+  @Test
+  void controlGrowsOntoANodeThatWasFedThroughAnother() {
+    assertThat(Simulation.run(1_390_477, null).violation()).isNull();
+  }
+
   @Test
   void aSeedAlwaysGivesTheSameRunWhetherOrNotItIsLogged() {
     for (long seed = 1; seed <= 3; seed++) {

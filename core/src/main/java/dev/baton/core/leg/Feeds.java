@@ -110,17 +110,19 @@ final class Feeds {
 
   /** How far an incarnation has the log on disk, as it or its relay has reported. */
   long storedIndex(Member member) {
+    long stored = -1;
+    // A former relay's last word must not hide what the member has said since.
     for (Feed feed : feeds) {
       if (member.equals(feed.receiver)) {
-        return feed.storedIndex;
+        stored = Math.max(stored, feed.storedIndex);
       }
       for (Ack.Relayed relayed : feed.relayed) {
         if (relayed.getMember().equals(member)) {
-          return relayed.getIndex();
+          stored = Math.max(stored, relayed.getIndex());
         }
       }
     }
-    return -1;
+    return stored;
   }
 
   long settledIndex() {
