@@ -137,6 +137,22 @@ final class MembershipTest extends RealmFixture {
   }
 
   @Test
+  void aStaticMembersNextProcessJoinsWhileItsLeaveIsHeld() {
+    var join = joining().setSubscribedTopicNames(List.of(TOPIC)).setInstanceId("static");
+    var leave = staying(beat(join)).setInstanceId("static").setMemberEpoch(-2);
+    var left = new Connection(realm.two).send(leave, 1, ConsumerGroupHeartbeatResponseData.class);
+    realm.clock.advance(4_000);
+    assertThat(left).isNotDone();
+
+    var successor = beat(join.duplicate().setMemberId("successor"));
+
+    assertThat(successor.errorCode()).isZero();
+    assertThat(left.getNow(null).errorCode()).isZero();
+    realm.clock.advance(3_000);
+    assertThat(beat(staying(successor).setMemberId("successor")).errorCode()).isZero();
+  }
+
+  @Test
   void aLeaveThatMayBeOldHoldsOnceItsMemberStaysSilent() {
     var joined = beat(joining().setSubscribedTopicNames(List.of(TOPIC)));
     var left =

@@ -1,10 +1,13 @@
 package dev.baton.groups.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.Exchange;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -31,6 +34,15 @@ final class Farewells {
 
   private record Heard(long connection, long atMs) {}
 
+  private record Held(
+      ConsumerGroupHeartbeatRequestData leave, Runnable decide, Scheduler.Timer timer) {
+    boolean isSucceededBy(ConsumerGroupHeartbeatRequestData join) {
+      return leave.groupId().equals(join.groupId())
+          && Objects.equals(leave.instanceId(), join.instanceId())
+          && !leave.memberId().equals(join.memberId());
+    }
+  }
+
   private final Scheduler scheduler;
   private final ShardLog log;
   private final long openedMs;
@@ -39,7 +51,7 @@ final class Farewells {
   private final SequencedMap<Name, Heard> heard = new LinkedHashMap<>();
 
   /** At most one for each connection, whose lane waits for the answer. */
-  private final Map<Exchange, Scheduler.Timer> waiting = new LinkedHashMap<>();
+  private final Map<Exchange, Held> waiting = new LinkedHashMap<>();
 
   Farewells(Scheduler scheduler, ShardLog log) {
     this.scheduler = scheduler;
@@ -73,7 +85,7 @@ final class Farewells {
     }
     Runnable decide =
         () -> {
-          waiting.remove(exchange);
+          requireNonNull(waiting.remove(exchange)).timer().cancel();
           Heard latest = heard.get(name);
           if (latest == null || latest.equals(last)) {
             log.step(exchange, leave);
@@ -85,12 +97,22 @@ final class Farewells {
                     .setMemberEpoch(request.memberEpoch()));
           }
         };
-    waiting.put(exchange, scheduler.after(waitMs, decide));
+    waiting.put(exchange, new Held(request, decide, scheduler.after(waitMs, decide)));
+  }
+
+  /** A static member's next process would be refused for as long as the last one's leave waits. */
+  void makeWayFor(ConsumerGroupHeartbeatRequestData request) {
+    if (request.memberEpoch() == 0 && request.instanceId() != null) {
+      waiting.values().stream()
+          .filter(held -> held.isSucceededBy(request))
+          .toList()
+          .forEach(held -> held.decide().run());
+    }
   }
 
   /** The next coordinator takes over the wait. */
   void close() {
-    waiting.values().forEach(Scheduler.Timer::cancel);
+    waiting.values().forEach(held -> held.timer().cancel());
     waiting.keySet().forEach(Exchange::handBack);
     waiting.clear();
   }

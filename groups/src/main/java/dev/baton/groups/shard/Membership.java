@@ -104,6 +104,7 @@ public final class Membership {
     if (ClientCall.isFarewell(request)) {
       farewells.admit(exchange, request, () -> apply(exchange, request));
     } else {
+      farewells.makeWayFor(request);
       apply(exchange, request);
       farewells.onHeard(exchange.origin(), request);
     }
