@@ -29,6 +29,8 @@ import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,12 +203,17 @@ final class LocalPart implements Part {
             .map(topic -> topic.configs(plan.load().topics().configs()))
             .gather(Gatherers.windowFixed(TOPICS_A_REQUEST))
             .toList();
-    try {
-      for (List<NewTopic> topics : requests) {
-        admin.createTopics(topics, options).all().get();
+    for (List<NewTopic> topics : requests) {
+      for (KafkaFuture<Void> created : admin.createTopics(topics, options).values().values()) {
+        try {
+          created.get();
+        } catch (ExecutionException e) {
+          // The names are this run's own, so only the client's retry can find one taken.
+          if (!(e.getCause() instanceof TopicExistsException)) {
+            throw new KafkaException(e);
+          }
+        }
       }
-    } catch (ExecutionException e) {
-      throw new KafkaException(e);
     }
   }
 
