@@ -25,4 +25,5 @@ A steady load now costs a third less CPU, and its worst wait has halved. The med
 
 **A move's worst wait has not improved.** The baseline's was shorter in two runs of three. We had expected training and a touched heap to show
 here. Under its own bench the baseline had waited 1,320, 869 and 483 ms, so what fell was mostly [the bench's own stalls](waits-in-a-move.md), and
-the later build's first run shows that they are not all gone. The other jobs were not run on the baseline.
+the later build's first run was one more, whose cause was found afterwards. With that cured, `7b7366d` waited 156, 118 and 118 ms, but the baseline was not run beside it.
+The other jobs were not run on the baseline.

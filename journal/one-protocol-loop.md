@@ -44,6 +44,17 @@ none, and a million messages cost 180, 180 and 184 s of CPU. A node with under t
 
 Beyond that, more nodes do what more loops would: five on the same cores carried 130,000 at a p99 of 59 ms, and six 140,000 at 57 ms.
 
+With six, at 120,000 a second, the busiest loop is 70 to 80% busy, the servers use 14 or 15 of their 20 cores and the load 10.5 of its 12. We tried for a cheap gain
+there and found none that stood out from the host's noise. Each cell has two runs, with the cores that the host stole in brackets.
+
+| At 120,000 a second | Acknowledgement p99, ms | A node's longest pause, ms |
+|---|---|---|
+| Six nodes | 152 (0.1), 45 (0.0) | 73, 27 |
+| Five nodes, whose loops are near 90% busy | 116 (0.4), 106 (1.3) | 51, 32 |
+| Six, with a young generation of 400 MB that promotes at once | 89 (0.2), 59 (0.0) | 52, 35 |
+| Six, with eight collector threads and earlier promotion | 62 (0.0), 59 (0.0) | 19, 19 |
+| Six, with 8 workers for the load in place of 12 | 129 (0.8), 119 (0.0) | 42, 27 |
+
 ## Kafka's limit
 
 Our first search was unfair. It kept the brokers from step to step, deleted each step's topics, and warmed up for 10 s. Kafka's p99 was then
