@@ -61,3 +61,7 @@ client retries one batch at a time, so the last waits for eight round trips thro
 
 Serving writes before fetches was considered, and not built. Under such a load each fetch session is already down to two or three
 requests a second, so holding them back would free little, and would delay deliveries instead.
+
+On a faster day the whole of `counts` finished on the one machine, with a longest write of 10.2 s. A profile of three tenths of it on 10 cores was flat: the
+protocol loops had 57% of the nodes' CPU, the compilers 16% and the stores 16%. Sending to clients was the largest single item, at 8%. No one change
+would give the factor of three that is missing.
