@@ -90,5 +90,5 @@ A wave there has only six nodes, and only the driver asked, so the table says li
 ## Work that grew with the nodes, for each request
 
 A profile of 150 nodes on one machine showed the search for a group's coordinator. It built the list of all brokers, for every forwarded heartbeat. Reading for
-more of that kind found the same for every new connection, and a fresh list in every Metadata answer. All three now cost the same at any size, and were not
-measured apart. That machine was far too small for the run itself: it moved everything with no violation or client error, and writes waited up to 35 s.
+more of that kind found the same for every new connection, and a fresh list in every Metadata answer. None is now built for each request, though an answer still
+encodes every broker. They were not measured apart. That machine was far too small for the run itself: it moved everything with no violation or client error, and writes waited up to 35 s.
