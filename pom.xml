@@ -17,14 +17,15 @@
   <modules>
     <module>testing</module>
     <module>core</module>
+    <module>control</module>
     <module>storage</module>
     <module>groups</module>
     <module>kafka</module>
     <module>server</module>
-    <module>bench</module>
+    <module>tools/bench</module>
     <module>cli</module>
-    <module>sim</module>
-    <module>faults</module>
+    <module>tools/sim</module>
+    <module>tools/faults</module>
   </modules>
 
   <properties>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>dev.baton</groupId>
         <artifactId>baton-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.baton</groupId>
+        <artifactId>baton-control</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -194,7 +200,7 @@
           <java>
             <includes>
               <include>src/*/java/**/*.java</include>
-              <include>clients/drivers/*.java</include>
+              <include>tools/clients/drivers/*.java</include>
               <include>scripts/measuring/*.java</include>
             </includes>
             <googleJavaFormat>

@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>baton-core</artifactId>
-  <description>The protocol core: legs, the handoff, partition state and the mover, with no I/O.</description>
+  <description>The data plane: legs, the handoff, partition state and history, with no I/O.</description>
 
   <dependencies>
     <dependency>
@@ -39,6 +39,20 @@
             <goals>
               <goal>generate</goal>
             </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- The control plane's tests share the fake hosts. The jar is empty if tests are skipped. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -61,10 +61,11 @@ class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "core,    core",
+    "control, control|core",
     "storage, storage|core",
     "groups,  groups|core",
     "kafka,   kafka|groups|core",
-    "server,  server|kafka|groups|storage|core",
+    "server,  server|kafka|groups|storage|control|core",
     "bench,   bench",
     "cli,     cli|bench|server|core"
   })
@@ -87,7 +88,7 @@ class ArchitectureTest {
   void onlyTheServerReachesPastTheCoresInterfaces() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("dev.baton.core..", "dev.baton.server..")
+        .resideOutsideOfPackages("dev.baton.core..", "dev.baton.control..", "dev.baton.server..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching("dev\\.baton\\.core\\.(?!(api|port|model|proto)\\.).*")
@@ -96,7 +97,7 @@ class ArchitectureTest {
 
   @Test
   void coreAndGroupsUseNoIoThreadsClockOrUnseededRandomness() {
-    deterministic("dev.baton.core..", "dev.baton.groups..").check(BATON);
+    deterministic("dev.baton.core..", "dev.baton.control..", "dev.baton.groups..").check(BATON);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.baton.server;
 
+import dev.baton.control.node.Node;
 import dev.baton.core.leg.Relaying;
-import dev.baton.core.node.Node;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;

@@ -3,7 +3,7 @@ package dev.baton.server;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.baton.core.node.Node;
+import dev.baton.control.node.Node;
 import dev.baton.core.proto.Standing.Stage;
 import dev.baton.server.admin.AdminApi;
 import dev.baton.server.admin.AdminListener;

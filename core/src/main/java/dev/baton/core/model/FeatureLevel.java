@@ -12,7 +12,10 @@ public final class FeatureLevel {
   /** Producers age by the time that leaders measure, and not by their wall clocks. */
   public static final int STEADY_AGES = 3;
 
-  public static final int LATEST = STEADY_AGES;
+  /** All that the release after 0.1.0 adds to replicated state. See docs/formats.md. */
+  public static final int FENCES = 4;
+
+  public static final int LATEST = FENCES;
 
   private FeatureLevel() {}
 

@@ -25,11 +25,11 @@ import java.util.List;
  * draining   --Release-->  released    route.former is empty
  * </pre>
  */
-final class RouteFold {
+public final class RouteFold {
   private RouteFold() {}
 
   /** The seal has already given the first leader its epoch. Each elected one takes the next. */
-  static Route.Builder open(Route route, Open open, long term) {
+  public static Route.Builder open(Route route, Open open, long term) {
     int epoch = route.getLeaderEpoch() + (term == Ballot.FIRST_TERM ? 0 : 1);
     return route.toBuilder().setOpen(true).setLeader(open.getLeader()).setLeaderEpoch(epoch);
   }
@@ -39,7 +39,7 @@ final class RouteFold {
         && plan.getPlacementVersion() == route.getPlacementVersion();
   }
 
-  static Route.Builder plan(Route route, Plan plan) {
+  public static Route.Builder plan(Route route, Plan plan) {
     Route.Builder next =
         route.toBuilder()
             .setMoveId(plan.getMoveId())
@@ -48,7 +48,7 @@ final class RouteFold {
     return plan.hasTarget() ? next.setPlanned(plan.getTarget()) : next.clearPlanned();
   }
 
-  static Route.Builder seal(Route route, Seal seal) {
+  public static Route.Builder seal(Route route, Seal seal) {
     Route.Builder next = route.toBuilder();
     if (!seal.hasNext()) {
       return next.setDeleted(true).clearPlanned().clearCopyFirst().clearFormer();
@@ -68,7 +68,7 @@ final class RouteFold {
         .addAllFormer(formerAfter(route, leg));
   }
 
-  static Route.Builder release(Route route) {
+  public static Route.Builder release(Route route) {
     return route.toBuilder().setUnreleased(false).clearFormer();
   }
 

@@ -3,11 +3,9 @@ package dev.baton.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.baton.core.control.MoveScope;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Leg;
-import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Open;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
@@ -15,7 +13,6 @@ import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Seats;
 import dev.baton.core.testing.Samples;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RouteFoldTest {
@@ -25,22 +22,12 @@ class RouteFoldTest {
       Plan.newBuilder().setMoveId(1).setTarget(Routes.seats(GREEN)).build();
 
   @Test
-  void aHandoffPassesThroughEveryPhase() {
-    var scope =
-        new MoveScope(
-            Move.newBuilder()
-                .setId(1)
-                .setFirstId(1)
-                .setFrom(Samples.CLUSTER)
-                .setTo("green")
-                .build());
+  void aHandoffNamesItsSourceUntilTheRelease() {
     Route shadowing = RouteFold.plan(FIRST, TO_GREEN).build();
     Route sealed = seal(shadowing, GREEN);
     Route draining = open(sealed, Ballot.FIRST_TERM);
     Route released = RouteFold.release(draining).build();
 
-    assertThat(Stream.of(FIRST, shadowing, sealed, draining, released).map(scope::phase))
-        .containsExactly(MoveScope.Phase.values());
     assertThat(sealed.getLeader()).isEqualTo(4);
     assertThat(Routes.names(draining, 1)).isTrue();
     assertThat(Routes.names(released, 1)).isFalse();

@@ -1,0 +1,169 @@
+package dev.baton.control.controller;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Route;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Evens out a cluster's seats by count and its leaders by weight, a few handoffs at a time. So a
+ * node that was away gets its share back, first of all the partitions whose history it still holds.
+ *
+ * <p>Each step narrows the gap between two nodes, so balancing always comes to an end.
+ */
+final class Balancer {
+  /** A node that has just come up may be about to fail again. */
+  private static final long SETTLED_AFTER_MS = 5_000;
+
+  /**
+   * A node that has come back has yet to compile its code and fill its caches. It may lead this
+   * many partitions at first, and twice as many with each second.
+   */
+  private static final int FIRST_LEADS = 8;
+
+  private static final long WARM_AFTER_MS = 10_000;
+
+  static final int MAX_COPIES = 16;
+
+  /** A large cluster gets more, one for each node in a round, or a zone would be slow to return. */
+  private static final int STEPS_PER_SECOND = 160;
+
+  /** Gaps within this share of the larger load are left alone. */
+  private static final int TOLERANCE_PERCENT = 10;
+
+  private final Host host;
+  private final Steering steering;
+  private List<Integer> lightestNodes = List.of();
+  private int copies;
+  private long stepsLeft;
+
+  Balancer(Host host, Steering steering) {
+    this.host = host;
+    this.steering = steering;
+  }
+
+  static boolean isSettled(Host host, int node) {
+    return host.directory().upForMs(node) >= SETTLED_AFTER_MS;
+  }
+
+  /** Whether the balancer will treat the node differently as time passes. */
+  static boolean isWarmingUp(Host host, int node) {
+    return host.directory().isUp(node) && backForMs(host, node) < WARM_AFTER_MS;
+  }
+
+  private static long backForMs(Host host, int node) {
+    return Math.min(
+        host.directory().upForMs(node) - SETTLED_AFTER_MS,
+        host.directory().duties().backForMs(node));
+  }
+
+  /** Begins a round, of which there is one in each such interval. */
+  void begin(int copiesUnderWay, long intervalMs, Placer placer) {
+    lightestNodes = placer.lightestOfEachZone(this::mayTakeSeats);
+    copies = copiesUnderWay;
+    stepsLeft =
+        Math.max(
+            STEPS_PER_SECOND * intervalMs / 1000, host.directory().nodesOf(host.cluster()).size());
+  }
+
+  /** Takes each of this cluster's partitions that may be steered now. */
+  void consider(Survey.Item item, Placer placer) {
+    Route route = item.route();
+    if (stepsLeft == 0
+        || route.hasPlanned()
+        || steering.awaits(item)
+        || item.id().topic() < PartitionId.GROUPS_TOPIC) {
+      return;
+    }
+    List<Integer> members = Routes.nodes(route.getLeg());
+    if (!members.stream().allMatch(this::isUp)) {
+      return;
+    }
+    if (route.getUnreleased()) {
+      stepsLeft -= swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
+    } else if (copies < MAX_COPIES
+        && swapSeat(item, members, lightestNodes, TOLERANCE_PERCENT, placer)) {
+      copies++;
+      stepsLeft--;
+    } else if (swapLeader(item, members, placer)) {
+      stepsLeft--;
+    }
+  }
+
+  private boolean swapSeat(
+      Survey.Item item, List<Integer> members, List<Integer> takers, int tolerance, Placer placer) {
+    for (int taker : takers) {
+      for (int giver : members) {
+        if (isGap(placer.seats(giver), placer.seats(taker), tolerance)
+            && placer.spread().mayReplace(members, giver, taker)) {
+          List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
+          int leader = item.route().getLeader();
+          replan(
+              item,
+              nodes,
+              leader == giver ? lightestLeader(nodes, placer).orElse(taker) : leader,
+              placer);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean swapLeader(Survey.Item item, List<Integer> members, Placer placer) {
+    int leader = item.route().getLeader();
+    int lightest = lightestLeader(members, placer).orElse(leader);
+    // A busy partition must narrow the gap, and not just turn it round.
+    int extraWeight = Routes.weight(item.route()) - 1;
+    boolean swap =
+        isGap(placer.leads(leader), placer.leads(lightest) + extraWeight, TOLERANCE_PERCENT);
+    if (swap) {
+      replan(item, members, lightest, placer);
+    }
+    return swap;
+  }
+
+  private Optional<Integer> lightestLeader(List<Integer> members, Placer placer) {
+    return members.stream()
+        .filter(node -> isFit(node) && mayLeadMore(node, placer))
+        .min(Comparator.comparingInt(placer::leads));
+  }
+
+  private boolean mayLeadMore(int node, Placer placer) {
+    return !isWarmingUp(host, node)
+        || placer.leads(node) < FIRST_LEADS * StrictMath.pow(2, backForMs(host, node) / 1000.0);
+  }
+
+  private void replan(Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
+    host.observer().on(Observer.Event.REBALANCED, item.id());
+    steering.plan(item, item.route().getMoveId(), placer.reseat(item.route(), nodes, leader));
+  }
+
+  private List<Integer> returnedHolders(Route route) {
+    return Routes.formerNodes(route).stream().filter(this::mayTakeSeats).toList();
+  }
+
+  private boolean isUp(int node) {
+    return host.directory().participant(node, PartitionId.CATALOG) != null;
+  }
+
+  private boolean isFit(int node) {
+    return isUp(node) && isSettled(host, node) && !host.directory().isDraining(node);
+  }
+
+  private boolean mayTakeSeats(int node) {
+    return isFit(node) && !HealthGate.isDiskLow(host.directory(), node);
+  }
+
+  static boolean isCopying(Route route) {
+    return route.hasPlanned() || route.getFormerCount() > 0;
+  }
+
+  private static boolean isGap(int heavy, int light, int tolerancePercent) {
+    return heavy - light > 1 + heavy * tolerancePercent / 100;
+  }
+}

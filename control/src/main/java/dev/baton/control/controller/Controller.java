@@ -1,0 +1,235 @@
+package dev.baton.control.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of a cluster's control leader: repair, balance, deletion, and moves towards this
+ * cluster. It looks at the routes only after something has changed, and is never asked during a
+ * seal or a failover.
+ */
+public final class Controller {
+  private static final long MIN_INTERVAL_MS = 50;
+
+  /** A round looks at every partition, so a large realm has fewer of them. */
+  private static final int PARTITIONS_PER_INTERVAL_MS = 100;
+
+  /** A move's own steady changes of route call for a round only this much less often. */
+  private static final int INTERVALS_IN_A_MOVE = 8;
+
+  private static final long NODE_CHECK_INTERVAL_MS = 500;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final CatalogCopy catalog;
+  private final Steering steering;
+  private final Mover mover;
+  private final Repairer repairer;
+  private final Balancer balancer;
+  private final Reseater reseater;
+  private final Purger purger;
+  private @Nullable Round round;
+  private Scheduler.@Nullable Timer nextRound;
+  private boolean nextRoundIsLate;
+  private Scheduler.@Nullable Timer nodeCheck;
+
+  public Controller(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
+    this.host = host;
+    this.replicas = replicas;
+    this.catalog = catalog;
+    this.steering = new Steering(calls, this::lookAgain);
+    this.mover = new Mover(host, steering);
+    this.repairer = new Repairer(host, steering);
+    this.balancer = new Balancer(host, steering);
+    this.reseater = new Reseater(host, steering);
+    this.purger = new Purger(host, catalog, calls, this::lookAgain);
+    host.routes().onChange(_ -> lookAgain());
+  }
+
+  /** Call this when the catalog, a link or the control leader has changed. */
+  public void wake() {
+    mover.halt();
+    if (round != null) {
+      round.woken = true;
+    } else if (nextRound != null && nextRoundIsLate) {
+      nextRound.cancel();
+      nextRound = null;
+    }
+    lookAgain();
+  }
+
+  private void lookAgain() {
+    if (round != null) {
+      round.anotherIsDue = true;
+    } else if (nextRound == null && isInCharge()) {
+      nextRoundIsLate = mover.isStepping() && !isBehind();
+      long delayMs = intervalMs() * (nextRoundIsLate ? INTERVALS_IN_A_MOVE : 1);
+      nextRound = host.scheduler().after(delayMs, this::reconcile);
+    }
+  }
+
+  private boolean isBehind() {
+    return steering.isFull() || repairer.isSpent();
+  }
+
+  private long intervalMs() {
+    return Math.max(MIN_INTERVAL_MS, host.routes().all().size() / PARTITIONS_PER_INTERVAL_MS);
+  }
+
+  private boolean isInCharge() {
+    Replica control = replicas.get(PartitionId.control(host.cluster()));
+    return control != null
+        && control.leadership() != null
+        && host.directory().standing().getStage() != Standing.Stage.RETIRED;
+  }
+
+  private void reconcile() {
+    nextRound = null;
+    if (isInCharge()) {
+      round = new Round();
+      round.start();
+    } else {
+      mover.halt();
+    }
+  }
+
+  /**
+   * One look at every partition. It takes many turns of the loop, so that traffic passes it. What
+   * it has seen may be old by its end, which is harmless: see {@link Steering}.
+   */
+  private final class Round {
+    private final MoveScope scope = new MoveScope(catalog.content().move());
+    private final Placer placer = new Placer(host.cluster(), host.directory());
+    private final Mover.Backlog backlog = mover.new Backlog(scope);
+    private final List<Survey.Item> ours = new ArrayList<>();
+    private int copies;
+    private boolean anotherIsDue;
+    private boolean woken;
+
+    void start() {
+      Survey.control(host.cluster(), host.routes()).forEach(this::survey);
+      Iterator<Survey.Item> items = Survey.lazily(catalog.content(), host.routes());
+      Slices.run(host.scheduler(), items, this::survey, this::tendAll);
+    }
+
+    private void survey(Survey.Item item) {
+      placer.count(steering.expected(item));
+      backlog.add(item);
+      if (isOursToSteer(item)) {
+        ours.add(item);
+        copies += Balancer.isCopying(item.route()) ? 1 : 0;
+      }
+    }
+
+    private void tendAll() {
+      repairer.begin(intervalMs());
+      forOurs(item -> tend(item, scope, placer), this::reseatAll);
+    }
+
+    private void reseatAll() {
+      purger.advance(requireNonNull(replicas.control()).floors());
+      reseater.begin(copies);
+      forOurs(item -> reseater.consider(item, placer), this::moveOrBalance);
+    }
+
+    private void moveOrBalance() {
+      Move move = scope.move();
+      // A move that was paused during the round must not be taken up again.
+      boolean current = isInCharge() && move.equals(catalog.content().move());
+      if (!current || mover.advance(backlog, placer) || isBehind()) {
+        anotherIsDue = true;
+        end();
+      } else if (isBalancingInVain(move)) {
+        end();
+      } else {
+        balancer.begin(copies, intervalMs(), placer);
+        forOurs(item -> balancer.consider(item, placer), this::end);
+      }
+    }
+
+    /** An upgrade's next wave waits for a moment with no handoff, and will upset the balance. */
+    private boolean isBalancingInVain(Move move) {
+      return catalog.content().maintenance().isAboutToDrain(host.cluster())
+          || (MoveScope.takesEverythingFrom(move, host.cluster())
+              && move.getState() != Move.State.PAUSED);
+    }
+
+    private void forOurs(Consumer<Survey.Item> work, Runnable next) {
+      Slices.run(host.scheduler(), ours.iterator(), work, next);
+    }
+
+    private void end() {
+      round = null;
+      if (woken || !isInCharge()) {
+        mover.halt();
+      }
+      if (anotherIsDue) {
+        lookAgain();
+      }
+      watchUnsettledNodes();
+    }
+  }
+
+  private boolean isOursToSteer(Survey.Item item) {
+    Route route = item.route();
+    return route.getLeg().getCluster().equals(host.cluster())
+        && !route.getDeleted()
+        && !steering.awaits(item)
+        && host.directory().isUp(route.getLeader());
+  }
+
+  private void tend(Survey.Item item, MoveScope scope, Placer placer) {
+    Route route = item.route();
+    Move move = scope.move();
+    boolean plannedHere = Routes.isPlannedOn(route, host.cluster());
+    boolean outdatedPlan = route.hasPlanned() && !plannedHere && route.getMoveId() < move.getId();
+    boolean unaware =
+        scope.isOnSource(item)
+            ? move.getState() != Move.State.RUNNING && route.getMoveId() < move.getId()
+            : !scope.isKnownTo(route);
+    if (item.topic().getDeleting()) {
+      steering.delete(item);
+    } else if (steering.isFull()) {
+      lookAgain();
+    } else if (outdatedPlan || (unaware && scope.selects(item))) {
+      // Once a partition has this entry, no earlier move can take it away.
+      steering.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
+    } else {
+      repairer.repair(item, placer);
+    }
+  }
+
+  /** No event marks the moment when a node has been down, or up, for long enough to act on. */
+  private void watchUnsettledNodes() {
+    if (nodeCheck != null) {
+      nodeCheck.cancel();
+    }
+    boolean unsettled =
+        host.directory().nodes().stream()
+            .map(NodeInfo::getId)
+            .anyMatch(
+                node ->
+                    host.directory().isUp(node)
+                        ? Balancer.isWarmingUp(host, node)
+                        : !Repairer.isGivenUp(host, node));
+    nodeCheck = unsettled ? host.scheduler().after(NODE_CHECK_INTERVAL_MS, this::wake) : null;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.baton.control.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.state.CatalogContent;
+import dev.baton.core.state.TopicTable;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Acts on this node's copy of the catalog. A first leg is committed there, once, so the empty state
+ * that it implies is a fact like any other, and each member starts from it unasked.
+ */
+public final class FirstLegs {
+  /** A sweep looks at every route, so topics that are deleted together share one. */
+  private static final long SWEEP_DELAY_MS = 250;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final Map<Integer, Integer> partitionsSeen = new HashMap<>();
+  private @Nullable CatalogContent lastCopy;
+  private int purgesSwept;
+  private boolean sweepDue;
+
+  public FirstLegs(Host host, Replicas replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  public void onCatalogChanged(CatalogContent catalog) {
+    for (Topic topic : catalog.topics().all()) {
+      int seen = partitionsSeen.getOrDefault(topic.getNumber(), 0);
+      partitionsSeen.put(topic.getNumber(), topic.getFirstLegsCount());
+      for (int index = seen; index < topic.getFirstLegsCount(); index++) {
+        start(new PartitionId(topic.getNumber(), index), topic.getFirstLegs(index));
+      }
+    }
+    // A snapshot replaces the whole copy, and may skip a topic's entire life.
+    if (!catalog.equals(lastCopy)) {
+      lastCopy = catalog;
+      sweep();
+    } else if (catalog.topics().purges() != purgesSwept && !sweepDue) {
+      sweepDue = true;
+      host.scheduler().after(SWEEP_DELAY_MS, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    TopicTable topics = requireNonNull(lastCopy).topics();
+    sweepDue = false;
+    purgesSwept = topics.purges();
+    partitionsSeen.keySet().removeIf(topics::isPurged);
+    host.routes().forget(topics::isPurged);
+    replicas.dropPurged();
+  }
+
+  private void start(PartitionId partition, Leg leg) {
+    Route first = Routes.first(partition, leg);
+    host.routes().offer(first);
+    if (Routes.names(first, host.node())
+        && requireNonNull(host.routes().get(partition)).getVersion() == 0) {
+      Snapshot.Builder empty = Snapshot.newBuilder().setRoute(first);
+      replicas.create(
+          (partition.isData()
+                  ? empty.setData(DataState.getDefaultInstance())
+                  : empty.setKeyed(KeyedWrite.getDefaultInstance()))
+              .build());
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.baton.control.controller;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/**
+ * Holds a move back while its target is in no state to take more. The gate is worked out afresh
+ * from what a node sees, and never stored, so it opens by itself when health returns. A sick source
+ * does not close it, since that is a reason to leave.
+ */
+public final class HealthGate {
+  /** Why no handoff starts, and what an operator can do about it. */
+  public record Closure(String cause, String remedy) {}
+
+  private static final long MAX_RESERVE_BYTES = 2L << 30;
+  private static final int RESERVE_PERCENT = 5;
+
+  private HealthGate() {}
+
+  /** The part of a disk that a move leaves to live traffic. */
+  public static long reserveBytes(long diskBytes) {
+    return Math.min(diskBytes / 100 * RESERVE_PERCENT, MAX_RESERVE_BYTES);
+  }
+
+  public static Optional<Closure> check(Host host, Move move, List<Survey.Item> items) {
+    Directory directory = host.directory();
+    String target = move.getTo();
+    IntPredicate isUp = node -> directory.participant(node, PartitionId.CATALOG) != null;
+    List<Integer> nodes = directory.nodesOf(target).stream().map(NodeInfo::getId).toList();
+    List<Integer> down = nodes.stream().filter(node -> !isUp.test(node)).toList();
+    List<Integer> full = nodes.stream().filter(node -> isDiskLow(directory, node)).toList();
+    int replicas = Math.min(Placer.DEFAULT_REPLICAS, nodes.size());
+    if (!full.isEmpty()) {
+      return closed(
+          "nodes %s of %s are nearly out of disk".formatted(full, target),
+          "make room on their disks, shorten retention, or move back");
+    }
+    if (directory.standingsOf(move.getFrom()).findAny().isEmpty()) {
+      return closed(
+          "no node of %s is within reach".formatted(move.getFrom()),
+          "start its nodes, or mend the link between the clusters");
+    }
+    if (!down.isEmpty()
+        && new Placer(target, directory).choose(replicas, List.of(), List.of(), isUp).size()
+            < replicas) {
+      return closed(
+          "nodes %s are down, so %s cannot spread %s replicas over its zones"
+              .formatted(down, target, replicas),
+          "start them, or add a node to their zone");
+    }
+    if (move.getIgnoresHealth()) {
+      return Optional.empty();
+    }
+    if (down.size() > 1 && down.size() * 3 > nodes.size()) {
+      return closed(
+          "nodes %s, over a third of %s, are down".formatted(down, target),
+          "start them, or repeat move start with --accept health");
+    }
+    return items.stream()
+        .filter(item -> lacksQuorumOn(target, item.route(), directory))
+        .findFirst()
+        .flatMap(
+            item ->
+                closed(
+                    "%s has no quorum on %s".formatted(item.name(), target),
+                    "see baton status, or repeat move start with --accept health"));
+  }
+
+  public static boolean isDiskLow(Directory directory, int node) {
+    Standing standing = directory.standing(node);
+    return standing != null && standing.getDiskLow();
+  }
+
+  public static boolean lacksQuorumOn(String cluster, Route route, Directory directory) {
+    return route.getLeg().getCluster().equals(cluster)
+        && !route.getDeleted()
+        && !Quorum.isReached(route.getLeg(), directory::incarnation);
+  }
+
+  private static Optional<Closure> closed(String cause, String remedy) {
+    return Optional.of(new Closure(cause, remedy));
+  }
+}

@@ -1,0 +1,198 @@
+package dev.baton.control.controller;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.call.SharedState;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Cluster;
+import dev.baton.core.proto.ControlChange;
+import dev.baton.core.proto.Duty;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Status;
+import dev.baton.core.state.ControlContent;
+import dev.baton.core.state.MaintenanceTable;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Takes a node through its stages. No step waits for a later one.
+ *
+ * <pre>
+ * STARTING  --registered, and its copy of control has the floors-->  ADMITTED
+ * ADMITTED  --its copy of the catalog and its routes are current-->  SERVING
+ * any       --its catalog retires its cluster, or removes it-->      RETIRED
+ * </pre>
+ */
+public final class Lifecycle {
+  private static final long RETRY_MS = 100;
+
+  /**
+   * After this long, a node whose catalog is in a cluster out of reach serves from its own copy.
+   */
+  private static final long CATALOG_PATIENCE_MS = 5_000;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final SharedState shared;
+  private final CatalogCopy catalog;
+  private final Runnable onServing;
+  private final ProducerIds producerIds = new ProducerIds();
+  private final CatalogNews news;
+  private boolean registering;
+  private long registrationsSeen;
+
+  public Lifecycle(
+      Host host, Replicas replicas, SharedState shared, CatalogCopy catalog, Runnable onServing) {
+    this.host = host;
+    this.replicas = replicas;
+    this.shared = shared;
+    this.catalog = catalog;
+    this.onServing = onServing;
+    this.news = new CatalogNews(host);
+  }
+
+  /** Returns false if the node must not run. */
+  public boolean mayStart() {
+    if (catalog.content().isRetired(host.cluster())) {
+      host.observer()
+          .refused("cluster " + host.cluster() + " is retired, so this disk will not serve again");
+      return false;
+    }
+    return !refuseIfUnfit();
+  }
+
+  public OptionalLong nextProducerId() {
+    OptionalLong id = producerIds.next();
+    if (id.isEmpty()) {
+      register();
+    }
+    return id;
+  }
+
+  public void onControlChanged() {
+    ControlContent control = requireNonNull(replicas.control());
+    if (registrationsSeen != control.registrations()) {
+      registrationsSeen = control.registrations();
+      control.nodes().forEach(host.peers()::introduce);
+    }
+    if (host.directory().standing().getRealmId() == 0) {
+      host.directory()
+          .setStanding(host.directory().standing().toBuilder().setRealmId(control.realmId()));
+      register();
+    }
+  }
+
+  public void onCatalogChanged() {
+    MaintenanceTable maintenance = catalog.content().maintenance();
+    host.directory().setDuties(maintenance.duties());
+    host.directory()
+        .setStanding(
+            host.directory().standing().toBuilder().setFeatureLevel(maintenance.featureLevel()));
+    news.onChanged(catalog.content());
+    for (Cluster cluster : catalog.content().clusters()) {
+      if (cluster.getRetired()) {
+        host.directory().markRetired(cluster.getName());
+      }
+    }
+    catalog.content().nodes().stream()
+        .filter(node -> !catalog.content().isRetired(node.getCluster()))
+        .forEach(host.peers()::introduce);
+    boolean removed = maintenance.duty(host.node()) == Duty.REMOVED;
+    if (catalog.content().isRetired(host.cluster())
+        || (removed && stage() == Standing.Stage.SERVING)) {
+      host.journal().whenDurable(() -> enter(Standing.Stage.RETIRED));
+    }
+  }
+
+  private boolean refuseIfUnfit() {
+    Optional<String> objection =
+        catalog.content().maintenance().objectionTo(host.directory().selfInfo());
+    objection.ifPresent(host.observer()::refused);
+    return objection.isPresent();
+  }
+
+  private void register() {
+    if (registering) {
+      return;
+    }
+    registering = true;
+    var change = ControlChange.newBuilder().setRegister(host.directory().selfInfo());
+    shared.call(
+        PartitionId.control(host.cluster()),
+        Requests.write(Entry.newBuilder().setControlChange(change)),
+        reply -> {
+          registering = false;
+          if (!Replies.isOk(reply)) {
+            host.scheduler().after(RETRY_MS, this::register);
+            return;
+          }
+          producerIds.startBlock(
+              requireNonNull(replicas.control()).clusterNumber(), reply.getAssigned());
+          if (stage() == Standing.Stage.STARTING) {
+            enter(Standing.Stage.ADMITTED);
+            replicas.onAdmitted();
+            checkCatalog(host.scheduler().nowMs());
+          }
+        });
+  }
+
+  private void checkCatalog(long admittedAtMs) {
+    NodeInfo self = host.directory().selfInfo();
+    Consumer<Reply> checked =
+        reply -> {
+          if (stage() != Standing.Stage.ADMITTED
+              || catalog.content().isRetired(host.cluster())
+              || refuseIfUnfit()) {
+            return;
+          }
+          long waitedMs = host.scheduler().nowMs() - admittedAtMs;
+          // Until every link has had its turn to bring routes, clients would be told old ones.
+          long routesDueInMs = host.routes().retellingMs() - waitedMs;
+          if (reply.getStatus() == Status.REFUSED) {
+            host.observer().refused(reply.getReason());
+          } else if (routesDueInMs > 0) {
+            host.scheduler().after(routesDueInMs, () -> checkCatalog(admittedAtMs));
+          } else if (Replies.isOk(reply) || (waitedMs > CATALOG_PATIENCE_MS && mayUseOwnCopy())) {
+            enter(Standing.Stage.SERVING);
+            onServing.run();
+          } else {
+            host.scheduler().after(RETRY_MS, () -> checkCatalog(admittedAtMs));
+          }
+        };
+    if (catalog.content().isEnlisted(self)) {
+      catalog.confirm(checked);
+    } else {
+      catalog.change(CatalogChange.newBuilder().setEnlist(self), checked);
+    }
+  }
+
+  private boolean mayUseOwnCopy() {
+    Route route = host.routes().get(PartitionId.CATALOG);
+    return route != null
+        && !route.getLeg().getCluster().equals(host.cluster())
+        && catalog.content().isEnlisted(host.directory().selfInfo());
+  }
+
+  private Standing.Stage stage() {
+    return host.directory().standing().getStage();
+  }
+
+  private void enter(Standing.Stage stage) {
+    if (stage() != stage) {
+      host.directory().setStanding(host.directory().standing().toBuilder().setStage(stage));
+      host.peers().announceStanding();
+      host.observer().stageChanged(stage);
+    }
+  }
+}

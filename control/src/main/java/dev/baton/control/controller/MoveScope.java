@@ -1,0 +1,97 @@
+package dev.baton.control.controller;
+
+import dev.baton.core.model.Routes;
+import dev.baton.core.model.Selection;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import dev.baton.core.state.CatalogContent;
+
+/** Which partitions a move concerns, and how far each has got. */
+public final class MoveScope {
+  /** The phases of a handoff, in order. */
+  public enum Phase {
+    PLANNED,
+    SHADOWING,
+    SEALED,
+    DRAINING,
+    RELEASED
+  }
+
+  private static final long DEFAULT_COPY_BYTES_PER_SECOND = 100_000_000;
+
+  private final Move move;
+  private final Selection selection;
+
+  public MoveScope(Move move) {
+    this.move = move;
+    this.selection = new Selection(move.getTopicsList(), move.getPercent());
+  }
+
+  public Move move() {
+    return move;
+  }
+
+  public static boolean takesEverythingFrom(Move move, String cluster) {
+    return move.getFrom().equals(cluster)
+        && Selection.isEverything(move)
+        && move.getState() != Move.State.CANCELLED;
+  }
+
+  /**
+   * The latest move's limit also paces the copies that rebalancing makes, but not once its source
+   * has retired, since nobody can change it then.
+   */
+  public static long copyBytesPerSecond(CatalogContent catalog) {
+    Move move = catalog.move();
+    return catalog.isRetired(move.getFrom())
+        ? DEFAULT_COPY_BYTES_PER_SECOND
+        : copyBytesPerSecond(move);
+  }
+
+  public static long copyBytesPerSecond(Move move) {
+    return move.getCopyBytesPerSecond() > 0
+        ? move.getCopyBytesPerSecond()
+        : DEFAULT_COPY_BYTES_PER_SECOND;
+  }
+
+  public boolean selects(Survey.Item item) {
+    if (move.getId() == 0 || item.id().isControl() || item.topic().getDeleting()) {
+      return false;
+    }
+    return Selection.isEverything(move) || selection.includes(item.topic().getName(), item.id());
+  }
+
+  public boolean isOnSource(Survey.Item item) {
+    return item.route().getLeg().getCluster().equals(move.getFrom());
+  }
+
+  /**
+   * Whether the move will not take the partition anywhere from here. A route may be old, and a plan
+   * on its way, so one that stays on the source must show that it has recorded the pause or cancel.
+   */
+  public boolean isSettled(Route route) {
+    return switch (phase(route)) {
+      case PLANNED -> move.getState() != Move.State.RUNNING && route.getMoveId() >= move.getId();
+      case SHADOWING, SEALED -> false;
+      case DRAINING, RELEASED -> true;
+    };
+  }
+
+  /** Until a partition has heard of the move, an earlier plan may still take it anywhere. */
+  public boolean isKnownTo(Route route) {
+    return route.getMoveId() >= move.getFirstId();
+  }
+
+  public Phase phase(Route route) {
+    if (!isKnownTo(route)) {
+      return Phase.PLANNED;
+    }
+    if (route.getLeg().getCluster().equals(move.getFrom())) {
+      return Routes.isPlannedOn(route, move.getTo()) ? Phase.SHADOWING : Phase.PLANNED;
+    }
+    if (Routes.hasHistoryOn(route, move.getFrom())) {
+      return route.getOpen() ? Phase.DRAINING : Phase.SEALED;
+    }
+    return Phase.RELEASED;
+  }
+}

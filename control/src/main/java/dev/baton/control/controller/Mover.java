@@ -1,0 +1,195 @@
+package dev.baton.control.controller;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings partitions to this cluster, at the pace that the move allows. A survey finds those that
+ * are left. Between surveys it plans them in small steps, and looks only at those under way.
+ */
+final class Mover {
+  /** Bounds the partitions that shadow at once, and so those that a cut can catch at their seal. */
+  private static final int SHADOWING_PER_NODE = 4;
+
+  private static final int MIN_SHADOWING = 128;
+
+  private final Host host;
+  private final Steering steering;
+  private final MovePace pace = new MovePace();
+  private Scheduler.@Nullable Timer nextStep;
+
+  private long completeMoveId;
+  private String gateCause = "";
+
+  Mover(Host host, Steering steering) {
+    this.host = host;
+    this.steering = steering;
+  }
+
+  /** What a survey finds left of a move. */
+  final class Backlog {
+    private final MoveScope scope;
+    private final Queue<Survey.Item> waiting = new ArrayDeque<>();
+    private final List<Survey.Item> shadowing = new ArrayList<>();
+    private final List<Survey.Item> withoutQuorum = new ArrayList<>();
+    private boolean allReleased = true;
+
+    Backlog(MoveScope scope) {
+      this.scope = scope;
+    }
+
+    void add(Survey.Item item) {
+      if (!isOursToRun(scope.move())) {
+        return;
+      }
+      if (HealthGate.lacksQuorumOn(host.cluster(), item.route(), host.directory())) {
+        withoutQuorum.add(item);
+      }
+      if (!scope.selects(item)) {
+        return;
+      }
+      allReleased &= scope.phase(item.route()) == MoveScope.Phase.RELEASED;
+      if (scope.isOnSource(item)) {
+        if (!isUnderWay(item, scope.move())) {
+          waiting.add(item);
+        } else if (isLed(item)) {
+          shadowing.add(item);
+        }
+      }
+    }
+  }
+
+  /** Returns whether partitions are left that could not be planned yet. */
+  boolean advance(Backlog left, Placer placer) {
+    halt();
+    Move move = left.scope.move();
+    if (!isOursToRun(move)) {
+      return false;
+    }
+    if (left.waiting.isEmpty() && left.shadowing.isEmpty()) {
+      if (left.allReleased && completeMoveId != move.getFirstId()) {
+        completeMoveId = move.getFirstId();
+        host.observer().log("the move from " + move.getFrom() + " has released all its partitions");
+      }
+      return false;
+    }
+    if (!left.waiting.isEmpty() && !isGated(move, left.withoutQuorum)) {
+      step(left, placer);
+    }
+    return true;
+  }
+
+  /** Whether it has work that needs no survey. */
+  boolean isStepping() {
+    return nextStep != null;
+  }
+
+  /** Plans nothing more until the next survey. */
+  void halt() {
+    if (nextStep != null) {
+      nextStep.cancel();
+      nextStep = null;
+    }
+  }
+
+  private boolean isOursToRun(Move move) {
+    return move.getState() == Move.State.RUNNING && move.getTo().equals(host.cluster());
+  }
+
+  private void step(Backlog left, Placer placer) {
+    MoveScope scope = left.scope;
+    left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
+    double lagMs = Math.max(meanLagMs(scope.move().getFrom()), meanLagMs(host.cluster()));
+    pace.refill(scope.move(), host.scheduler().nowMs(), lagMs);
+    int nodes = host.directory().nodesOf(host.cluster()).size();
+    int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
+    while (!left.waiting.isEmpty() && pace.allows() && left.shadowing.size() < maxShadowing) {
+      Survey.Item item = afresh(left.waiting.remove());
+      if (!scope.isOnSource(item) || !isLed(item)) {
+        continue;
+      }
+      // The steps of the survey before went on while this one was taken.
+      if (isUnderWay(item, scope.move())) {
+        left.shadowing.add(item);
+      } else if (plan(item, scope.move(), placer)) {
+        pace.spend(item.id(), host.routes().all().size());
+        left.shadowing.add(item);
+      }
+    }
+    nextStep =
+        left.waiting.isEmpty()
+            ? null
+            : host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer));
+  }
+
+  private double meanLagMs(String cluster) {
+    return host.directory().standingsOf(cluster).mapToInt(Standing::getLagMs).average().orElse(0);
+  }
+
+  private Survey.Item afresh(Survey.Item item) {
+    return new Survey.Item(
+        item.id(),
+        item.topic(),
+        Objects.requireNonNullElse(host.routes().get(item.id()), item.route()));
+  }
+
+  private boolean isGated(Move move, List<Survey.Item> items) {
+    String cause = HealthGate.check(host, move, items).map(HealthGate.Closure::cause).orElse("");
+    if (!cause.equals(gateCause)) {
+      gateCause = cause;
+      if (cause.isEmpty()) {
+        host.observer().log("the move goes on");
+      } else {
+        host.observer().warn("the move waits: " + cause);
+      }
+    }
+    return !cause.isEmpty();
+  }
+
+  private boolean isUnderWay(Survey.Item item, Move move) {
+    Route route = item.route();
+    return steering.awaits(item)
+        || (route.getMoveId() >= move.getId()
+            && Routes.isPlannedOn(route, host.cluster())
+            && route.getPlanned().getNodesList().stream()
+                .noneMatch(node -> Repairer.isDead(host, node)));
+  }
+
+  private boolean isLed(Survey.Item item) {
+    return host.directory().isUp(item.route().getLeader());
+  }
+
+  private boolean plan(Survey.Item item, Move move, Placer placer) {
+    boolean copyFirst = move.getCopyFirst() && item.id().isData();
+    // Any other plan is as quick as a repair on the source, and as good.
+    if (copyFirst && Routes.isPlannedOn(item.route(), move.getFrom())) {
+      return false;
+    }
+    int count = placer.replicas(item.id(), item.topic().getReplicas());
+    List<Integer> nodes =
+        placer.choose(
+            count,
+            List.of(),
+            Routes.formerNodes(item.route()),
+            node -> host.directory().participant(node, item.id()) != null);
+    if (nodes.size() < count) {
+      return false;
+    }
+    steering.plan(
+        item,
+        Plan.newBuilder().setMoveId(move.getId()).setCopyFirst(copyFirst),
+        placer.seat(nodes));
+    return true;
+  }
+}

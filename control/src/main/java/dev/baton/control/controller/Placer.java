@@ -1,0 +1,261 @@
+package dev.baton.control.controller;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses nodes of one cluster for partitions: spread over zones and hosts, then by load.
+ *
+ * <p>The nodes stand in a ring in which the zones take turns, and a leg's members are neighbours in
+ * it. So a node replicates to a handful of peers however large the cluster is, and one send carries
+ * many partitions.
+ */
+public final class Placer {
+  static final int DEFAULT_REPLICAS = 3;
+  private static final int CONTROL_REPLICAS = 5;
+
+  private static final int NEIGHBOURS_EACH_WAY = 4;
+
+  // What speaks against a node, beyond its seats. Each outweighs all that are below it.
+  private static final long COST_OF_SHARED_ZONE = 1L << 48;
+  private static final long COST_OF_SHARED_HOST = 1L << 36;
+  private static final long COST_OF_A_FULL_DISK = 1L << 35;
+  private static final long COST_OF_BEING_DOWN = 1L << 34;
+  private static final long COST_OF_COPYING = 1L << 33;
+  private static final long COST_OF_DISTANCE = 1L << 32;
+
+  private final String cluster;
+  private final Directory directory;
+  private final List<NodeInfo> nodes;
+  private final Spread spread;
+  private final Int2IntHashMap ringPlaces = new Int2IntHashMap(-1);
+  private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
+  private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
+
+  /** What a partition that is seated here adds to a node's counts. */
+  private int step = 1;
+
+  public Placer(String cluster, Directory directory) {
+    this.cluster = cluster;
+    this.directory = directory;
+    this.nodes =
+        directory.nodesOf(cluster).stream()
+            .filter(node -> !directory.duties().isLeaving(node.getId()))
+            .toList();
+    spread = new Spread(cluster, directory, nodes);
+    var seenInZone = new HashMap<String, Integer>();
+    var placeInZone = new HashMap<NodeInfo, Integer>();
+    nodes.forEach(node -> placeInZone.put(node, seenInZone.merge(node.getZone(), 1, Integer::sum)));
+    Comparator<NodeInfo> aroundRing =
+        Comparator.comparingDouble(
+            node -> (placeInZone.getOrDefault(node, 0) - 0.5) / spread.zoneSize(node.getZone()));
+    nodes.stream()
+        .sorted(aroundRing)
+        .forEach(node -> ringPlaces.put(node.getId(), ringPlaces.size()));
+  }
+
+  /** Counts a partition where it is, or where it is planned to be. */
+  public void count(Route route) {
+    if (Routes.isPlannedOn(route, cluster)) {
+      count(
+          route.getPlanned().getNodesList(),
+          route.getPlanned().getNodes(0),
+          1,
+          Routes.weight(route));
+    } else if (!route.getDeleted() && route.getLeg().getCluster().equals(cluster)) {
+      count(Routes.nodes(route.getLeg()), route.getLeader(), 1, Routes.weight(route));
+    }
+  }
+
+  /**
+   * From now on seats are dealt out evenly, and what has been counted only says who comes first.
+   * Many nodes may be creating topics at once, from the same counts. If each filled up the lightest
+   * nodes, those would end as the heaviest by far.
+   */
+  void dealEvenly() {
+    replaceByRanks(seats);
+    replaceByRanks(leads);
+    step = nodes.size();
+  }
+
+  /** How many members a partition gets here, given the replication factor that was asked for. */
+  public int replicas(PartitionId partition, int asked) {
+    boolean shared = partition.isControl() || partition.equals(PartitionId.CATALOG);
+    return shared && nodes.size() >= CONTROL_REPLICAS
+        ? CONTROL_REPLICAS
+        : Math.min(Math.max(asked, DEFAULT_REPLICAS), nodes.size());
+  }
+
+  /**
+   * Adds nodes to those kept, up to a count, or fewer if too few are fit.
+   *
+   * @param preferred nodes that already hold the partition's history
+   */
+  public List<Integer> choose(
+      int count, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
+    var chosen =
+        new ArrayList<>(nodes.stream().filter(node -> kept.contains(node.getId())).toList());
+    var ids = new ArrayList<>(kept);
+    int perZone = spread.membersPerZone(count);
+    while (ids.size() < count) {
+      NodeInfo best = best(chosen, ids, perZone, preferred, fit);
+      if (best == null) {
+        break;
+      }
+      chosen.add(best);
+      ids.add(best.getId());
+    }
+    return ids;
+  }
+
+  /** Puts first the node that leads least, and counts the partition on all of them. */
+  public Seats seat(List<Integer> chosen) {
+    return seat(
+        chosen,
+        Collections.min(
+            chosen,
+            Comparator.comparing((Integer node) -> !directory.isUp(node))
+                .thenComparing(directory::isDraining)
+                .thenComparingInt(this::leads)));
+  }
+
+  public Seats seat(List<Integer> chosen, int leader) {
+    var ordered = new LinkedHashSet<>(chosen);
+    ordered.addFirst(leader);
+    count(ordered, leader, step, 1);
+    return Seats.newBuilder().setCluster(cluster).addAllNodes(ordered).build();
+  }
+
+  /**
+   * The first leg of a new partition, or null if too few nodes are up to start it. A node that is
+   * down is named with no incarnation, and a renewal names it properly once it is back.
+   */
+  public @Nullable Leg firstLeg(int count, IntFunction<@Nullable Member> incarnation) {
+    List<Integer> chosen = choose(count, List.of(), List.of(), _ -> true);
+    if (chosen.stream().filter(node -> incarnation.apply(node) != null).count() <= count / 2) {
+      return null;
+    }
+    return firstLeg(seat(chosen), incarnation);
+  }
+
+  public static Leg firstLeg(Seats seats, IntFunction<@Nullable Member> incarnation) {
+    Leg.Builder leg = Leg.newBuilder().setNumber(1).setCluster(seats.getCluster());
+    for (int node : seats.getNodesList()) {
+      Member member = incarnation.apply(node);
+      leg.addMembers(member != null ? member : Member.newBuilder().setNode(node).build());
+    }
+    return leg.build();
+  }
+
+  /** Seats a partition that was counted on its present members. */
+  Seats reseat(Route route, List<Integer> chosen, int leader) {
+    count(Routes.nodes(route.getLeg()), route.getLeader(), -1, Routes.weight(route));
+    leads.addAndGet(leader, Routes.weight(route) - 1);
+    return seat(chosen, leader);
+  }
+
+  Spread spread() {
+    return spread;
+  }
+
+  int seats(int node) {
+    return seats.get(node);
+  }
+
+  /** The weight of all that the node leads. */
+  int leads(int node) {
+    return leads.get(node);
+  }
+
+  List<Integer> lightestOfEachZone(IntPredicate fit) {
+    var lightest = new TreeMap<String, Integer>();
+    nodes.stream()
+        .filter(node -> fit.test(node.getId()))
+        .forEach(
+            node ->
+                lightest.merge(
+                    node.getZone(), node.getId(), (a, b) -> seats(a) <= seats(b) ? a : b));
+    return List.copyOf(lightest.values());
+  }
+
+  /** This runs for every seat of every partition, so it rules most nodes out by load alone. */
+  private @Nullable NodeInfo best(
+      List<NodeInfo> chosen,
+      List<Integer> ids,
+      int perZone,
+      Collection<Integer> preferred,
+      IntPredicate fit) {
+    int[] places = ids.stream().mapToInt(id -> ringPlaces.get((int) id)).toArray();
+    IntHashSet holders = new IntHashSet();
+    holders.addAll(preferred);
+    NodeInfo best = null;
+    long bestCost = Long.MAX_VALUE;
+    for (NodeInfo node : nodes) {
+      int id = node.getId();
+      long cost =
+          seats.get(id)
+              + (isNeighbour(places, id) ? 0 : COST_OF_DISTANCE)
+              + (holders.contains(id) ? 0 : COST_OF_COPYING);
+      if (cost >= bestCost) {
+        continue;
+      }
+      int inZone = Spread.sharing(chosen, node, NodeInfo::getZone);
+      cost +=
+          inZone * COST_OF_SHARED_ZONE
+              + Spread.sharing(chosen, node, NodeInfo::getHost) * COST_OF_SHARED_HOST
+              + (!holders.contains(id) && HealthGate.isDiskLow(directory, id)
+                  ? COST_OF_A_FULL_DISK
+                  : 0)
+              + (directory.isUp(id) ? 0 : COST_OF_BEING_DOWN);
+      if (cost < bestCost && inZone < perZone && !ids.contains(id) && fit.test(id)) {
+        best = node;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  private boolean isNeighbour(int[] places, int node) {
+    for (int place : places) {
+      int steps = Math.abs(place - ringPlaces.get(node));
+      if (Math.min(steps, nodes.size() - steps) > NEIGHBOURS_EACH_WAY) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void replaceByRanks(Int2IntCounterMap counts) {
+    List<Integer> ascending =
+        nodes.stream().map(NodeInfo::getId).sorted(Comparator.comparingInt(counts::get)).toList();
+    counts.clear();
+    for (int rank = 0; rank < ascending.size(); rank++) {
+      counts.addAndGet(ascending.get(rank), rank);
+    }
+  }
+
+  private void count(Collection<Integer> members, int leader, int change, int weight) {
+    members.forEach(node -> seats.addAndGet(node, change));
+    leads.addAndGet(leader, change * weight);
+  }
+}

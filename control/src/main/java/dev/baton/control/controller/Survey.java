@@ -1,0 +1,65 @@
+package dev.baton.control.controller;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.RouteTable;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.state.CatalogContent;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Every partition that the catalog shows, with its latest known route: the users' ones first. */
+public final class Survey {
+  /** A partition, its topic and its route. */
+  public record Item(PartitionId id, Topic topic, Route route) {
+    public String name() {
+      if (id.isControl()) {
+        return "control of " + route.getLeg().getCluster();
+      }
+      return id.isData() ? topic.getName() + "-" + id.index() : id.toString();
+    }
+  }
+
+  private Survey() {}
+
+  public static List<Item> of(CatalogContent catalog, RouteTable routes) {
+    var items = new ArrayList<Item>();
+    lazily(catalog, routes).forEachRemaining(items::add);
+    return items;
+  }
+
+  /** The same items, each looked up only when its topic's turn comes. */
+  public static Iterator<Item> lazily(CatalogContent catalog, RouteTable routes) {
+    var topics = new ArrayList<>(catalog.topics().all());
+    Collections.rotate(topics, -1); // The group shards go from first to last.
+    var last = new ArrayList<Item>();
+    add(last, PartitionId.CATALOG, Topic.getDefaultInstance(), routes);
+    Stream<List<Item>> ofTopics = topics.stream().map(topic -> ofTopic(topic, routes));
+    return Stream.concat(ofTopics, Stream.of(last)).flatMap(List::stream).iterator();
+  }
+
+  /** A cluster's control partition, which the catalog does not show because it never moves. */
+  public static List<Item> control(String cluster, RouteTable routes) {
+    var items = new ArrayList<Item>();
+    add(items, PartitionId.control(cluster), Topic.getDefaultInstance(), routes);
+    return items;
+  }
+
+  private static List<Item> ofTopic(Topic topic, RouteTable routes) {
+    var items = new ArrayList<Item>(topic.getFirstLegsCount());
+    for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+      add(items, new PartitionId(topic.getNumber(), index), topic, routes);
+    }
+    return items;
+  }
+
+  private static void add(List<Item> items, PartitionId id, Topic topic, RouteTable routes) {
+    Route route = routes.get(id);
+    if (route != null) {
+      items.add(new Item(id, topic, route));
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.baton.control.controller;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.core.state.TopicTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, changes and deletes topics. The node that a client asks does the placing. */
+public final class TopicAdmin implements Broker.Topics {
+  private static final long POLL_MS = 50;
+  private static final long DELETE_TIMEOUT_MS = 30_000;
+
+  private final Host host;
+  private final CatalogCopy catalog;
+
+  /** Shared by creations that overlap, as the routes do not show them yet. */
+  private @Nullable Placer placer;
+
+  private int creating;
+
+  public TopicAdmin(Host host, CatalogCopy catalog) {
+    this.host = host;
+    this.catalog = catalog;
+  }
+
+  @Override
+  public void create(
+      String name,
+      int partitions,
+      int replicas,
+      Map<String, String> configs,
+      Consumer<Reply> done) {
+    Topic.Builder topic =
+        Topic.newBuilder()
+            .setName(name)
+            .setReplicas(replicas)
+            .putAllConfigs(configs)
+            .setNonce(host.random().nextLong());
+    place(
+        partitions,
+        replicas,
+        legs -> CatalogChange.newBuilder().setCreateTopic(topic.addAllFirstLegs(legs)),
+        done);
+  }
+
+  @Override
+  public void grow(Topic topic, int partitions, Consumer<Reply> done) {
+    var grow =
+        CatalogChange.Grow.newBuilder()
+            .setTopic(topic.getNumber())
+            .setFromPartitions(topic.getFirstLegsCount());
+    place(
+        partitions - topic.getFirstLegsCount(),
+        topic.getReplicas(),
+        legs -> CatalogChange.newBuilder().setGrowTopic(grow.addAllFirstLegs(legs)),
+        done);
+  }
+
+  @Override
+  public void configure(
+      Topic topic, Map<String, String> set, List<String> unset, Consumer<Reply> done) {
+    var configure =
+        CatalogChange.Configure.newBuilder()
+            .setTopic(topic.getNumber())
+            .putAllSet(set)
+            .addAllUnset(unset);
+    catalog.change(CatalogChange.newBuilder().setConfigureTopic(configure), done);
+  }
+
+  @Override
+  public void delete(Topic topic, Consumer<Reply> done) {
+    long deadlineMs = host.scheduler().nowMs() + DELETE_TIMEOUT_MS;
+    catalog.change(
+        CatalogChange.newBuilder().setDeleteTopic(topic.getNumber()),
+        Replies.then(_ -> awaitPurge(topic, deadlineMs, done), done));
+  }
+
+  @Override
+  public void confirm(Consumer<Reply> done) {
+    catalog.confirm(done);
+  }
+
+  private void awaitPurge(Topic topic, long deadlineMs, Consumer<Reply> done) {
+    if (catalog.content().topics().isPurged(topic.getNumber())) {
+      done.accept(Replies.OK);
+    } else if (host.scheduler().nowMs() > deadlineMs) {
+      done.accept(
+          Replies.of(
+              Status.OUTCOME_UNKNOWN,
+              "some partitions cannot be deleted until they have a leader"));
+    } else {
+      host.scheduler().after(POLL_MS, () -> awaitPurge(topic, deadlineMs, done));
+    }
+  }
+
+  private void place(
+      int partitions,
+      int replicas,
+      Function<List<Leg>, CatalogChange.Builder> change,
+      Consumer<Reply> done) {
+    if (partitions < 1 || partitions > TopicTable.MAX_PARTITIONS) {
+      done.accept(
+          Replies.refused(
+              "add from 1 to " + TopicTable.MAX_PARTITIONS + " partitions, not " + partitions));
+      return;
+    }
+    String home = catalog.content().home();
+    if (placer == null || creating == 0) {
+      placer = new Placer(home, host.directory());
+      host.routes().all().forEach(placer::count);
+      placer.dealEvenly();
+    }
+    var anyData = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
+    int count = placer.replicas(anyData, replicas);
+    if (replicas > count && replicas > Placer.DEFAULT_REPLICAS) {
+      done.accept(
+          Replies.refused("cluster " + home + " has too few nodes for " + replicas + " replicas"));
+      return;
+    }
+    var legs = new ArrayList<Leg>();
+    while (legs.size() < partitions) {
+      Leg leg = placer.firstLeg(count, node -> host.directory().participant(node, anyData));
+      if (leg == null) {
+        done.accept(Replies.of(Status.NOT_YET, "too few nodes of cluster " + home + " are up"));
+        return;
+      }
+      legs.add(leg);
+    }
+    creating++;
+    catalog.change(
+        change.apply(legs),
+        reply -> {
+          creating--;
+          done.accept(reply);
+        });
+  }
+}

@@ -1,0 +1,183 @@
+package dev.baton.control.inquiry;
+
+import dev.baton.control.salvage.Salvager;
+import dev.baton.core.history.Examiner;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.Awaited;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Finding;
+import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.VitalsRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Puts questions to any node, this one included, and answers those of others. */
+public final class Inquiries {
+  private static final Finding NOTHING = Finding.getDefaultInstance();
+  private static final long VITALS_PATIENCE_MS = 1_000;
+
+  private final Host host;
+  private final NodeCounter counter;
+  private final Examiner examiner;
+  private final VitalsTaker vitals;
+  private final Salvager salvager;
+  private final Awaited<Finding> awaited = new Awaited<>(NOTHING);
+
+  public Inquiries(
+      Host host, NodeCounter counter, Examiner examiner, VitalsTaker vitals, Salvager salvager) {
+    this.salvager = salvager;
+    this.vitals = vitals;
+    this.host = host;
+    this.counter = counter;
+    this.examiner = examiner;
+  }
+
+  /** Gives the counts of those nodes of the move's clusters that answer in time, by node. */
+  public void count(
+      Move move, boolean withClients, long patienceMs, Consumer<Map<Integer, NodeCount>> done) {
+    var count = Inquiry.Count.newBuilder().setMove(move).setWithClients(withClients);
+    poll(
+        nodesOf(host, move),
+        Inquiry.newBuilder().setCount(count),
+        patienceMs,
+        findings -> {
+          var counts = new TreeMap<Integer, NodeCount>();
+          findings.forEach((node, finding) -> counts.put(node, finding.getCount()));
+          done.accept(counts);
+        });
+  }
+
+  /** Gives the vitals of those of the nodes that answer in time. */
+  public void vitals(List<NodeInfo> nodes, Consumer<List<Vitals>> done) {
+    poll(
+        nodes.stream().map(NodeInfo::getId).toList(),
+        Inquiry.newBuilder().setVitals(VitalsRequest.getDefaultInstance()),
+        VITALS_PATIENCE_MS,
+        findings -> done.accept(findings.values().stream().map(Finding::getVitals).toList()));
+  }
+
+  public void ownVitals(Consumer<Vitals> done) {
+    vitals.take(done);
+  }
+
+  public void onInquiry(Member from, PartitionId partition, Inquiry inquiry) {
+    answer(
+        partition,
+        inquiry,
+        finding -> {
+          var message = PeerMessage.newBuilder().setFinding(finding.setId(inquiry.getId()));
+          host.peers().send(from, message.build());
+        });
+  }
+
+  public void onFinding(Member from, Finding finding) {
+    awaited.onAnswer(from.getNode(), finding.getId(), finding);
+  }
+
+  public void onReset(int node) {
+    awaited.onReset(node);
+  }
+
+  /** The nodes of both of a move's clusters, alive or not. */
+  public static List<Integer> nodesOf(Host host, Move move) {
+    return Stream.of(move.getFrom(), move.getTo())
+        .flatMap(cluster -> host.directory().nodesOf(cluster).stream())
+        .map(NodeInfo::getId)
+        .toList();
+  }
+
+  /** A node that is down, or whose link is reset meanwhile, finds nothing. */
+  public void ask(
+      int node, PartitionId partition, Inquiry.Builder inquiry, Consumer<Finding> done) {
+    if (node == host.node()) {
+      answer(partition, inquiry.build(), finding -> done.accept(finding.build()));
+    } else if (host.directory().isUp(node)) {
+      long id = awaited.expect(node, done);
+      var message = PeerMessage.newBuilder().setPartition(partition.packed());
+      host.peers().send(node, message.setInquiry(inquiry.setId(id)).build());
+    } else {
+      done.accept(NOTHING);
+    }
+  }
+
+  /** Gives the findings of those of the nodes that have any in time. */
+  public void poll(
+      List<Integer> nodes,
+      Inquiry.Builder inquiry,
+      long patienceMs,
+      Consumer<Map<Integer, Finding>> done) {
+    poll(nodes, PartitionId.CATALOG, inquiry, patienceMs, done);
+  }
+
+  /** The same, for a question about one partition. */
+  public void poll(
+      List<Integer> nodes,
+      PartitionId partition,
+      Inquiry.Builder inquiry,
+      long patienceMs,
+      Consumer<Map<Integer, Finding>> done) {
+    if (nodes.isEmpty()) {
+      done.accept(Map.of());
+      return;
+    }
+    var poll = new Poll(nodes.size(), patienceMs, done);
+    for (int node : nodes) {
+      ask(node, partition, inquiry, finding -> poll.add(node, finding));
+    }
+  }
+
+  private void answer(PartitionId partition, Inquiry inquiry, Consumer<Finding.Builder> done) {
+    switch (inquiry.getKindCase()) {
+      case COUNT ->
+          counter.count(
+              inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
+      case EXAMINE -> examiner.examine(partition, inquiry.getExamine(), done);
+      case VITALS -> vitals.take(own -> done.accept(Finding.newBuilder().setVitals(own)));
+      case CLAIM -> done.accept(salvager.claim(inquiry.getClaim()));
+      case HOLDINGS -> salvager.holdings(inquiry.getHoldings(), done);
+      case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
+      case KIND_NOT_SET -> done.accept(Finding.newBuilder());
+    }
+  }
+
+  private final class Poll {
+    private final Map<Integer, Finding> findings = new TreeMap<>();
+    private final Consumer<Map<Integer, Finding>> done;
+    private final Scheduler.Timer timeout;
+    private int unanswered;
+
+    Poll(int nodes, long patienceMs, Consumer<Map<Integer, Finding>> done) {
+      this.done = done;
+      this.unanswered = nodes;
+      this.timeout = host.scheduler().after(patienceMs, this::end);
+    }
+
+    void add(int node, Finding finding) {
+      if (unanswered == 0) {
+        return;
+      }
+      if (finding.getKindCase() != Finding.KindCase.KIND_NOT_SET) {
+        findings.put(node, finding);
+      }
+      if (--unanswered == 0) {
+        timeout.cancel();
+        end();
+      }
+    }
+
+    private void end() {
+      unanswered = 0;
+      done.accept(findings);
+    }
+  }
+}

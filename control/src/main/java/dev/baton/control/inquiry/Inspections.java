@@ -1,0 +1,205 @@
+package dev.baton.control.inquiry;
+
+import dev.baton.control.controller.Survey;
+import dev.baton.core.api.Inspection;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
+import dev.baton.core.model.Selection;
+import dev.baton.core.proto.Examination;
+import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.Inquiry.Examine;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Inspects the users' partitions a page at a time. The caller holds the place, so any node can give
+ * the next page. A node keeps only the reading that it has begun, which may outlast many requests.
+ */
+public final class Inspections {
+  private static final int PAGE_PARTITIONS = 1_000;
+  private static final int MAX_RUNS = 8;
+  private static final long PAGE_WAIT_MS = 2_000;
+  private static final long POLL_MS = 20;
+  private static final long ABANDONED_AFTER_MS = 30_000;
+  private static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
+
+  /** A partition may change hands while it is examined, and is then examined again. */
+  private static final int ATTEMPTS = 3;
+
+  private static final long RETRY_MS = 500;
+
+  private static final class Run {
+    final Map<PartitionId, Job> jobs = new HashMap<>();
+    long askedAtMs;
+  }
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Calls calls;
+  private final Inquiries inquiries;
+  private final Map<Long, Run> runs = new HashMap<>();
+
+  public Inspections(Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries) {
+    this.host = host;
+    this.catalog = catalog;
+    this.calls = calls;
+    this.inquiries = inquiries;
+  }
+
+  /** The catalog is confirmed first, since an old copy could leave topics out. */
+  public void page(Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed) {
+    catalog.confirm(
+        reply -> {
+          long nowMs = host.scheduler().nowMs();
+          runs.values().removeIf(run -> nowMs - run.askedAtMs > ABANDONED_AFTER_MS);
+          if (!Replies.isOk(reply)) {
+            failed.accept(reply);
+          } else if (runs.size() >= MAX_RUNS && !runs.containsKey(request.run())) {
+            failed.accept(Replies.of(Status.OVERLOADED, MAX_RUNS + " inspections are under way"));
+          } else {
+            begin(request, nowMs, done);
+          }
+        });
+  }
+
+  private void begin(Inspection.Request request, long nowMs, Consumer<Inspection> done) {
+    var selection = new Selection(request.topics(), 0);
+    List<Survey.Item> left =
+        Survey.of(catalog.content(), host.routes()).stream()
+            .filter(item -> item.id().packed() > request.after() && !item.topic().getDeleting())
+            .filter(item -> selection.includes(item.topic().getName(), item.id()))
+            .toList();
+    Run run = runs.computeIfAbsent(request.run(), _ -> new Run());
+    run.askedAtMs = nowMs;
+    run.jobs.keySet().removeIf(partition -> partition.packed() <= request.after());
+    var page = new ArrayList<Job>();
+    for (Survey.Item item : left.subList(0, Math.min(left.size(), PAGE_PARTITIONS))) {
+      Job job = run.jobs.computeIfAbsent(item.id(), _ -> new Job(item, request));
+      if (job.attempts == 0) {
+        job.examine();
+      }
+      page.add(job);
+    }
+    answer(request, page, left.size(), nowMs + PAGE_WAIT_MS, done);
+  }
+
+  private void answer(
+      Inspection.Request request,
+      List<Job> page,
+      int left,
+      long untilMs,
+      Consumer<Inspection> done) {
+    List<Job> finished = page.stream().takeWhile(job -> job.finished).toList();
+    if (finished.size() < page.size() && host.scheduler().nowMs() < untilMs) {
+      host.scheduler().after(POLL_MS, () -> answer(request, page, left, untilMs, done));
+      return;
+    }
+    if (finished.size() == left) {
+      runs.remove(request.run());
+    }
+    var rows = new ArrayList<Inspection.Partition>();
+    for (Job job : finished) {
+      if (job.row != null) {
+        rows.add(job.row);
+      }
+    }
+    long next = finished.isEmpty() ? request.after() : finished.getLast().item.id().packed();
+    done.accept(new Inspection(rows, next, left - finished.size()));
+  }
+
+  private final class Job {
+    final Survey.Item item;
+    final Inspection.Request request;
+    int attempts;
+    boolean finished;
+
+    /** None for a partition that has been deleted meanwhile. */
+    Inspection.@Nullable Partition row;
+
+    Job(Survey.Item item, Inspection.Request request) {
+      this.item = item;
+      this.request = request;
+    }
+
+    /** By its own state, a member that lags would be whole. So a quorum says what it must have. */
+    void examine() {
+      attempts++;
+      if (request.depth() == Inspection.Depth.ALL) {
+        calls.call(item.id(), Requests.BARRIER, this::ask);
+      } else {
+        ask(Replies.OK);
+      }
+    }
+
+    private void ask(Reply end) {
+      Route route = host.routes().get(item.id());
+      if (route == null || route.getDeleted()) {
+        finished = true;
+        return;
+      }
+      var nodes = new LinkedHashSet<>(List.of(route.getLeader()));
+      if (request.depth() == Inspection.Depth.ALL) {
+        nodes.addAll(Routes.nodes(route.getLeg()));
+      }
+      var found = new LinkedHashMap<Integer, Examination>();
+      var unanswered = new LinkedHashSet<>(nodes);
+      for (int node : nodes) {
+        inquiries.ask(
+            node,
+            item.id(),
+            Inquiry.newBuilder().setExamine(question().setCommittedIndex(end.getIndex())),
+            finding -> {
+              if (finding.hasExamination()) {
+                found.put(node, finding.getExamination());
+              }
+              if (unanswered.remove(node) && unanswered.isEmpty()) {
+                conclude(
+                    Verdicts.of(
+                        item.name(),
+                        request.depth(),
+                        route,
+                        Replies.isOk(end),
+                        List.copyOf(nodes),
+                        found));
+              }
+            });
+      }
+    }
+
+    /** Damage is repaired once it is found, so another attempt could hide it. */
+    private void conclude(Inspection.Partition judged) {
+      if (judged.verdict() == Inspection.Verdict.UNANSWERED && attempts < ATTEMPTS) {
+        host.scheduler().after(RETRY_MS, this::examine);
+      } else {
+        row = judged;
+        finished = true;
+      }
+    }
+
+    private Examine.Builder question() {
+      return Examine.newBuilder()
+          .setBytesPerSecond(
+              request.bytesPerSecond() > 0 ? request.bytesPerSecond() : DEFAULT_BYTES_PER_SECOND)
+          .setReading(
+              switch (request.depth()) {
+                case QUICK -> Examine.Reading.NOTHING;
+                case MOVED -> Examine.Reading.MOVED;
+                case ALL -> Examine.Reading.EVERYTHING;
+              });
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.baton.control.lookout;
+
+import dev.baton.control.controller.MoveScope;
+import dev.baton.control.controller.Survey;
+import dev.baton.control.operator.StatusReport;
+import dev.baton.core.api.Census;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Cluster;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Takes one {@link Census}. Routes may change between its slices, so it is of no one instant. */
+final class CensusTaker {
+  /** Partitions with consecutive indexes. */
+  private record Stretch(Census.Run run, Topic topic, PartitionId first) {}
+
+  private static final MoveScope.Phase[] PHASES = MoveScope.Phase.values();
+
+  private final Host host;
+  private final MoveScope scope;
+  private final StatusReport report;
+  private final List<Stretch> stretches = new ArrayList<>();
+  private final Map<Integer, Integer> placeOfNode = new HashMap<>();
+  private final int[] phaseCounts = new int[PHASES.length];
+  private final List<RealmStatus.ClusterStatus> clusters;
+  private final ByteBuffer cells;
+  private int stretchesDone;
+  private int nextIndex;
+
+  CensusTaker(Host host, CatalogCopy catalog) {
+    this.host = host;
+    this.scope = new MoveScope(catalog.content().move());
+    this.report = new StatusReport(host, catalog);
+    for (Topic topic : catalog.topics()) {
+      add(topic.getName(), topic, new PartitionId(topic.getNumber(), 0), topic.getFirstLegsCount());
+    }
+    Topic none = Topic.getDefaultInstance();
+    if (catalog.realmId() != 0) {
+      add("groups", none, new PartitionId(PartitionId.GROUPS_TOPIC, 0), PartitionId.GROUP_SHARDS);
+      add("catalog", none, PartitionId.CATALOG, 1);
+    }
+    for (Cluster cluster : catalog.content().clusters()) {
+      if (!cluster.getRetired()) {
+        add("control of " + cluster.getName(), none, PartitionId.control(cluster.getName()), 1);
+      }
+    }
+    this.clusters = report.summary().clusters();
+    nodeIds(clusters).forEach(node -> placeOfNode.put(node, placeOfNode.size()));
+    this.cells =
+        ByteBuffer.allocate(
+            Short.BYTES * stretches.stream().mapToInt(each -> each.run().partitions()).sum());
+  }
+
+  /** Gives up, and runs {@code again}, if the list of nodes changes meanwhile. */
+  void take(Consumer<Census> done, Runnable again) {
+    Slices.run(
+        host.scheduler(),
+        IntStream.range(0, cells.capacity() / Short.BYTES).iterator(),
+        _ -> countNext(),
+        () -> {
+          RealmStatus status = report.summary();
+          if (nodeIds(status.clusters()).equals(nodeIds(clusters))) {
+            done.accept(census(status));
+          } else {
+            again.run();
+          }
+        });
+  }
+
+  private void add(String name, Topic topic, PartitionId first, int partitions) {
+    if (!topic.getDeleting()) {
+      stretches.add(new Stretch(new Census.Run(name, partitions, !first.isData()), topic, first));
+    }
+  }
+
+  private void countNext() {
+    Stretch stretch = stretches.get(stretchesDone);
+    cells.putShort(cell(stretch, nextIndex++));
+    if (nextIndex == stretch.run().partitions()) {
+      stretchesDone++;
+      nextIndex = 0;
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private short cell(Stretch stretch, int index) {
+    var id = new PartitionId(stretch.first().topic(), stretch.first().index() + index);
+    Route route = host.routes().get(id);
+    if (route == null || route.getDeleted()) {
+      return Census.cell(0, Census.Health.WELL, Census.NO_LEADER);
+    }
+    var item = new Survey.Item(id, stretch.topic(), route);
+    int phase = 0;
+    if (scope.selects(item)) {
+      phase = scope.phase(route).ordinal() + 1;
+      phaseCounts[phase - 1]++;
+    }
+    int leader = placeOfNode.getOrDefault(route.getLeader(), Census.NO_LEADER);
+    return Census.cell(phase, report.examine(item), leader);
+  }
+
+  private Census census(RealmStatus status) {
+    var phases = new LinkedHashMap<String, Integer>();
+    for (int i = 0; i < PHASES.length; i++) {
+      phases.put(PHASES[i].name().toLowerCase(Locale.ROOT), phaseCounts[i]);
+    }
+    List<Census.Run> runs = stretches.stream().map(Stretch::run).toList();
+    return new Census(status, scope.move(), phases, runs, cells.array());
+  }
+
+  private static List<Integer> nodeIds(List<RealmStatus.ClusterStatus> clusters) {
+    return clusters.stream()
+        .flatMap(cluster -> cluster.nodes().stream())
+        .map(RealmStatus.NodeStatus::id)
+        .toList();
+  }
+}

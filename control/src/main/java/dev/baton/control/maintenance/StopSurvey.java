@@ -1,0 +1,232 @@
+package dev.baton.control.maintenance;
+
+import dev.baton.control.controller.Survey;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.state.CatalogContent;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** One look at the realm's routes and links, for what stands in the way of stopping nodes. */
+final class StopSurvey {
+  private final Directory directory;
+  private final Collection<Lineup> lineups;
+  private final List<String> unheardClusters;
+
+  private StopSurvey(
+      Directory directory, Collection<Lineup> lineups, List<String> unheardClusters) {
+    this.directory = directory;
+    this.lineups = lineups;
+    this.unheardClusters = unheardClusters;
+  }
+
+  /** An upgrade asks all the time, so the partitions are gathered in slices between requests. */
+  static void take(Host host, CatalogContent catalog, Consumer<StopSurvey> done) {
+    var lineups = new LinkedHashMap<Lineup.Key, Lineup>();
+    Consumer<Survey.Item> gather =
+        item -> {
+          if (!item.route().getDeleted()) {
+            lineups.merge(Lineup.keyOf(item), Lineup.of(item), Lineup::plus);
+          }
+        };
+    Slices.run(
+        host.scheduler(),
+        Survey.lazily(catalog, host.routes()),
+        gather,
+        () -> {
+          var unheardClusters = new ArrayList<String>();
+          for (String cluster : clustersOf(catalog)) {
+            List<Survey.Item> control = Survey.control(cluster, host.routes());
+            control.forEach(gather);
+            if (control.isEmpty()) {
+              unheardClusters.add(cluster);
+            }
+          }
+          done.accept(new StopSurvey(host.directory(), lineups.values(), unheardClusters));
+        });
+  }
+
+  /** None, if the nodes may be stopped together and no client would notice. */
+  List<String> reasonsNotToStop(List<Integer> nodes) {
+    var reasons = new ArrayList<String>();
+    unknownControl(nodes).ifPresent(reasons::add);
+    quorumAtRisk(nodes).ifPresent(reasons::add);
+    some(route -> holdAllHistory(nodes, route), "still copy their history from nodes " + nodes)
+        .ifPresent(reasons::add);
+    nodes.forEach(node -> workOf(node).ifPresent(reasons::add));
+    return reasons;
+  }
+
+  Optional<String> quorumAtRisk(List<Integer> nodes) {
+    Predicate<Route> atRisk =
+        route ->
+            !Collections.disjoint(nodes, Routes.nodes(route.getLeg()))
+                && !Quorum.isReached(
+                    route.getLeg(),
+                    node ->
+                        mayStop(node, nodes)
+                            ? null
+                            : directory.participant(node, Routes.partition(route)));
+    List<String> causes =
+        routes()
+            .filter(atRisk)
+            .flatMap(route -> route.getLeg().getMembersList().stream())
+            .filter(member -> !nodes.contains(member.getNode()))
+            .flatMap(member -> weakness(member).stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return some(
+        atRisk,
+        "would have no quorum without nodes "
+            + nodes
+            + (causes.isEmpty() ? "" : ", as " + String.join(" and ", causes)));
+  }
+
+  /** What keeps a running node from stopping unnoticed. */
+  Optional<String> workOf(int node) {
+    Standing standing = directory.standing(node);
+    if (standing == null || standing.getStage() == Standing.Stage.RETIRED) {
+      return Optional.empty();
+    }
+    if (!directory.isDraining(node)) {
+      return Optional.of("node " + node + " is not drained: run 'baton drain " + node + "'");
+    }
+    return some(route -> route.getLeader() == node, "are still led by node " + node)
+        .or(
+            () ->
+                standing.getDrain() == Standing.Drain.EMPTY
+                    ? Optional.empty()
+                    : Optional.of(
+                        "node %d is shedding its clients, with %d connections to go"
+                            .formatted(node, standing.getDependentClients())));
+  }
+
+  /** The partitions that need one of the nodes as a member, for a plan or for its history. */
+  Optional<String> seatsOf(List<Integer> nodes) {
+    return some(
+        route -> nodes.stream().anyMatch(node -> Routes.names(route, node)),
+        "are still on nodes " + nodes);
+  }
+
+  /**
+   * Routes are announced by leaders. So one whose leader is down, or has restarted since, may be
+   * older than the truth, and a node that has just started may have none for another's control.
+   */
+  Optional<String> doubtfulRoutes(List<Integer> nodes) {
+    return unknownControl(nodes).or(() -> some(route -> !isLed(route), "have no leader"));
+  }
+
+  /** Nothing, once each of the cluster's partitions has a leader and all its members in full. */
+  Optional<String> belowStrength(String cluster) {
+    Predicate<Route> ours = route -> route.getLeg().getCluster().equals(cluster);
+    return some(
+            ours.and(
+                route ->
+                    !route.getLeg().getMembersList().stream()
+                        .allMatch(named -> named.equals(directory.incarnation(named.getNode())))),
+            "have a member that is down or not yet renewed")
+        .or(() -> some(ours.and(Route::getUnreleased), "are copying or checking their history"));
+  }
+
+  /** What the node leads, as a share of what it would if all members led equally often. */
+  double shareOfLeads(int node) {
+    // A node may rightly lead one busy partition, or many light ones.
+    return Math.max(shareOfLeads(node, Lineup::partitions), shareOfLeads(node, Lineup::weight));
+  }
+
+  private double shareOfLeads(int node, ToDoubleFunction<Lineup> measure) {
+    double due = 0;
+    double led = 0;
+    for (Lineup lineup : lineups) {
+      Route route = lineup.route();
+      if (Routes.member(route.getLeg(), node) != null) {
+        due += measure.applyAsDouble(lineup) / route.getLeg().getMembersCount();
+        led += route.getLeader() == node ? measure.applyAsDouble(lineup) : 0;
+      }
+    }
+    // The balancer leaves a gap of one alone.
+    return due == 0 ? 1 : (led + 1) / due;
+  }
+
+  private static List<String> clustersOf(CatalogContent catalog) {
+    return catalog.maintenance().activeNodes().stream()
+        .map(NodeInfo::getCluster)
+        .distinct()
+        .toList();
+  }
+
+  private boolean isLed(Route route) {
+    Member leader = directory.participant(route.getLeader(), Routes.partition(route));
+    return route.getOpen() && leader != null && route.getLeg().getMembersList().contains(leader);
+  }
+
+  private Optional<String> unknownControl(List<Integer> nodes) {
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(directory.info(node)))
+        .map(NodeInfo::getCluster)
+        .filter(unheardClusters::contains)
+        .findFirst()
+        .map(cluster -> "the control partition of cluster " + cluster + " has no known leader");
+  }
+
+  private Optional<String> weakness(Member named) {
+    int node = named.getNode();
+    Member present = directory.incarnation(node);
+    if (present == null) {
+      return Optional.of("node " + node + " is down");
+    }
+    if (directory.isDraining(node)) {
+      return Optional.of("node " + node + " is drained too");
+    }
+    return present.equals(named)
+        ? Optional.empty()
+        : Optional.of("node " + node + " is not yet renewed");
+  }
+
+  /** After a move, or several repairs, none of the present members need have the history yet. */
+  private boolean holdAllHistory(List<Integer> nodes, Route route) {
+    List<Integer> former = Routes.formerNodes(route);
+    boolean moved =
+        route.getFormerList().stream()
+            .anyMatch(seats -> !seats.getCluster().equals(route.getLeg().getCluster()));
+    return (moved || former.size() > route.getLeg().getMembersCount() / 2)
+        && !Collections.disjoint(nodes, former)
+        && former.stream().allMatch(node -> mayStop(node, nodes) || !directory.isUp(node));
+  }
+
+  /** Any drained node counts, since its operator may have been told that it is safe to stop. */
+  private boolean mayStop(int node, List<Integer> asked) {
+    return asked.contains(node) || directory.isDraining(node);
+  }
+
+  private Stream<Route> routes() {
+    return lineups.stream().map(Lineup::route);
+  }
+
+  private Optional<String> some(Predicate<Route> test, String predicate) {
+    List<Lineup> found = lineups.stream().filter(lineup -> test.test(lineup.route())).toList();
+    int partitions = found.stream().mapToInt(Lineup::partitions).sum();
+    return found.stream()
+        .findFirst()
+        .map(
+            one ->
+                "%d partitions, such as %s, %s"
+                    .formatted(partitions, one.example().name(), predicate));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.baton.control.maintenance;
+
+import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.core.leg.Host;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Upgrade;
+import dev.baton.core.proto.Upgrade.State;
+import dev.baton.core.proto.Upgrade.Step;
+import dev.baton.core.state.CatalogContent;
+import dev.baton.core.state.MaintenanceTable;
+import java.util.List;
+
+/** Works out an upgrade's next record, step by step and wave by wave. It changes nothing. */
+record UpgradeSteps(Host host, CatalogContent catalog) {
+  /**
+   * An unfinished upgrade's wave comes first, even with another build, for its nodes may be down.
+   * That is how an operator goes back from a build that does not start.
+   */
+  Upgrade.Builder begin(UpgradeRequest request, Upgrade current) {
+    boolean same = table().isUpgrading() && current.getBuild().equals(request.build());
+    List<NodeInfo> nodes = table().activeNodesOf(request.cluster());
+    List<Integer> wave =
+        table().isUpgrading() && current.getStep() != Step.CHECKING
+            ? nodes.stream().map(NodeInfo::getId).filter(current.getWaveList()::contains).toList()
+            : List.of();
+    Upgrade.Builder next =
+        Upgrade.newBuilder()
+            .setRevision(current.getRevision())
+            .setState(State.RUNNING)
+            .setDriver(request.driver())
+            .setCluster(request.cluster())
+            .setBuild(request.build())
+            .setByZone(request.byZone())
+            .setStepTimeoutMs(request.stepTimeoutMs())
+            .addAllWave(wave);
+    for (NodeInfo node : nodes) {
+      if (wave.contains(node.getId())) {
+        continue;
+      }
+      boolean isDone =
+          request.build().isEmpty()
+              ? same && current.getDoneList().contains(node.getId())
+              : request.build().equals(node.getBuild());
+      if (isDone) {
+        next.addDone(node.getId());
+      } else {
+        next.addPending(node.getId());
+      }
+    }
+    if (wave.isEmpty()) {
+      return nextWave(next);
+    }
+    var restarts = new Restarts(host.directory(), current);
+    boolean restarted =
+        same
+            && wave.stream().allMatch(host.directory()::isUp)
+            && switch (current.getStep()) {
+              case RESTARTING ->
+                  nodes.stream()
+                      .filter(node -> wave.contains(node.getId()))
+                      .allMatch(
+                          node ->
+                              restarts.hasRestarted(node.getId()) && restarts.hasRightBuild(node));
+              case RENEWING, RETURNING -> true;
+              default -> false;
+            };
+    return enter(next, restarted ? Step.RENEWING : Step.DRAINING);
+  }
+
+  Upgrade.Builder proceed(Upgrade current) {
+    Upgrade.Builder next = current.toBuilder();
+    return current.getStep() == Step.RETURNING
+        ? nextWave(next.addAllDone(current.getWaveList()).clearWave())
+        : enter(next, Step.forNumber(current.getStepValue() + 1));
+  }
+
+  static Upgrade.Builder halted(Upgrade current, String reason) {
+    return current.toBuilder().setState(State.HALTED).setHaltReason(reason);
+  }
+
+  static Upgrade.Builder ended(Upgrade.Builder next, State state) {
+    return next.setState(state)
+        .addAllPending(next.getWaveList())
+        .clearWave()
+        .clearIncarnations()
+        .clearHaltReason();
+  }
+
+  private Upgrade.Builder nextWave(Upgrade.Builder next) {
+    List<NodeInfo> pending =
+        table().activeNodes().stream()
+            .filter(node -> next.getPendingList().contains(node.getId()))
+            .toList();
+    if (pending.isEmpty()) {
+      return ended(next.clearPending(), State.FINISHED);
+    }
+    next.clearPending();
+    NodeInfo first = pending.getFirst();
+    for (NodeInfo node : pending) {
+      if (node.equals(first) || (next.getByZone() && node.getZone().equals(first.getZone()))) {
+        next.addWave(node.getId());
+      } else {
+        next.addPending(node.getId());
+      }
+    }
+    return enter(next, Step.CHECKING);
+  }
+
+  private Upgrade.Builder enter(Upgrade.Builder next, Step step) {
+    for (NodeInfo node : table().activeNodesOf(next.getCluster())) {
+      Member present = host.directory().incarnation(node.getId());
+      if (present != null) {
+        next.putIncarnations(node.getId(), present.getIncarnation());
+      }
+    }
+    return next.setStep(step).setStepStartedMs(host.scheduler().wallClockMs());
+  }
+
+  private MaintenanceTable table() {
+    return catalog.maintenance();
+  }
+}

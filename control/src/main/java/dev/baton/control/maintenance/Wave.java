@@ -1,0 +1,177 @@
+package dev.baton.control.maintenance;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.proto.Duty;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Upgrade;
+import dev.baton.core.proto.Upgrade.Step;
+import dev.baton.core.state.CatalogContent;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Judges what an upgrade's present wave does next. It changes nothing.
+ *
+ * <pre>
+ * CHECKING    --every partition is at full strength-->       DRAINING
+ * DRAINING    --the wave is safe to stop-->                  RESTARTING
+ * RESTARTING  --its nodes serve, in new incarnations-->      RENEWING
+ * RENEWING    --every partition is at full strength-->       RETURNING
+ * RETURNING   --its nodes lead their share again-->          the next wave, or the end
+ * any         --a node fails, or the step takes too long-->  halted
+ * </pre>
+ */
+final class Wave {
+  sealed interface Verdict {
+    record Proceed() implements Verdict {}
+
+    /** {@code restart} names the nodes whose restart is awaited, while that is safe. */
+    record Wait(String reason, List<NodeInfo> restart) implements Verdict {}
+
+    record Halt(String reason) implements Verdict {}
+  }
+
+  /** A shorter silence may be a hiccup of the link to whichever node is judging. */
+  private static final long DOWN_AFTER_MS = 3_000;
+
+  private static final double ENOUGH_LEADS = 0.75;
+
+  /** Leads may be uneven for a good reason, so this wait ends without a halt. */
+  private static final long MAX_RETURNING_MS = 30_000;
+
+  private final Directory directory;
+  private final Upgrade upgrade;
+  private final List<Integer> wave;
+  private final List<NodeInfo> cluster;
+  private final Restarts restarts;
+  private final StopSurvey survey;
+  private final long stepAgeMs;
+
+  Wave(Host host, CatalogContent catalog, StopSurvey survey) {
+    directory = host.directory();
+    upgrade = catalog.maintenance().upgrade();
+    wave = upgrade.getWaveList();
+    cluster = catalog.maintenance().activeNodesOf(upgrade.getCluster());
+    restarts = new Restarts(directory, upgrade);
+    this.survey = survey;
+    stepAgeMs = host.scheduler().wallClockMs() - upgrade.getStepStartedMs();
+  }
+
+  Verdict judge(boolean restarting) {
+    Optional<String> failure = cluster.stream().flatMap(it -> failureOf(it).stream()).findFirst();
+    if (failure.isPresent()) {
+      return new Verdict.Halt(failure.get());
+    }
+    Verdict verdict =
+        switch (upgrade.getStep()) {
+          case CHECKING -> check();
+          case DRAINING -> await(survey.reasonsNotToStop(wave).stream().findFirst());
+          case RESTARTING -> awaitRestart(restarting);
+          case RENEWING -> await(weakness());
+          case RETURNING, UNRECOGNIZED -> await(missingLoad());
+        };
+    if (verdict instanceof Verdict.Wait wait && stepAgeMs > upgrade.getStepTimeoutMs()) {
+      return new Verdict.Halt(
+          "%s took over %d s: %s"
+              .formatted(
+                  upgrade.getStep().name().toLowerCase(Locale.ROOT),
+                  upgrade.getStepTimeoutMs() / 1000,
+                  wait.reason()));
+    }
+    return verdict;
+  }
+
+  private Verdict check() {
+    Optional<String> weakness = weakness();
+    if (weakness.isPresent()) {
+      return await(weakness);
+    }
+    // All is well, so waiting would not help.
+    return survey
+        .quorumAtRisk(wave)
+        .<Verdict>map(Verdict.Halt::new)
+        .orElseGet(Verdict.Proceed::new);
+  }
+
+  private Verdict awaitRestart(boolean restarting) {
+    List<NodeInfo> due = waveNodes().filter(node -> !restarts.hasRestarted(node.getId())).toList();
+    if (restarting) {
+      return await(Optional.of("the restart command is running"));
+    }
+    if (due.isEmpty()) {
+      return await(notServing());
+    }
+    List<Integer> ids = due.stream().map(NodeInfo::getId).toList();
+    return survey
+        .quorumAtRisk(wave)
+        .map(risk -> new Verdict.Wait(risk, List.of()))
+        .orElseGet(() -> new Verdict.Wait("nodes " + ids + " have yet to come back", due));
+  }
+
+  private Optional<String> failureOf(NodeInfo node) {
+    int id = node.getId();
+    Step step = upgrade.getStep();
+    boolean ours = wave.contains(id) && step != Step.CHECKING;
+    if (ours && step == Step.DRAINING) {
+      return Optional.empty();
+    }
+    if (ours && step == Step.RESTARTING) {
+      return restarts.hasRestarted(id) && !restarts.hasRightBuild(node)
+          ? Optional.of(
+              "node %d came back with build %s, not %s"
+                  .formatted(id, restarts.buildOf(node), upgrade.getBuild()))
+          : Optional.empty();
+    }
+    if (directory.downForMs(id) >= DOWN_AFTER_MS) {
+      return Optional.of("node " + id + " is down");
+    }
+    if (upgrade.containsIncarnations(id) && restarts.hasRestarted(id)) {
+      return Optional.of("node " + id + " has restarted unasked");
+    }
+    return ours || directory.duties().of(id) == Duty.IN_SERVICE
+        ? Optional.empty()
+        : Optional.of("node " + id + " is drained: undrain it, or finish its decommission");
+  }
+
+  private Optional<String> weakness() {
+    return notServing().or(() -> survey.belowStrength(upgrade.getCluster()));
+  }
+
+  private Optional<String> notServing() {
+    for (NodeInfo node : cluster) {
+      int id = node.getId();
+      Standing standing = directory.standing(id);
+      if (standing == null || standing.getStage() != Standing.Stage.SERVING) {
+        return Optional.of("node " + id + " is not serving");
+      }
+      if (directory.isDraining(id) && !wave.contains(id)) {
+        return Optional.of("node " + id + " is draining");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> missingLoad() {
+    double share = wave.stream().mapToDouble(survey::shareOfLeads).min().orElse(1);
+    boolean waits =
+        share < ENOUGH_LEADS
+            && stepAgeMs < Math.min(MAX_RETURNING_MS, upgrade.getStepTimeoutMs() / 2);
+    return waits
+        ? Optional.of("nodes %s lead %d%% of their share".formatted(wave, (int) (100 * share)))
+        : notServing();
+  }
+
+  private Stream<NodeInfo> waveNodes() {
+    return cluster.stream().filter(node -> wave.contains(node.getId()));
+  }
+
+  private static Verdict await(Optional<String> obstacle) {
+    return obstacle.isPresent()
+        ? new Verdict.Wait(obstacle.get(), List.of())
+        : new Verdict.Proceed();
+  }
+}

@@ -1,0 +1,332 @@
+package dev.baton.control.node;
+
+import dev.baton.control.controller.Controller;
+import dev.baton.control.controller.Drainer;
+import dev.baton.control.controller.FeatureGate;
+import dev.baton.control.controller.FirstLegs;
+import dev.baton.control.controller.Founding;
+import dev.baton.control.controller.Lifecycle;
+import dev.baton.control.controller.MoveScope;
+import dev.baton.control.controller.TopicAdmin;
+import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.inquiry.NodeCounter;
+import dev.baton.control.inquiry.VitalsTaker;
+import dev.baton.control.lookout.NodeLookout;
+import dev.baton.control.maintenance.NodeMaintenance;
+import dev.baton.control.operator.NodeAudit;
+import dev.baton.control.operator.NodeOperator;
+import dev.baton.control.salvage.Salvager;
+import dev.baton.core.api.Audit;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.api.Lookout;
+import dev.baton.core.api.Maintenance;
+import dev.baton.core.api.Operator;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.call.SharedState;
+import dev.baton.core.call.UnsequencedWrites;
+import dev.baton.core.history.EarlyCopies;
+import dev.baton.core.history.Examiner;
+import dev.baton.core.history.HistoryPeers;
+import dev.baton.core.history.Keeper;
+import dev.baton.core.history.Reader;
+import dev.baton.core.history.Releases;
+import dev.baton.core.history.Scrubber;
+import dev.baton.core.leg.Checkpointer;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Relaying;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.ReplicaListener;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.DiskWatch;
+import dev.baton.core.peer.HandoffTimes;
+import dev.baton.core.peer.Peers;
+import dev.baton.core.peer.RouteTable;
+import dev.baton.core.port.Journal;
+import dev.baton.core.port.Network;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.RecordStore;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.ClientKind;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.service.Services;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * One node's protocol core. The host replays the journal into it, starts it, and then passes it
+ * what arrives, all on the protocol loop.
+ */
+public final class Node {
+  /**
+   * What a node is told at its start.
+   *
+   * @param self this run's identity, with a fresh random incarnation; neither id is zero
+   * @param seeds peer addresses in the node's own cluster, the same list on all its nodes
+   * @param link peer addresses in a cluster whose realm this one joins, or none
+   * @param checkpointBytes how much journal may build up before a checkpoint
+   */
+  public record Config(
+      Member self,
+      NodeInfo info,
+      List<String> seeds,
+      List<String> link,
+      long checkpointBytes,
+      Relaying relaying) {}
+
+  public record Ports(
+      Scheduler scheduler,
+      RandomGenerator random,
+      Network network,
+      Journal journal,
+      RecordStore store,
+      GroupShard.CoordinatorFactory coordinators,
+      Observer observer) {}
+
+  private final Host host;
+  private final Replicas replicas;
+  private final Checkpointer checkpointer;
+  private final Calls calls;
+  private final SharedState shared;
+  private final CatalogCopy catalog;
+  private final HistoryPeers historyPeers;
+  private final Releases releases;
+  private final Keeper keeper;
+  private final EarlyCopies earlyCopies = new EarlyCopies();
+  private final NodeCounter counter;
+  private final Inquiries inquiries;
+  private final Watches watches;
+  private final FirstLegs firstLegs;
+  private final Controller controller;
+  private final Lifecycle lifecycle;
+  private final Services services;
+  private final Broker broker;
+  private final Operator operator;
+  private final FeatureGate gate;
+  private final Drainer drainer;
+  private final Maintenance maintenance;
+  private long catalogVersion = -1;
+  private boolean running;
+
+  public Node(Config config, Ports ports) {
+    Scheduler scheduler = ports.scheduler();
+    var directory = new Directory(config.self(), config.info(), scheduler, ports.observer());
+    directory.setStanding(Standing.newBuilder().setBranches(config.relaying().branches()));
+    List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
+    var peers = new Peers(directory, greet, ports.network(), scheduler, new FromPeers());
+    var routes = new RouteTable(directory, peers, scheduler);
+    host =
+        new Host(
+            scheduler,
+            ports.random(),
+            ports.journal(),
+            ports.store(),
+            ports.observer(),
+            directory,
+            peers,
+            routes);
+    replicas = new Replicas(host, config.relaying(), new FromReplicas());
+    checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
+    calls = new Calls(host);
+    shared = new SharedState(host, replicas, calls);
+    catalog = new CatalogCopy(replicas, shared);
+    historyPeers = new HistoryPeers(host);
+    releases = new Releases(host, calls);
+    keeper = new Keeper(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
+    counter = new NodeCounter(host, replicas, catalog, keeper.copied());
+    inquiries =
+        new Inquiries(
+            host,
+            counter,
+            new Examiner(host, replicas, keeper),
+            new VitalsTaker(host, replicas, catalog, calls),
+            new Salvager(host, replicas, checkpointer));
+    watches = new Watches(scheduler);
+    routes.onChange(route -> watches.onChanged(Routes.partition(route)));
+    routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
+    firstLegs = new FirstLegs(host, replicas);
+    controller = new Controller(host, replicas, catalog, calls);
+    lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);
+    var reader = new Reader(host, replicas, calls, historyPeers);
+    broker =
+        new NodeBroker(
+            host,
+            replicas,
+            calls,
+            new UnsequencedWrites(host, calls),
+            catalog,
+            new TopicAdmin(host, catalog),
+            reader,
+            watches,
+            lifecycle);
+    services = new Services(host, replicas, reader, calls, catalog, broker, ports.coordinators());
+    gate = new FeatureGate(host);
+    drainer = new Drainer(host, replicas);
+    maintenance = new NodeMaintenance(host, catalog, drainer);
+    var founding = new Founding(host, replicas, calls, config.seeds(), !config.link().isEmpty());
+    operator = new NodeOperator(host, catalog, calls, founding, inquiries);
+  }
+
+  /** Takes the journal's next record. All come before {@link #start}. */
+  public void recover(JournalRecord record) {
+    if (gate.admits(record)) {
+      replicas.replay(record);
+    }
+  }
+
+  public void start() {
+    running = gate.isOpen() && lifecycle.mayStart();
+    if (running) {
+      replicas.start();
+      replicas.all().forEach(this::onAdvanced);
+      checkpointer.start();
+      new DiskWatch(host.scheduler(), host.journal(), host.peers(), host.observer()).start();
+      new Scrubber(host.scheduler(), replicas, keeper).start();
+      host.peers().start();
+    }
+  }
+
+  public void receive(Envelope envelope) {
+    if (running && gate.admits(envelope)) {
+      host.peers().receive(envelope);
+    }
+  }
+
+  /** The connection that carried this incarnation's envelopes has closed. */
+  public void connectionLost(Member peer) {
+    host.peers().connectionLost(peer);
+  }
+
+  /** For use once {@link Observer#stageChanged} has said {@code SERVING}. */
+  public Broker broker() {
+    return broker;
+  }
+
+  public Lookout lookout() {
+    return new NodeLookout(host, catalog, inquiries);
+  }
+
+  public Operator operator() {
+    return operator;
+  }
+
+  /** Until the host reports it, the disk is taken to have room. */
+  public void setDiskSpace(long freeBytes, long totalBytes) {
+    counter.setDiskSpace(freeBytes, totalBytes);
+  }
+
+  /** The supplier is asked, on the protocol loop, when an operator plans a move. */
+  public void setClientKinds(Supplier<List<ClientKind>> kinds) {
+    counter.setClients(kinds);
+  }
+
+  private long pacedCopyBytesPerSecond() {
+    return host.directory().standing().getDiskLow()
+        ? 0
+        : MoveScope.copyBytesPerSecond(catalog.content());
+  }
+
+  public Audit audit() {
+    return new NodeAudit(host, calls, catalog);
+  }
+
+  public Maintenance maintenance() {
+    return maintenance;
+  }
+
+  private void onServing() {
+    services.onCatalogCurrent();
+  }
+
+  private void onAdvanced(Replica replica) {
+    if (replica.id().isData()) {
+      watches.onChanged(replica.id());
+    } else if (replica.id().isControl()) {
+      lifecycle.onControlChanged();
+      shared.onAdvanced();
+    } else if (replica.id().equals(PartitionId.CATALOG)) {
+      if (catalogVersion != catalog.version()) {
+        catalogVersion = catalog.version();
+        firstLegs.onCatalogChanged(catalog.content());
+        services.onCatalogChanged();
+        lifecycle.onCatalogChanged();
+        drainer.reconsider();
+        counter.onCatalogChanged();
+        controller.wake();
+      }
+      shared.onAdvanced();
+    }
+  }
+
+  private final class FromReplicas implements ReplicaListener {
+    @Override
+    public void onAdvanced(Replica replica) {
+      Node.this.onAdvanced(replica);
+    }
+
+    @Override
+    public void onChanged(Replica replica) {
+      keeper.reconsider(replica);
+    }
+
+    @Override
+    public void onLeading(Replica replica, Leadership leadership) {
+      releases.onLeading(replica, leadership);
+      earlyCopies.onLeading(replica, leadership);
+      services.onLeading(replica, leadership);
+      drainer.onLeading(replica, leadership);
+    }
+
+    @Override
+    public void onDropped(PartitionId partition) {
+      keeper.onDropped(partition);
+      watches.onChanged(partition);
+    }
+  }
+
+  private final class FromPeers implements Peers.Listener {
+    @Override
+    public void onMessage(Member from, PeerMessage message) {
+      var partition = PartitionId.unpack(message.getPartition());
+      switch (message.getKindCase()) {
+        case APPEND, ACK, VOTE_REQUEST, VOTE_REPLY, RESIGN, LEG_NOTICE, FACTS_REQUEST ->
+            replicas.receive(from, message);
+        case CALL -> calls.onCall(from, partition, message.getCall());
+        case ANSWER -> calls.onAnswer(from, message.getAnswer());
+        case ROUTE -> host.routes().offer(message.getRoute());
+        case HISTORY_REQUEST ->
+            historyPeers.onRequest(from, partition, message.getHistoryRequest());
+        case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());
+        case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
+        case HISTORY_COPIED -> earlyCopies.onCopied(from, partition, message.getHistoryCopied());
+        case INQUIRY -> inquiries.onInquiry(from, partition, message.getInquiry());
+        case FINDING -> inquiries.onFinding(from, message.getFinding());
+        // Introductions end at the link, and a later version's news can be done without.
+        case INTRODUCTION, KIND_NOT_SET -> {}
+      }
+    }
+
+    @Override
+    public void onReset(int node) {
+      replicas.onReset(node);
+      calls.onReset(node);
+      historyPeers.onReset(node);
+      inquiries.onReset(node);
+      keeper.onReset();
+      host.routes().onReset(node);
+      controller.wake();
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.baton.control.node;
+
+import dev.baton.control.controller.Lifecycle;
+import dev.baton.control.controller.MoveScope;
+import dev.baton.core.api.Broker;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.call.UnsequencedWrites;
+import dev.baton.core.history.Reader;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's {@link Broker}. */
+record NodeBroker(
+    Host host,
+    Replicas replicas,
+    Calls calls,
+    UnsequencedWrites unsequenced,
+    CatalogCopy catalog,
+    Broker.Topics topics,
+    Reader reader,
+    Watches watches,
+    Lifecycle lifecycle)
+    implements Broker {
+  private static final Set<Standing.Drain> IN_SERVICE =
+      Set.of(Standing.Drain.UNDRAINED, Standing.Drain.HANDING_OVER);
+  private static final Set<Standing.Drain> SHEDDING = Set.of(Standing.Drain.SHEDDING);
+
+  @Override
+  public NodeInfo self() {
+    return host.directory().selfInfo();
+  }
+
+  @Override
+  public Scheduler scheduler() {
+    return host.scheduler();
+  }
+
+  @Override
+  public List<NodeInfo> brokers() {
+    return host.directory().nodes().stream().filter(node -> serves(node, IN_SERVICE)).toList();
+  }
+
+  @Override
+  public @Nullable NodeInfo broker(int id) {
+    NodeInfo node = host.directory().info(id);
+    return node != null && serves(node, IN_SERVICE) ? node : null;
+  }
+
+  @Override
+  public List<NodeInfo> sheddingBrokers() {
+    return host.directory().nodes().stream().filter(node -> serves(node, SHEDDING)).toList();
+  }
+
+  @Override
+  public @Nullable NodeInfo node(int id) {
+    NodeInfo node = host.directory().info(id);
+    return node == null || catalog.content().isRetired(node.getCluster()) ? null : node;
+  }
+
+  @Override
+  public @Nullable Route route(PartitionId partition) {
+    return host.routes().get(partition);
+  }
+
+  @Override
+  public boolean isVacating() {
+    return MoveScope.takesEverythingFrom(catalog.content().move(), host.cluster());
+  }
+
+  @Override
+  public boolean isDraining() {
+    return host.directory().standing().getDrain() != Standing.Drain.UNDRAINED;
+  }
+
+  @Override
+  public boolean isCutOff() {
+    List<NodeInfo> cluster = host.directory().nodesOf(host.cluster());
+    return cluster.size() > 1
+        && cluster.stream()
+            .noneMatch(node -> node.getId() != host.node() && host.directory().isUp(node.getId()));
+  }
+
+  @Override
+  public void changeAccess(AccessChange change, Consumer<Reply> done) {
+    catalog.change(CatalogChange.newBuilder().setAccess(change), done);
+  }
+
+  @Override
+  public OptionalLong nextProducerId() {
+    return lifecycle.nextProducerId();
+  }
+
+  @Override
+  public void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    if (UnsequencedWrites.isUnsequenced(request)) {
+      unsequenced.call(partition, request, done);
+    } else {
+      calls.call(partition, request, done);
+    }
+  }
+
+  @Override
+  public long endOffset(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    return replica == null ? -1 : replica.state().data().endOffset();
+  }
+
+  @Override
+  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+    reader.read(partition, offset, maxBytes, done);
+  }
+
+  @Override
+  public void readByTime(
+      PartitionId partition, long offset, long timestamp, Consumer<Reading> done) {
+    reader.readByTime(partition, offset, timestamp, done);
+  }
+
+  @Override
+  public Watch watch(PartitionId partition, Runnable listener) {
+    return watches.watch(partition, listener);
+  }
+
+  @Override
+  public Watch watchRoutes(Consumer<PartitionId> listener) {
+    Consumer<Route> onChange = route -> listener.accept(Routes.partition(route));
+    host.routes().onChange(onChange);
+    return () -> host.routes().stopTelling(onChange);
+  }
+
+  @Override
+  public void setDependentClients(int connections) {
+    host.directory()
+        .setStanding(host.directory().standing().toBuilder().setDependentClients(connections));
+  }
+
+  private boolean serves(NodeInfo node, Set<Standing.Drain> drains) {
+    Standing standing = host.directory().standing(node.getId());
+    return standing != null
+        && standing.getStage() == Standing.Stage.SERVING
+        && drains.contains(standing.getDrain())
+        && node(node.getId()) != null;
+  }
+}

@@ -1,0 +1,239 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.controller.Placer;
+import dev.baton.control.controller.Survey;
+import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.salvage.Gaps;
+import dev.baton.control.salvage.SalvagedState;
+import dev.baton.control.salvage.Stranding;
+import dev.baton.core.api.Losses;
+import dev.baton.core.api.Losses.Kind;
+import dev.baton.core.api.Operator.AbandonRequest;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Cluster;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Finding;
+import dev.baton.core.proto.Holdings;
+import dev.baton.core.proto.Holdings.Copy;
+import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Trim;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One round of doing without a lost cluster. It needs no catalog, which may be among the losses,
+ * and keeps nothing: the caller repeats it until nothing is left.
+ */
+final class Abandonment {
+  private static final Comparator<Copy> BEST_FIRST =
+      Comparator.comparingLong(Copy::getIndex).reversed().thenComparingInt(Copy::getNode);
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Calls calls;
+  private final Inquiries inquiries;
+  private final String lost;
+  private final boolean acts;
+  private final List<String> heirs;
+  private final Map<String, Placer> placers = new HashMap<>();
+  private final List<Losses.Loss> losses = new ArrayList<>();
+
+  /** The latest version at which each partition left some survivor. */
+  private final Map<PartitionId, Long> departures = new HashMap<>();
+
+  private final Inquiry.Round round;
+
+  /** The round ends with its orders, as the next one would void them. */
+  private final Gather orders = new Gather();
+
+  Abandonment(
+      Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries, AbandonRequest request) {
+    this.host = host;
+    this.catalog = catalog;
+    this.calls = calls;
+    this.inquiries = inquiries;
+    this.lost = request.cluster();
+    this.acts = request.acceptLoss();
+    this.heirs =
+        catalog.content().clusters().stream()
+            .filter(cluster -> !cluster.getRetired() && !cluster.getName().equals(lost))
+            .map(Cluster::getName)
+            .filter(cluster -> nodesOf(cluster).findAny().isPresent())
+            .toList();
+    this.round =
+        Inquiry.Round.newBuilder()
+            .setNode(host.node())
+            .setId(acts ? host.random().nextLong() | 1 : 0)
+            .build();
+  }
+
+  void run(Consumer<Losses> done, Consumer<Reply> failed) {
+    var rollCall =
+        new RollCall(host, inquiries, lost, heirs.stream().flatMap(this::nodesOf).toList());
+    Runnable survey =
+        () ->
+            rollCall.take(
+                round,
+                holdings -> {
+                  Losses found = giveUp(holdings);
+                  orders.then(() -> done.accept(found));
+                },
+                failed);
+    if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
+      failed.accept(Replies.refused("no cluster is named " + lost));
+    } else if (heirs.isEmpty()) {
+      failed.accept(Replies.refused("no other cluster could go on without " + lost));
+    } else if (acts) {
+      rollCall.claim(round, Replies.then(_ -> survey.run(), failed));
+    } else {
+      survey.run();
+    }
+  }
+
+  private Losses giveUp(List<Holdings> holdings) {
+    var copies = new HashMap<PartitionId, List<Copy>>();
+    for (Holdings held : holdings) {
+      for (Route left : held.getDepartedList()) {
+        host.routes().offer(left);
+        departures.merge(Routes.partition(left), left.getVersion(), Math::max);
+      }
+      for (Copy copy : held.getCopiesList()) {
+        host.routes().offer(copy.getRoute());
+        copies.computeIfAbsent(Routes.partition(copy.getRoute()), _ -> new ArrayList<>()).add(copy);
+      }
+    }
+    for (Survey.Item item : Survey.of(catalog.content(), host.routes())) {
+      List<Copy> held =
+          copies.getOrDefault(item.id(), List.of()).stream().sorted(BEST_FIRST).toList();
+      Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
+      boolean stranded = lostRoute.isPresent();
+      if (!item.route().getDeleted() && stranded) {
+        salvage(item, lostRoute.get(), held);
+      }
+      if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
+        closeGaps(item, held, stranded);
+      }
+    }
+    boolean retired = catalog.content().isRetired(lost);
+    if (acts && !retired) {
+      var abandon =
+          CatalogChange.Abandon.newBuilder()
+              .setCluster(lost)
+              .setHeir(heirs.getFirst())
+              .setAtMs(host.scheduler().wallClockMs());
+      catalog.change(CatalogChange.newBuilder().setAbandon(abandon), _ -> {});
+    }
+    return new Losses(lost, retired && losses.isEmpty(), losses);
+  }
+
+  private void salvage(Survey.Item item, Route route, List<Copy> copies) {
+    Inquiry.Salvage.Builder order =
+        Inquiry.Salvage.newBuilder().setRound(round).setLost(route).setIndex(-1);
+    int keeper;
+    if (copies.isEmpty()) {
+      List<Integer> nodes = nodesOf(heirs.getFirst()).toList();
+      keeper = nodes.get(Math.floorMod(item.id().topic() + item.id().index(), nodes.size()));
+      note(
+          item,
+          Kind.EVERYTHING,
+          item.id().isData()
+              ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(route)
+              : "its groups and their committed offsets are forgotten");
+    } else {
+      Copy best = copies.getFirst();
+      keeper = best.getNode();
+      order.setIndex(best.getIndex()).addAllSpans(best.getSpansList());
+      note(
+          item,
+          Kind.LATEST_WRITES,
+          "goes on from the copy on node "
+              + keeper
+              + (item.id().isData()
+                  ? ", at offset " + best.getSpansList().getLast().getEnd()
+                  : ""));
+    }
+    if (acts) {
+      List<Integer> holders = copies.stream().map(Copy::getNode).toList();
+      order.setNext(legFrom(keeper, holders, item));
+      var others = new TreeSet<>(holders);
+      others.addAll(Routes.nodes(order.getNext()));
+      if (!copies.isEmpty() && departures.getOrDefault(item.id(), 0L) > order.getIndex()) {
+        // The best copy is stale, and files may still hold what was deleted of later ones.
+        heirs.stream().flatMap(this::nodesOf).forEach(others::add);
+      }
+      others.remove(keeper);
+      carryOut(item.id(), order, List.copyOf(others), keeper);
+    }
+  }
+
+  /** No offset is used again until all the others have erased what they had there. */
+  private void carryOut(
+      PartitionId partition, Inquiry.Salvage.Builder order, List<Integer> others, int keeper) {
+    orders.partStarted();
+    Inquiry.Builder inquiry = Inquiry.newBuilder().setSalvage(order);
+    inquiries.poll(
+        others,
+        partition,
+        inquiry,
+        RollCall.PATIENCE_MS,
+        findings -> {
+          boolean erased =
+              findings.values().stream().filter(Finding::getComplied).count() == others.size();
+          inquiries.poll(
+              erased ? List.of(keeper) : List.of(),
+              partition,
+              inquiry,
+              RollCall.PATIENCE_MS,
+              _ -> orders.partDone());
+        });
+  }
+
+  private Leg legFrom(int keeper, List<Integer> holders, Survey.Item item) {
+    String cluster =
+        heirs.stream().filter(it -> nodesOf(it).anyMatch(n -> n == keeper)).findAny().orElseThrow();
+    Placer placer = placers.computeIfAbsent(cluster, name -> new Placer(name, host.directory()));
+    int count = placer.replicas(item.id(), item.topic().getReplicas());
+    List<Integer> nodes = placer.choose(count, List.of(keeper), holders, _ -> true);
+    return Placer.firstLeg(placer.seat(nodes, keeper), host.directory()::incarnation);
+  }
+
+  private void closeGaps(Survey.Item item, List<Copy> copies, boolean stranded) {
+    Trim.Builder trim = Gaps.trimFor(item.id(), copies, stranded);
+    if (trim.getBeforeOffset() > 0) {
+      note(item, Kind.HISTORY, "loses the records before offset " + trim.getBeforeOffset());
+    }
+    if (trim.getLanesBeforeCount() > 0) {
+      note(item, Kind.HISTORY, "loses some of its pending scheduled messages");
+    }
+    if (acts && !stranded && (trim.getBeforeOffset() > 0 || trim.getLanesBeforeCount() > 0)) {
+      calls.call(item.id(), Requests.write(Entry.newBuilder().setTrim(trim)), _ -> {});
+    }
+  }
+
+  private void note(Survey.Item item, Kind kind, String detail) {
+    losses.add(new Losses.Loss(item.name(), kind, detail));
+  }
+
+  private Stream<Integer> nodesOf(String cluster) {
+    return host.directory().nodesOf(cluster).stream().map(NodeInfo::getId);
+  }
+}

@@ -1,0 +1,233 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.controller.HealthGate;
+import dev.baton.control.controller.MovePace;
+import dev.baton.control.controller.MoveScope;
+import dev.baton.control.controller.MoveScope.Phase;
+import dev.baton.control.controller.Survey;
+import dev.baton.control.inquiry.Inquiries;
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Meter;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.PartitionMap;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.Route;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/** Reports on the latest move, from this node's routes and the bytes that all nodes count. */
+final class MoveWatch {
+  /** However many ask for the status, the nodes are asked to count only this often. */
+  private static final long RECOUNT_MS = 1_000;
+
+  private static final long COUNT_PATIENCE_MS = 300;
+
+  /** A measured rate below this share of its limit is an echo of work that has stopped. */
+  private static final double IDLE_SHARE = 0.001;
+
+  /** Measured rates say little of what is to come until new terms have held this long. */
+  private static final long WARM_AFTER_MS = 4_000;
+
+  private record Change(String cluster, long atMs) {}
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Inquiries inquiries;
+  private final PartitionMap<Change> changes = new PartitionMap<>();
+  private final Meter handoffs = new Meter();
+  private final Meter handoffCost = new Meter();
+  private Collection<NodeCount> counts = List.of();
+  private long countedMoveId;
+  private long countedAtMs;
+  private long termsNonce;
+  private long termsSinceMs;
+
+  MoveWatch(Host host, CatalogCopy catalog, Inquiries inquiries) {
+    this.host = host;
+    this.catalog = catalog;
+    this.inquiries = inquiries;
+    host.routes().onChange(this::onRoute);
+  }
+
+  void status(Consumer<Optional<MoveStatus>> done) {
+    catalog.confirm(
+        reply -> {
+          Move move = catalog.content().move();
+          Runnable answer = () -> examineAll(Replies.isOk(reply), done);
+          long nowMs = host.scheduler().nowMs();
+          if (move.getId() == 0) {
+            done.accept(Optional.empty());
+          } else if (countedMoveId == move.getId() && nowMs - countedAtMs < RECOUNT_MS) {
+            answer.run();
+          } else {
+            countedMoveId = move.getId();
+            countedAtMs = nowMs;
+            inquiries.count(
+                move,
+                false,
+                COUNT_PATIENCE_MS,
+                fresh -> {
+                  counts = fresh.values();
+                  answer.run();
+                });
+          }
+        });
+  }
+
+  private long termsAgeMs() {
+    long nonce = catalog.content().move().getNonce();
+    if (nonce != termsNonce) {
+      termsNonce = nonce;
+      termsSinceMs = host.scheduler().nowMs();
+    }
+    return host.scheduler().nowMs() - termsSinceMs;
+  }
+
+  private void onRoute(Route route) {
+    var _ = termsAgeMs();
+    long nowMs = host.scheduler().nowMs();
+    String cluster = route.getLeg().getCluster();
+    PartitionId partition = Routes.partition(route);
+    Change last = changes.get(partition);
+    if (route.getDeleted()) {
+      changes.remove(partition);
+    } else {
+      changes.put(partition, new Change(cluster.intern(), nowMs));
+    }
+    if (last != null && !last.cluster().equals(cluster)) {
+      handoffs.add(1, nowMs);
+      handoffCost.add(costOf(partition), nowMs);
+    }
+  }
+
+  private int costOf(PartitionId partition) {
+    return MovePace.costOf(partition, host.routes().all().size());
+  }
+
+  /** The web page asks often, so the partitions are examined in slices between requests. */
+  private void examineAll(boolean confirmed, Consumer<Optional<MoveStatus>> done) {
+    var tally = new Tally(catalog.content().move());
+    Slices.run(
+        host.scheduler(),
+        Survey.lazily(catalog.content(), host.routes()),
+        tally::add,
+        () -> done.accept(Optional.of(status(tally, confirmed))));
+  }
+
+  private MoveStatus status(Tally tally, boolean confirmed) {
+    Move move = tally.scope.move();
+    int planned = tally.inPhase.getOrDefault(Phase.PLANNED, 0);
+    int shadowing = tally.inPhase.getOrDefault(Phase.SHADOWING, 0);
+    int draining = tally.inPhase.getOrDefault(Phase.DRAINING, 0);
+    boolean running = move.getState() == Move.State.RUNNING;
+    Optional<HealthGate.Closure> gate =
+        running && planned + shadowing > 0
+            ? HealthGate.check(host, move, tally.withoutQuorum)
+            : Optional.empty();
+    List<MoveStatus.Stuck> stuck = tally.obstacles.found();
+    return new MoveStatus(
+        move.getFirstId(),
+        move.getFrom(),
+        move.getTo(),
+        move.getState().name().toLowerCase(Locale.ROOT),
+        confirmed,
+        move.getStartedMs(),
+        planned,
+        shadowing,
+        tally.inPhase.getOrDefault(Phase.SEALED, 0),
+        draining,
+        tally.inPhase.getOrDefault(Phase.RELEASED, 0),
+        Inquiries.nodesOf(host, move).stream().filter(this::isMissed).toList(),
+        tally.unsettled,
+        gate.map(closure -> closure.cause() + "; " + closure.remedy()).orElse(""),
+        new MoveStatus.Terms(
+            move.getTopicsList(),
+            move.getPercent(),
+            move.getCopyFirst(),
+            move.getHandoffsPerSecond(),
+            MoveScope.copyBytesPerSecond(move)),
+        progress(move, tally.unsealedCost, draining, running && gate.isEmpty() && stuck.isEmpty()),
+        stuck);
+  }
+
+  private boolean isMissed(int node) {
+    var info = host.directory().info(node);
+    return info != null
+        && !catalog.content().isRetired(info.getCluster())
+        && !host.directory().isUp(node);
+  }
+
+  private long stillMs(PartitionId partition, Move move) {
+    Change last = changes.get(partition);
+    long sinceStartMs = host.scheduler().wallClockMs() - move.getStartedMs();
+    return last == null ? 0 : Math.min(host.scheduler().nowMs() - last.atMs(), sinceStartMs);
+  }
+
+  private MoveStatus.Progress progress(
+      Move move, long unsealedCost, int draining, boolean advancing) {
+    double handoffRate = handoffs.perSecond(host.scheduler().nowMs());
+    long copyRate = sum(NodeCount::getCopyBytesPerSecond);
+    long bytesLeft =
+        unsealedCost + draining == 0
+            ? 0
+            : sum(NodeCount::getUnsentReplicaBytes) + sum(NodeCount::getMissingBytes);
+    double copyLimit =
+        (double) MoveScope.copyBytesPerSecond(move) * host.directory().nodesOf(move.getTo()).size();
+    boolean warm = termsAgeMs() >= WARM_AFTER_MS;
+    double copySeconds =
+        bytesLeft / (warm && copyRate > copyLimit * IDLE_SHARE ? copyRate : copyLimit);
+    double costRate = handoffCost.perSecond(host.scheduler().nowMs());
+    double handoffSeconds =
+        warm && costRate >= 1 ? unsealedCost / costRate : MovePace.secondsFor(unsealedCost, move);
+    return new MoveStatus.Progress(
+        Math.round(handoffRate),
+        copyRate,
+        sum(NodeCount::getCopiedBytes),
+        bytesLeft,
+        advancing ? (long) Math.ceil(Math.max(copySeconds, handoffSeconds)) : -1);
+  }
+
+  private long sum(ToLongFunction<NodeCount> figure) {
+    return counts.stream().mapToLong(figure).sum();
+  }
+
+  private final class Tally {
+    final MoveScope scope;
+    final Obstacles obstacles;
+    final Map<Phase, Integer> inPhase = new EnumMap<>(Phase.class);
+    final List<Survey.Item> withoutQuorum = new ArrayList<>();
+    int unsettled;
+    long unsealedCost;
+
+    Tally(Move move) {
+      scope = new MoveScope(move);
+      obstacles = new Obstacles(host, scope);
+    }
+
+    void add(Survey.Item item) {
+      if (HealthGate.lacksQuorumOn(scope.move().getTo(), item.route(), host.directory())) {
+        withoutQuorum.add(item);
+      }
+      if (scope.selects(item)) {
+        Phase phase = scope.phase(item.route());
+        inPhase.merge(phase, 1, Integer::sum);
+        unsealedCost += phase == Phase.PLANNED || phase == Phase.SHADOWING ? costOf(item.id()) : 0;
+        unsettled += scope.isSettled(item.route()) ? 0 : 1;
+        obstacles.examine(item, phase, stillMs(item.id(), scope.move()));
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.controller.Founding;
+import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.inquiry.Inspections;
+import dev.baton.core.api.Inspection;
+import dev.baton.core.api.Losses;
+import dev.baton.core.api.MovePlan;
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.PartitionStatus;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Reply;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One node's {@link Operator}. */
+public final class NodeOperator implements Operator {
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Calls calls;
+  private final Inquiries inquiries;
+  private final Founding founding;
+  private final Moves moves;
+  private final MoveWatch moveWatch;
+  private final Inspections inspections;
+  private final Retirement retirement;
+
+  public NodeOperator(
+      Host host, CatalogCopy catalog, Calls calls, Founding founding, Inquiries inquiries) {
+    this.host = host;
+    this.catalog = catalog;
+    this.founding = founding;
+    this.calls = calls;
+    this.inquiries = inquiries;
+    this.moves = new Moves(host, catalog, inquiries);
+    this.moveWatch = new MoveWatch(host, catalog, inquiries);
+    this.inspections = new Inspections(host, catalog, calls, inquiries);
+    this.retirement = new Retirement(host, catalog, inquiries);
+  }
+
+  @Override
+  public void init(Consumer<Reply> done) {
+    founding.init(done);
+  }
+
+  @Override
+  public void status(Consumer<RealmStatus> done) {
+    new StatusReport(host, catalog).build(done);
+  }
+
+  @Override
+  public void partitions(Consumer<PartitionStatus.All> done) {
+    new PartitionList(host, catalog).describe(done);
+  }
+
+  @Override
+  public void planMove(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed) {
+    moves.plan(request, done, failed);
+  }
+
+  @Override
+  public void limitMove(MoveLimits limits, Consumer<Reply> done) {
+    moves.limit(limits, done);
+  }
+
+  @Override
+  public void startMove(MoveRequest request, Consumer<Reply> done) {
+    moves.start(request, done);
+  }
+
+  @Override
+  public void pauseMove(Consumer<Reply> done) {
+    moves.setState(Move.State.PAUSED, done);
+  }
+
+  @Override
+  public void resumeMove(Consumer<Reply> done) {
+    moves.setState(Move.State.RUNNING, done);
+  }
+
+  @Override
+  public void cancelMove(Consumer<Reply> done) {
+    moves.setState(Move.State.CANCELLED, done);
+  }
+
+  @Override
+  public void moveBack(Consumer<Reply> done) {
+    moves.back(done);
+  }
+
+  @Override
+  public void moveStatus(Consumer<Optional<MoveStatus>> done) {
+    moveWatch.status(done);
+  }
+
+  @Override
+  public void inspect(
+      Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed) {
+    inspections.page(request, done, failed);
+  }
+
+  @Override
+  public void retire(String cluster, Consumer<Reply> done) {
+    retirement.retire(cluster, done);
+  }
+
+  @Override
+  public void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed) {
+    new Abandonment(host, catalog, calls, inquiries, request).run(done, failed);
+  }
+}

@@ -1,0 +1,166 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.controller.HealthGate;
+import dev.baton.control.controller.MoveScope;
+import dev.baton.control.controller.MoveScope.Phase;
+import dev.baton.control.controller.Survey;
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what holds a move's partitions up, and groups them by it. */
+final class Obstacles {
+  /** Anything shorter is a failover or a restart, which passes by itself. */
+  private static final long STUCK_AFTER_MS = 3_000;
+
+  private static final long UNEXPLAINED_AFTER_MS = 15_000;
+  private static final int MAX_CAUSES = 100;
+  private static final int MAX_NAMES = 1_000;
+
+  private record Cause(Phase phase, String cause, String remedy) {}
+
+  private record Block(String cause, String remedy, long forMs) {}
+
+  private static final class Group {
+    final List<String> names = new ArrayList<>();
+    int count;
+    long longestMs;
+  }
+
+  private final Host host;
+  private final Directory directory;
+  private final MoveScope scope;
+  private final Move move;
+  private final Map<Cause, Group> groups = new LinkedHashMap<>();
+  private int named;
+
+  Obstacles(Host host, MoveScope scope) {
+    this.host = host;
+    this.directory = host.directory();
+    this.scope = scope;
+    this.move = scope.move();
+  }
+
+  /** {@code stillMs} is the time for which the partition's route has not changed in this move. */
+  void examine(Survey.Item item, Phase phase, long stillMs) {
+    boolean resting = phase == Phase.PLANNED && scope.isSettled(item.route());
+    Block block = phase == Phase.RELEASED || resting ? null : blockOf(item.route(), phase, stillMs);
+    if (block != null && Math.min(block.forMs(), stillMs) >= STUCK_AFTER_MS) {
+      Group group =
+          groups.computeIfAbsent(new Cause(phase, block.cause(), block.remedy()), _ -> new Group());
+      group.count++;
+      group.longestMs = Math.max(group.longestMs, Math.min(block.forMs(), stillMs));
+      if (named++ < MAX_NAMES || group.names.isEmpty()) {
+        group.names.add(item.name());
+      }
+    }
+  }
+
+  /** Those that hold up most come first. */
+  List<MoveStatus.Stuck> found() {
+    long nowMs = host.scheduler().wallClockMs();
+    return groups.entrySet().stream()
+        .map(
+            entry ->
+                new MoveStatus.Stuck(
+                    entry.getKey().phase().name().toLowerCase(Locale.ROOT),
+                    entry.getKey().cause(),
+                    entry.getKey().remedy(),
+                    nowMs - entry.getValue().longestMs,
+                    entry.getValue().count,
+                    entry.getValue().names))
+        .sorted(Comparator.comparingInt(MoveStatus.Stuck::count).reversed())
+        .limit(MAX_CAUSES)
+        .toList();
+  }
+
+  private @Nullable Block blockOf(Route route, Phase phase, long stillMs) {
+    List<Integer> members = Routes.nodes(route.getLeg());
+    if (!Quorum.isReached(route.getLeg(), directory::incarnation)) {
+      Block down = ifDown(members, "no quorum: nodes %s are down", "start them, or mend the link");
+      return down != null
+          ? down
+          : new Block(
+              "no quorum: most members have lost their disks",
+              "start them on the disks that they had",
+              stillMs);
+    }
+    return switch (phase) {
+      case PLANNED -> {
+        String steering = move.getState() == Move.State.RUNNING ? move.getTo() : move.getFrom();
+        yield ifNoController(steering, "to steer it");
+      }
+      case SHADOWING -> {
+        Block down =
+            ifDown(
+                route.getPlanned().getNodesList(),
+                "nodes %s, which are to take it, are down",
+                "start them, or add a node to their zone");
+        yield down != null || route.getCopyFirst()
+            ? down
+            : ifLong(
+                stillMs,
+                "the target does not catch up with its writes",
+                "check the link's bandwidth and the target's disks");
+      }
+      case SEALED ->
+          ifLong(stillMs, "the target has not heard of its seal", "mend the link to the target");
+      case DRAINING -> draining(route, members, stillMs);
+      case RELEASED -> null;
+    };
+  }
+
+  private @Nullable Block draining(Route route, List<Integer> members, long stillMs) {
+    List<Integer> full = members.stream().filter(n -> HealthGate.isDiskLow(directory, n)).toList();
+    List<Integer> former = Routes.formerNodes(route);
+    if (!members.stream().allMatch(directory::isUp)) {
+      return ifDown(
+          members,
+          "nodes %s, which must copy its history, are down",
+          "start them, or add a node to their zone");
+    }
+    if (!full.isEmpty()) {
+      return new Block("nodes " + full + " are nearly out of disk", "make room on them", stillMs);
+    }
+    LostHistory lost = LostHistory.of(route, directory);
+    if (lost != null && former.stream().anyMatch(directory::isUp)) {
+      return new Block("some of its history is on no node that is up", "see baton status", stillMs);
+    }
+    if (former.stream().noneMatch(directory::isUp)) {
+      return ifDown(former, "nodes %s, which hold its history, are down", "start one of them");
+    }
+    return ifNoController(move.getFrom(), "to record the release");
+  }
+
+  private @Nullable Block ifNoController(String cluster, String purpose) {
+    Route control = host.routes().get(PartitionId.control(cluster));
+    return control == null
+        ? null
+        : ifDown(
+            List.of(control.getLeader()),
+            cluster + " has had no controller " + purpose + " since node %s went down",
+            "start most of the nodes of " + cluster);
+  }
+
+  private @Nullable Block ifDown(List<Integer> nodes, String cause, String remedy) {
+    List<Integer> down = nodes.stream().filter(node -> !directory.isUp(node)).sorted().toList();
+    long forMs = down.stream().mapToLong(directory::downForMs).min().orElse(0);
+    return down.isEmpty() ? null : new Block(cause.replace("%s", down.toString()), remedy, forMs);
+  }
+
+  private static @Nullable Block ifLong(long stillMs, String cause, String remedy) {
+    return stillMs < UNEXPLAINED_AFTER_MS ? null : new Block(cause, remedy, stillMs);
+  }
+}

@@ -1,0 +1,191 @@
+package dev.baton.control.operator;
+
+import static java.util.stream.Collectors.toCollection;
+
+import dev.baton.control.controller.HealthGate;
+import dev.baton.control.controller.MovePace;
+import dev.baton.control.controller.MoveScope;
+import dev.baton.control.controller.Placer;
+import dev.baton.control.controller.Survey;
+import dev.baton.control.inquiry.Inquiries;
+import dev.baton.core.api.MovePlan;
+import dev.baton.core.api.MovePlan.Check;
+import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.api.Operator.Risk;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.NodeInfo;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Checks a move that has not started, and estimates it, from what its nodes have counted. */
+final class Preflight {
+
+  /** A copy is followed by a flush and a check of its digests. */
+  private static final double COPY_OVERHEAD = 1.25;
+
+  private final Host host;
+  private final Move move;
+  private final List<Risk> accepted;
+  private final Map<Integer, NodeCount> counts;
+  private final List<Survey.Item> items;
+  private final List<Survey.Item> moving;
+  private final List<NodeInfo> targets;
+  private final TargetRoom room;
+
+  Preflight(
+      Host host,
+      CatalogCopy catalog,
+      Move move,
+      List<Risk> accepted,
+      Map<Integer, NodeCount> counts) {
+    this.host = host;
+    this.move = move;
+    this.accepted = accepted;
+    this.counts = counts;
+    var scope = new MoveScope(move);
+    items = Survey.of(catalog.content(), host.routes());
+    moving = items.stream().filter(item -> scope.selects(item) && scope.isOnSource(item)).toList();
+    targets = host.directory().nodesOf(move.getTo());
+    room = new TargetRoom(move.getTo(), targets, counts);
+  }
+
+  /** {@code conflict} is the other work that keeps this move from starting, if any. */
+  MovePlan plan(Optional<String> conflict, RealmStatus status) {
+    int inRealm = host.routes().all().size();
+    long cost = moving.stream().mapToLong(item -> MovePace.costOf(item.id(), inRealm)).sum();
+    long handoffSeconds = MovePace.secondsFor(cost, move);
+    long busiestBytes = room.busiestNodesBytes();
+    long copySeconds =
+        (long) Math.ceil(COPY_OVERHEAD * busiestBytes / MoveScope.copyBytesPerSecond(move));
+    long seconds = Math.max(handoffSeconds, copySeconds);
+    List<MovePlan.Client> clients = ClientRisks.among(counts.values());
+    return new MovePlan(
+        move.getFrom(),
+        move.getTo(),
+        moving.size(),
+        counts.values().stream().mapToLong(NodeCount::getUnsentBytes).sum(),
+        room.replicaBytes(),
+        move.getCopyFirst() ? seconds : handoffSeconds,
+        seconds,
+        List.of(
+            conflict
+                .map(work -> new Check("other work", Result.BLOCKED, work))
+                .orElse(new Check("other work", Result.OK, "none is in the way")),
+            reachability(),
+            versions(),
+            health(status),
+            replication(),
+            disk(),
+            clients(clients)),
+        clients);
+  }
+
+  private Check reachability() {
+    List<Integer> nodes = Inquiries.nodesOf(host, move);
+    List<Integer> silent = nodes.stream().filter(node -> !counts.containsKey(node)).toList();
+    if (!silent.isEmpty()) {
+      return new Check(
+          "reachability",
+          Result.WARNING,
+          "nodes " + silent + " do not answer, so the estimates may be too low");
+    }
+    return counts.entrySet().stream()
+        .filter(count -> count.getValue().getUnreachableCount() > 0)
+        .map(cut -> "node " + cut.getKey() + " cannot reach " + cut.getValue().getUnreachableList())
+        .map(cut -> new Check("reachability", Result.WARNING, cut))
+        .findFirst()
+        .orElse(
+            new Check(
+                "reachability", Result.OK, "all " + nodes.size() + " nodes reach each other"));
+  }
+
+  /** The realm has one feature level, and no node below it can join, so any mix of builds works. */
+  private Check versions() {
+    Set<String> source = buildsOf(move.getFrom());
+    Set<String> target = buildsOf(move.getTo());
+    String detail =
+        "%s runs %s, and %s runs %s".formatted(move.getFrom(), source, move.getTo(), target);
+    return source.size() > 1 || target.size() > 1
+        ? new Check("versions", Result.WARNING, detail + "; finish the upgrade first")
+        : new Check("versions", Result.OK, detail);
+  }
+
+  private Set<String> buildsOf(String cluster) {
+    return host.directory().nodesOf(cluster).stream()
+        .map(NodeInfo::getBuild)
+        .collect(toCollection(TreeSet::new));
+  }
+
+  private Check health(RealmStatus status) {
+    Optional<HealthGate.Closure> gate = HealthGate.check(host, move, items);
+    if (gate.isPresent()) {
+      return new Check("health", Result.WARNING, "the move would wait: " + gate.get().cause());
+    }
+    return new Check(
+        "health",
+        status.unavailable() + status.degraded() == 0 ? Result.OK : Result.WARNING,
+        "%s partitions are unavailable and %s degraded"
+            .formatted(status.unavailable(), status.degraded()));
+  }
+
+  private Check replication() {
+    var placer = new Placer(move.getTo(), host.directory());
+    // The catalog takes five members where it can, and is as safe as the rest with three.
+    List<Survey.Item> lowered =
+        moving.stream()
+            .filter(item -> item.topic().getFirstLegsCount() > 0)
+            .filter(
+                item ->
+                    placer.replicas(item.id(), item.topic().getReplicas())
+                        < item.route().getLeg().getMembersCount())
+            .toList();
+    if (!lowered.isEmpty()) {
+      Survey.Item first = lowered.getFirst();
+      return risk(
+          Risk.REPLICATION,
+          "%s has %s nodes, so %s partitions would lose replicas, such as %s, which has %s"
+              .formatted(
+                  move.getTo(),
+                  targets.size(),
+                  lowered.size(),
+                  first.name(),
+                  first.route().getLeg().getMembersCount()));
+    }
+    long sourceZones =
+        host.directory().nodesOf(move.getFrom()).stream().map(NodeInfo::getZone).distinct().count();
+    return room.zones() < Math.min(sourceZones, TargetRoom.ZONES_OF_A_LEG)
+        ? new Check(
+            "replication",
+            Result.WARNING,
+            "%s has %s zones where %s has %s, so the loss of one would stop partitions"
+                .formatted(move.getTo(), room.zones(), move.getFrom(), sourceZones))
+        : new Check("replication", Result.OK, "every partition keeps its number of replicas");
+  }
+
+  private Check disk() {
+    Check found = room.check();
+    return found.result() == Result.BLOCKED ? risk(Risk.DISK, found.detail()) : found;
+  }
+
+  private static Check clients(List<MovePlan.Client> atRisk) {
+    int connections = atRisk.stream().mapToInt(MovePlan.Client::connections).sum();
+    return connections == 0
+        ? new Check("clients", Result.OK, "none that is connected now is at risk")
+        : new Check("clients", Result.WARNING, connections + " connections are at risk");
+  }
+
+  private Check risk(Risk risk, String detail) {
+    String name = risk.name().toLowerCase(Locale.ROOT);
+    return accepted.contains(risk)
+        ? new Check(name, Result.WARNING, detail)
+        : new Check(name, Result.BLOCKED, detail + "; to move anyway, add --accept " + name);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.controller.MoveScope;
+import dev.baton.control.controller.Survey;
+import dev.baton.control.inquiry.Inquiries;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Slices;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Status;
+import dev.baton.core.state.CatalogContent;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.MutableInteger;
+
+/**
+ * Decides whether a cluster may be switched off for good.
+ *
+ * <p>Routes can be old, yet the check is safe. A partition that has recorded the move refuses every
+ * earlier plan, and the catalog takes the retirement only if no topic or move has changed since.
+ */
+final class Retirement {
+  private static final long POLL_MS = 50;
+  private static final int POLLS = 40;
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Inquiries inquiries;
+
+  Retirement(Host host, CatalogCopy catalog, Inquiries inquiries) {
+    this.inquiries = inquiries;
+    this.host = host;
+    this.catalog = catalog;
+  }
+
+  void retire(String cluster, Consumer<Reply> done) {
+    if (catalog.content().isRetired(cluster)) {
+      awaitNodes(cluster, POLLS, done);
+    } else {
+      catalog.confirm(Replies.then(_ -> checkAndRecord(cluster, done), done));
+    }
+  }
+
+  private void checkAndRecord(String cluster, Consumer<Reply> done) {
+    Reply verdict = checkMove(cluster);
+    if (!Replies.isOk(verdict)) {
+      done.accept(verdict);
+      return;
+    }
+    // Taken before the checks, so that a change while they run voids them.
+    var retire =
+        CatalogChange.Retire.newBuilder().setCluster(cluster).setCheckedVersion(catalog.version());
+    Consumer<Reply> recorded = Replies.then(_ -> awaitNodes(cluster, POLLS, done), done);
+    Runnable record = () -> catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
+    checkData(cluster, () -> checkClients(cluster, record, done), done);
+  }
+
+  private Reply checkMove(String cluster) {
+    CatalogContent content = catalog.content();
+    if (content.clusters().stream().noneMatch(known -> known.getName().equals(cluster))) {
+      return Replies.refused("no cluster is named " + cluster);
+    }
+    if (!MoveScope.takesEverythingFrom(content.move(), cluster)) {
+      return Replies.refused(
+          "first move everything away: baton move start --from " + cluster + " --to OTHER");
+    }
+    return Replies.OK;
+  }
+
+  private void checkData(String cluster, Runnable passed, Consumer<Reply> failed) {
+    var scope = new MoveScope(catalog.content().move());
+    var left = new MutableInteger();
+    Slices.run(
+        host.scheduler(),
+        Survey.lazily(catalog.content(), host.routes()),
+        item -> {
+          if (!item.route().getDeleted() && scope.phase(item.route()) != MoveScope.Phase.RELEASED) {
+            left.increment();
+          }
+        },
+        () -> {
+          if (left.get() == 0) {
+            passed.run();
+          } else if (scope.move().getState() == Move.State.PAUSED) {
+            failed.accept(
+                Replies.refused("the move is paused with " + left + " partitions not released"));
+          } else {
+            failed.accept(
+                Replies.of(
+                    Status.NOT_YET, left + " partitions are not yet released from " + cluster));
+          }
+        });
+  }
+
+  /** The nodes are asked now, since a quick move can end before their heartbeats count anyone. */
+  private void checkClients(String cluster, Runnable passed, Consumer<Reply> failed) {
+    List<NodeInfo> nodes = host.directory().nodesOf(cluster);
+    inquiries.vitals(
+        nodes,
+        answers -> {
+          List<Integer> up =
+              nodes.stream().map(NodeInfo::getId).filter(host.directory()::isUp).toList();
+          int lately =
+              host.directory().standingsOf(cluster).mapToInt(Standing::getDependentClients).sum();
+          Reply verdict = DependentClients.verdict(cluster, up, answers, lately);
+          if (Replies.isOk(verdict)) {
+            passed.run();
+          } else {
+            failed.accept(verdict);
+          }
+        });
+  }
+
+  /** Waits until the cluster's running nodes have their retirement on disk. */
+  private void awaitNodes(String cluster, int pollsLeft, Consumer<Reply> done) {
+    if (host.directory()
+        .standingsOf(cluster)
+        .allMatch(standing -> standing.getStage() == Standing.Stage.RETIRED)) {
+      done.accept(Replies.OK);
+    } else if (pollsLeft == 0) {
+      done.accept(
+          Replies.of(
+              Status.NOT_YET, "some nodes of " + cluster + " have yet to hear that it is retired"));
+    } else {
+      host.scheduler().after(POLL_MS, () -> awaitNodes(cluster, pollsLeft - 1, done));
+    }
+  }
+}

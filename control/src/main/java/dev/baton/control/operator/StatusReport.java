@@ -1,0 +1,191 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.controller.Survey;
+import dev.baton.core.api.Census.Health;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Puts together a {@link RealmStatus} from one node's routes and links. */
+public final class StatusReport {
+  private static final int MAX_PROBLEMS = 100;
+
+  private final Host host;
+  private final CatalogCopy catalog;
+  private final Map<Integer, Integer> leads = new HashMap<>();
+  private final Map<Integer, Integer> seats = new HashMap<>();
+  private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
+  private final List<RealmStatus.Problem> lacking = new ArrayList<>();
+  private final List<RealmStatus.Problem> degraded = new ArrayList<>();
+  private int moving;
+
+  public StatusReport(Host host, CatalogCopy catalog) {
+    this.host = host;
+    this.catalog = catalog;
+  }
+
+  void build(Consumer<RealmStatus> done) {
+    new PartitionList(host, catalog).forEach(this::examine, () -> done.accept(summary()));
+  }
+
+  /** Of the partitions that have been examined so far. */
+  public RealmStatus summary() {
+    var stores = new LinkedHashMap<String, String>();
+    catalog
+        .content()
+        .clusters()
+        .forEach(cluster -> stores.put(cluster.getName(), cluster.getStore()));
+    host.directory()
+        .nodes()
+        .forEach(node -> stores.putIfAbsent(node.getCluster(), node.getStore()));
+    Collection<Topic> topics = catalog.topics();
+    return new RealmStatus(
+        host.node(),
+        stage(host.node()),
+        catalog.content().maintenance().featureLevel(),
+        stores.entrySet().stream().map(entry -> cluster(entry.getKey(), entry.getValue())).toList(),
+        topics.size(),
+        topics.stream().mapToInt(Topic::getFirstLegsCount).sum(),
+        host.directory().nodes().stream()
+            .flatMap(node -> Stream.ofNullable(host.directory().standing(node.getId())))
+            .mapToLong(Standing::getScheduled)
+            .sum(),
+        unavailable.size(),
+        lacking.size() + degraded.size(),
+        moving,
+        Stream.of(unavailable, lacking, degraded)
+            .flatMap(List::stream)
+            .limit(MAX_PROBLEMS)
+            .toList());
+  }
+
+  public Health examine(Survey.Item item) {
+    Route route = item.route();
+    leads.merge(route.getLeader(), 1, Integer::sum);
+    var down = new ArrayList<Integer>();
+    var restarted = new ArrayList<Integer>();
+    for (Member named : route.getLeg().getMembersList()) {
+      seats.merge(named.getNode(), 1, Integer::sum);
+      Member present = host.directory().incarnation(named.getNode());
+      if (!named.equals(present)) {
+        (present == null ? down : restarted).add(named.getNode());
+      }
+    }
+    Collections.sort(down);
+    Collections.sort(restarted);
+    String name = item.name();
+    LostHistory lost = LostHistory.of(route, host.directory());
+    if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
+      unavailable.add(noQuorum(name, down, restarted));
+      return Health.UNAVAILABLE;
+    } else if (isSlowToOpen(item)
+        || down.contains(route.getLeader())
+        || host.directory().participant(route.getLeader(), item.id()) == null) {
+      unavailable.add(new RealmStatus.Problem(name, "a leader is taking over", ""));
+      return Health.UNAVAILABLE;
+    } else if (lost != null) {
+      lacking.add(new RealmStatus.Problem(name, lost.cause(), lost.remedy()));
+      return Health.MEMBER_DOWN;
+    } else if (!down.isEmpty()) {
+      degraded.add(
+          new RealmStatus.Problem(
+              name, "nodes " + down + " are down", "start them, or add a node to their zone"));
+      return Health.MEMBER_DOWN;
+    } else if (!restarted.isEmpty()) {
+      degraded.add(
+          new RealmStatus.Problem(
+              name, "nodes " + restarted + " are catching up after a restart", ""));
+      return Health.RECOVERING;
+    } else if (Routes.formerHoldersAreUp(route, host.directory()::isUp)) {
+      moving++;
+    } else if (route.getUnreleased()) {
+      degraded.add(new RealmStatus.Problem(name, "history is being copied or checked", ""));
+      return Health.RECOVERING;
+    }
+    return Health.WELL;
+  }
+
+  /** Requests are held across a seal, so clients notice only one that outlasts the hold. */
+  private boolean isSlowToOpen(Survey.Item item) {
+    return !item.route().getOpen() && !host.routes().wasSealedWithin(item.id(), Calls.MAX_HOLD_MS);
+  }
+
+  private static RealmStatus.Problem noQuorum(
+      String name, List<Integer> down, List<Integer> restarted) {
+    if (down.isEmpty()) {
+      return new RealmStatus.Problem(
+          name,
+          "no quorum: most of nodes " + restarted + " have lost their disks",
+          "start them on the disks that they had");
+    }
+    String cause = "no quorum: nodes " + down + " are down";
+    return new RealmStatus.Problem(
+        name,
+        restarted.isEmpty() ? cause : cause + ", and " + restarted + " restarted without them",
+        "start nodes "
+            + down
+            + " (baton node --config FILE); if one is gone for good, start a node with its id and an empty data folder");
+  }
+
+  private RealmStatus.ClusterStatus cluster(String name, String store) {
+    boolean retired = catalog.content().isRetired(name);
+    Route control = host.routes().get(PartitionId.control(name));
+    return new RealmStatus.ClusterStatus(
+        name,
+        store,
+        retired,
+        control != null && host.directory().isUp(control.getLeader()) ? control.getLeader() : 0,
+        host.directory().nodesOf(name).stream()
+            .filter(node -> !retired || host.directory().isUp(node.getId()))
+            .map(this::node)
+            .toList());
+  }
+
+  private RealmStatus.NodeStatus node(NodeInfo node) {
+    int id = node.getId();
+    return new RealmStatus.NodeStatus(
+        id,
+        node.getZone(),
+        node.getKafkaAddress(),
+        node.getAdminAddress(),
+        stage(id),
+        leads.getOrDefault(id, 0),
+        seats.getOrDefault(id, 0),
+        duty(id),
+        node.getBuild(),
+        node.getMaxFeatureLevel());
+  }
+
+  private String duty(int node) {
+    if (host.directory().duties().isLeaving(node)) {
+      return host.directory().duties().of(node).name().toLowerCase(Locale.ROOT);
+    }
+    Standing standing = host.directory().standing(node);
+    boolean empty = standing == null || standing.getDrain() == Standing.Drain.EMPTY;
+    return !host.directory().isDraining(node) ? "" : empty ? "drained" : "draining";
+  }
+
+  private String stage(int node) {
+    Standing standing = host.directory().standing(node);
+    return standing == null ? "down" : standing.getStage().name().toLowerCase(Locale.ROOT);
+  }
+}

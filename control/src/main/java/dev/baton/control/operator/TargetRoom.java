@@ -1,0 +1,101 @@
+package dev.baton.control.operator;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.baton.control.controller.HealthGate;
+import dev.baton.core.api.MovePlan.Check;
+import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.model.Sizes;
+import dev.baton.core.proto.NodeCount;
+import dev.baton.core.proto.NodeInfo;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** How a move's bytes would fall on its target's nodes, and whether they have room. */
+final class TargetRoom {
+  static final int ZONES_OF_A_LEG = 3;
+
+  private final String cluster;
+  private final List<NodeInfo> targets;
+  private final Map<Integer, NodeCount> counts;
+  private final Map<String, Long> zoneSizes;
+  private final long replicaBytes;
+
+  TargetRoom(String cluster, List<NodeInfo> targets, Map<Integer, NodeCount> counts) {
+    this.cluster = cluster;
+    this.targets = targets;
+    this.counts = counts;
+    zoneSizes = targets.stream().collect(groupingBy(NodeInfo::getZone, counting()));
+    replicaBytes = counts.values().stream().mapToLong(NodeCount::getUnsentReplicaBytes).sum();
+  }
+
+  int zones() {
+    return zoneSizes.size();
+  }
+
+  long replicaBytes() {
+    return replicaBytes;
+  }
+
+  long busiestNodesBytes() {
+    return targets.stream().mapToLong(this::shareOf).max().orElse(0);
+  }
+
+  /** Blocked if some node lacks room for its share, and a warning if it would with a zone down. */
+  Check check() {
+    List<NodeInfo> measured = targets.stream().filter(node -> roomOn(node).isPresent()).toList();
+    if (measured.isEmpty()) {
+      return new Check("disk", Result.WARNING, "no node of " + cluster + " gave its room");
+    }
+    NodeInfo tightest = measured.getFirst();
+    for (NodeInfo node : measured) {
+      long room = roomOn(node).orElseThrow();
+      if (shareOf(node) > room) {
+        return new Check("disk", Result.BLOCKED, need(node, shareOf(node), ""));
+      }
+      if (room - shareWithAZoneDown(node)
+          < roomOn(tightest).orElseThrow() - shareWithAZoneDown(tightest)) {
+        tightest = node;
+      }
+    }
+    long bytes = shareWithAZoneDown(tightest);
+    return new Check(
+        "disk",
+        bytes > roomOn(tightest).orElseThrow() ? Result.WARNING : Result.OK,
+        need(tightest, bytes, " with a zone down"));
+  }
+
+  private String need(NodeInfo node, long bytes, String when) {
+    return "node %s needs %s%s, and has room for %s"
+        .formatted(node.getId(), Sizes.text(bytes), when, Sizes.text(roomOn(node).orElseThrow()));
+  }
+
+  private Optional<Long> roomOn(NodeInfo node) {
+    return Optional.ofNullable(counts.get(node.getId()))
+        .filter(count -> count.getDiskBytes() > 0)
+        .map(
+            count ->
+                Math.max(
+                    0,
+                    count.getDiskFreeBytes()
+                        - HealthGate.reserveBytes(count.getDiskBytes())
+                        - count.getMissingBytes()));
+  }
+
+  /** With up to three zones each takes an equal part, however few its nodes. */
+  private long shareOf(NodeInfo node) {
+    long inZone = zoneSizes.getOrDefault(node.getZone(), 1L);
+    return replicaBytes
+        / (zoneSizes.size() <= ZONES_OF_A_LEG ? zoneSizes.size() * inZone : targets.size());
+  }
+
+  /** A zone that is down keeps its share, unless there are zones to spare. */
+  private long shareWithAZoneDown(NodeInfo node) {
+    return zoneSizes.size() <= ZONES_OF_A_LEG
+        ? shareOf(node)
+        : replicaBytes / (targets.size() - Collections.max(zoneSizes.values()));
+  }
+}

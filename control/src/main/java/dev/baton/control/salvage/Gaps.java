@@ -1,0 +1,50 @@
+package dev.baton.control.salvage;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Holdings.Copy;
+import dev.baton.core.proto.Holdings.Span;
+import dev.baton.core.proto.Holdings.Stretch;
+import dev.baton.core.proto.Trim;
+import java.util.Comparator;
+import java.util.List;
+
+/** Finds the history that no survivor holds. Offsets are dense, so all before a gap goes too. */
+public final class Gaps {
+  private Gaps() {}
+
+  /**
+   * The trim after which the copies, the latest of which comes first, hold all that is left.
+   *
+   * @param stranded whether the leg in force is lost. If not, its own writes are safe, though the
+   *     copies may seem to show a gap in them, as each was described at another moment
+   */
+  public static Trim.Builder trimFor(PartitionId partition, List<Copy> copies, boolean stranded) {
+    Trim.Builder trim = Trim.newBuilder().setLost(true);
+    for (Span latest : copies.getFirst().getSpansList()) {
+      long wholeFrom = stranded ? latest.getEnd() : latest.getMovedEnd();
+      for (Stretch stretch : heldLatestFirst(latest.getKey(), copies)) {
+        if (stretch.getTo() >= wholeFrom) {
+          wholeFrom = Math.min(wholeFrom, stretch.getFrom());
+        }
+      }
+      if (wholeFrom <= latest.getStart()) {
+        continue;
+      }
+      if (latest.getKey() == partition.packed()) {
+        trim.setBeforeOffset(wholeFrom);
+      } else {
+        trim.putLanesBefore(latest.getKey(), wholeFrom);
+      }
+    }
+    return trim;
+  }
+
+  private static List<Stretch> heldLatestFirst(long key, List<Copy> copies) {
+    return copies.stream()
+        .flatMap(copy -> copy.getSpansList().stream())
+        .filter(span -> span.getKey() == key)
+        .flatMap(span -> span.getHeldList().stream())
+        .sorted(Comparator.comparingLong(Stretch::getTo).reversed())
+        .toList();
+  }
+}

@@ -1,0 +1,153 @@
+package dev.baton.control.salvage;
+
+import dev.baton.core.leg.Checkpointer;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Finding;
+import dev.baton.core.proto.Holdings;
+import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A surviving node's part in abandoning a cluster: it says what it holds, and if it has the best
+ * copy of a partition, writes the seal that the lost members never will.
+ *
+ * <p>Only one round may do that. Each claims every survivor before it asks any what it holds, and a
+ * node serves only its latest claim. So of two rounds that all have answered, one came first on
+ * every node, and each of its orders is either seen by the other or refused.
+ */
+public final class Salvager {
+  /** Rounds that kept displacing each other would never end, so the lowest node's has priority. */
+  private static final long PRIORITY_MS = 5_000;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final Checkpointer checkpointer;
+
+  /** The departures that a checkpoint has covered, so that a later round need not wait again. */
+  private final Map<PartitionId, Long> outOfJournal = new HashMap<>();
+
+  private Inquiry.Round claim = Inquiry.Round.getDefaultInstance();
+  private long priorityUntilMs = Long.MIN_VALUE;
+
+  public Salvager(Host host, Replicas replicas, Checkpointer checkpointer) {
+    this.host = host;
+    this.replicas = replicas;
+    this.checkpointer = checkpointer;
+  }
+
+  public Finding.Builder claim(Inquiry.Round round) {
+    long nowMs = host.scheduler().nowMs();
+    if (round.getNode() <= claim.getNode() || nowMs >= priorityUntilMs) {
+      claim = round;
+      priorityUntilMs = nowMs + PRIORITY_MS;
+    }
+    return complied(claim.equals(round));
+  }
+
+  /** It waits for any state that an earlier round has left on its way to the disk. */
+  public void holdings(Inquiry.Round round, Consumer<Finding.Builder> done) {
+    host.journal()
+        .whenDurable(
+            () ->
+                done.accept(
+                    round.getId() == 0 || claim.equals(round)
+                        ? Finding.newBuilder().setHoldings(new HoldingsTaker(host, replicas).take())
+                        : complied(false)));
+  }
+
+  /**
+   * Erases all that lies beyond the best copy. The node that has that copy then goes on from it.
+   */
+  public void salvage(
+      PartitionId partition, Inquiry.Salvage order, Consumer<Finding.Builder> done) {
+    // If this node has deleted a later copy than the best, a replay would store its records again.
+    long departedAt = replicas.departedAt(partition);
+    if (hadLaterCopy(partition, order) && outOfJournal.getOrDefault(partition, 0L) != departedAt) {
+      checkpointer.forgetAll(
+          () -> {
+            outOfJournal.put(partition, departedAt);
+            carryOut(partition, order, done);
+          });
+    } else {
+      carryOut(partition, order, done);
+    }
+  }
+
+  private boolean hadLaterCopy(PartitionId partition, Inquiry.Salvage order) {
+    return order.getSpansCount() > 0 && replicas.departedAt(partition) > order.getIndex();
+  }
+
+  private void carryOut(
+      PartitionId partition, Inquiry.Salvage order, Consumer<Finding.Builder> done) {
+    if (!isCurrent(partition, order)) {
+      done.accept(complied(false));
+      return;
+    }
+    eraseBeyond(partition, order);
+    host.store()
+        .flush(
+            () -> {
+              boolean current = isCurrent(partition, order);
+              if (current && isKeeper(order)) {
+                goOn(partition, withLatestRoute(partition, order));
+              }
+              done.accept(complied(current));
+            });
+  }
+
+  /** A surviving leg may have committed more since the copies were compared. */
+  private boolean isCurrent(PartitionId partition, Inquiry.Salvage order) {
+    Replica replica = replicas.get(partition);
+    long index = replica == null ? -1 : replica.state().index();
+    return claim.equals(order.getRound())
+        && (isKeeper(order) ? index == order.getIndex() : index <= order.getIndex());
+  }
+
+  private boolean isKeeper(Inquiry.Salvage order) {
+    return order.getNext().getMembers(0).equals(host.self());
+  }
+
+  /** A store may be ahead of every state after a crash, and those offsets will be used again. */
+  private void eraseBeyond(PartitionId partition, Inquiry.Salvage order) {
+    List<Holdings.Span> spans = order.getSpansList();
+    spans.forEach(span -> host.store().erase(PartitionId.unpack(span.getKey()), span.getEnd()));
+    for (int number = 0; partition.isData() && number < PartitionId.LANES; number++) {
+      PartitionId lane = partition.lane(number);
+      if (spans.stream().noneMatch(span -> span.getKey() == lane.packed())
+          && (hadLaterCopy(partition, order) || host.store().firstMissing(lane, 0) > 0)) {
+        host.store().erase(lane, 0);
+      }
+    }
+  }
+
+  /** The sender may have missed a route, and no leader is left to tell it. */
+  private Inquiry.Salvage withLatestRoute(PartitionId partition, Inquiry.Salvage order) {
+    Route known = host.routes().get(partition);
+    Route lost = order.getLost();
+    return known != null
+            && !known.getDeleted()
+            && known.getVersion() > lost.getVersion()
+            && known.getLeg().getCluster().equals(lost.getLeg().getCluster())
+        ? order.toBuilder().setLost(known).build()
+        : order;
+  }
+
+  private void goOn(PartitionId partition, Inquiry.Salvage order) {
+    Replica replica = replicas.get(partition);
+    Snapshot copy =
+        replica == null ? SalvagedState.empty(partition, order) : replica.state().snapshot();
+    replicas.adopt(SalvagedState.after(copy, order));
+  }
+
+  private static Finding.Builder complied(boolean complied) {
+    return Finding.newBuilder().setComplied(complied);
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * Deciding where partitions should be. Plans record only intent, and each partition's own log
- * carries them out, so resuming after any crash is the same loop as starting.
- */
-@NullMarked
-package dev.baton.core.control;
-
-import org.jspecify.annotations.NullMarked;

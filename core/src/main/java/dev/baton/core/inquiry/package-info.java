@@ -1,5 +1,0 @@
-/** Asking other nodes what they hold: counts for a move, and inspections of stored records. */
-@NullMarked
-package dev.baton.core.inquiry;
-
-import org.jspecify.annotations.NullMarked;

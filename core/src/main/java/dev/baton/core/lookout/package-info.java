@@ -1,5 +1,0 @@
-/** Figures for metrics and the web page, gathered in slices so that no request waits for them. */
-@NullMarked
-package dev.baton.core.lookout;
-
-import org.jspecify.annotations.NullMarked;

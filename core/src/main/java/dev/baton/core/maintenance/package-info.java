@@ -1,5 +1,0 @@
-/** Draining, removing and upgrading nodes, as an operator asks for it. */
-@NullMarked
-package dev.baton.core.maintenance;
-
-import org.jspecify.annotations.NullMarked;

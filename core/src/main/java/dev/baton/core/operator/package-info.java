@@ -1,5 +1,0 @@
-/** What operators ask for: status, moves and retirement. Any node can do all of it. */
-@NullMarked
-package dev.baton.core.operator;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,88 @@
+"""The clients under test: a library, a version and its settings."""
+
+import os
+import re
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+ROOT = Path(__file__).parents[3]
+INSTALLED = ROOT / ".clients"
+
+# How a change of coordinator fails commits in Java, librdkafka and kafka-python.
+GIVEN_UP = "RetriableCommitFailedException"
+REPLAYED = "INVALID_COMMIT_OFFSET_SIZE"
+UNSENT = "NodeNotReadyError"
+
+
+@dataclass(frozen=True)
+class Client:
+    name: str
+    program: list[str]
+    options: list[str]
+    idempotent: bool
+    commit_failure: str = ""
+
+    @property
+    def library(self) -> str:
+        """The name up to its version."""
+        return re.split(r"-\d", self.name)[0]
+
+
+def _java(version: str) -> list[str]:
+    home = INSTALLED / f"java-{version}"
+    return [
+        f"{os.environ['JAVA_HOME']}/bin/java",
+        *("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"),
+        "-Dorg.slf4j.simpleLogger.showDateTime=true",
+        "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
+        *("-cp", f"{home}:{home}/*", "Driver"),
+    ]
+
+
+def _python(environment: str, driver: str) -> list[str]:
+    return [str(INSTALLED / environment / "bin/python"), "-m", f"clients.drivers.{driver}"]
+
+
+def _both(name: str, program: list[str], *, commit_failure: str = "") -> list[Client]:
+    plain = Client(name, program, [], False, commit_failure)
+    return [
+        plain,
+        replace(plain, name=f"{name}-idempotent", options=["idempotent"], idempotent=True),
+    ]
+
+
+def everyone(kafkajs_refresh_ms: int) -> list[Client]:
+    java = _java("4.4.0")
+    librdkafka = _python("python", "librdkafka")
+    kafkajs = [
+        "env",
+        f"METADATA_MAX_AGE_MS={kafkajs_refresh_ms}",
+        "node",
+        "tools/clients/drivers/kafkajs.js",
+    ]
+    return [
+        Client("java-4.4", java, [], True),
+        Client("java-4.4-kip-848", java, ["kip-848", "commit-async"], True),
+        Client(
+            "java-4.4-async",
+            java,
+            ["not-idempotent", "commit-async"],
+            False,
+            commit_failure=GIVEN_UP,
+        ),
+        Client("java-4.4-assign", java, ["assign", "commit-async"], True, commit_failure=GIVEN_UP),
+        *_both("java-2.8", _java("2.8.2")),
+        *_both("librdkafka-2.14", librdkafka),
+        Client("librdkafka-2.14-kip-848", librdkafka, ["idempotent", "kip-848"], True),
+        Client(
+            "librdkafka-2.14-async",
+            librdkafka,
+            ["idempotent", "commit-async"],
+            True,
+            commit_failure=REPLAYED,
+        ),
+        Client("librdkafka-2.14-assign", librdkafka, ["idempotent", "assign"], True),
+        *_both("librdkafka-1.9", _python("python-old", "librdkafka")),
+        *_both("kafka-python-2.3", _python("python", "kafka_python"), commit_failure=UNSENT),
+        *_both("kafkajs-2.2", kafkajs),
+    ]

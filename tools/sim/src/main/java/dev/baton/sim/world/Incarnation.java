@@ -1,0 +1,287 @@
+package dev.baton.sim.world;
+
+import dev.baton.control.node.Node;
+import dev.baton.core.api.Audit;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Maintenance;
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.PartitionStatus;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Standing.Stage;
+import dev.baton.groups.Coordinators;
+import dev.baton.groups.GroupApi;
+import dev.baton.storage.DamagedJournalException;
+import dev.baton.storage.NodeStorage;
+import dev.baton.storage.StoreFormat;
+import dev.baton.storage.host.StorageHost;
+import dev.baton.storage.host.StorageSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node: the production core, storage and coordinators, wired to the simulation. */
+public final class Incarnation {
+  private static final long ANSWER_LIMIT_MS = 1_000;
+
+  private final Realm realm;
+  private final Machine machine;
+  private final Loop loop;
+  private final Member member;
+  private final Node node;
+  private Stage stage = Stage.STARTING;
+  private @Nullable GroupApi groups;
+
+  private Incarnation(
+      Realm realm, Machine machine, Loop loop, Dice dice, NodeStorage storage, long id) {
+    this.realm = realm;
+    this.machine = machine;
+    this.loop = loop;
+    member =
+        Member.newBuilder()
+            .setNode(machine.id())
+            .setDisk(storage.diskId())
+            .setIncarnation(id)
+            .build();
+    int checkpointBytes = realm.layout().checkpointBytes();
+    node =
+        new Node(
+            new Node.Config(
+                member,
+                machine.info(),
+                machine.seeds(),
+                machine.link(),
+                checkpointBytes,
+                realm.layout().relaying(id)),
+            new Node.Ports(
+                loop,
+                dice.fork(),
+                this::send,
+                storage.journal(),
+                new TappedStore(storage.store(), realm, machine.drive(), member),
+                new Coordinators(),
+                new Reporter()));
+  }
+
+  /** Opens the machine's disk and replays its journal, in the same steps as the server. */
+  static Incarnation recover(Realm realm, Machine machine, Dice dice, long id) throws IOException {
+    var loop = new Loop(machine.id(), realm.timeline(), dice.fork(), machine::wallClockMs);
+    Drive drive = machine.drive();
+    Executor diskWork =
+        task -> realm.timeline().afterMicros(drive.workMicros(), () -> loop.run(task));
+    var host =
+        new StorageHost(
+            loop::soon,
+            diskWork,
+            diskWork,
+            diskWork,
+            loop::after,
+            _ -> {},
+            dice.fork(),
+            machine::storageFailed);
+    var format = StoreFormat.valueOf(machine.info().getStore().toUpperCase(Locale.ROOT));
+    try {
+      NodeStorage storage =
+          NodeStorage.open(
+              drive.mount(), machine.id(), machine.cluster(), format, StorageSettings.TINY, host);
+      var process = new Incarnation(realm, machine, loop, dice, storage, id);
+      try {
+        storage.replay(process.node::recover);
+      } catch (DamagedJournalException e) {
+        if (!drive.isCorrupt()) {
+          throw e;
+        }
+        realm.trace().count("disk: damaged journal set aside");
+        storage.resetJournal();
+        process = new Incarnation(realm, machine, loop, dice, storage, id);
+        storage.replay(process.node::recover);
+      }
+      return process;
+    } catch (IOException e) {
+      loop.stop();
+      throw e;
+    }
+  }
+
+  public int id() {
+    return machine.id();
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  public Member member() {
+    return member;
+  }
+
+  public boolean isAlive() {
+    return !loop.isStopped();
+  }
+
+  public boolean isServing() {
+    return stage == Stage.SERVING;
+  }
+
+  /** Runs an action on the protocol loop: now, when a pause ends, or never if the process died. */
+  public void run(Runnable action) {
+    loop.run(action);
+  }
+
+  /** Passes each later task of the loop to the wrapper, which must run it at once. */
+  public void wrapTasks(Executor wrapper) {
+    loop.wrapTasks(wrapper);
+  }
+
+  public Broker broker() {
+    return node.broker();
+  }
+
+  public void reportDiskSpace(long freeBytes, long totalBytes) {
+    run(() -> node.setDiskSpace(freeBytes, totalBytes));
+  }
+
+  public Operator operator() {
+    return node.operator();
+  }
+
+  /** Asks the node directly, with no client in between. */
+  public RealmStatus status() {
+    return await(operator()::status);
+  }
+
+  public List<PartitionStatus> partitions() {
+    return this.<PartitionStatus.All>await(operator()::partitions).partitions();
+  }
+
+  public Audit audit() {
+    return node.audit();
+  }
+
+  public Maintenance maintenance() {
+    return node.maintenance();
+  }
+
+  public GroupApi groups() {
+    if (groups == null) {
+      groups = new GroupApi(broker());
+    }
+    return groups;
+  }
+
+  @Override
+  public String toString() {
+    return machine.toString();
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  void start() {
+    loop.run(node::start);
+  }
+
+  void receive(Envelope envelope) {
+    loop.run(
+        () -> {
+          realm.trace().envelope(id(), envelope, "");
+          realm.witnesses().forEach(witness -> witness.received(id(), envelope));
+          node.receive(envelope);
+        });
+  }
+
+  void connectionLost(Member peer) {
+    loop.run(
+        () -> {
+          realm.trace().note(id(), null, () -> "lost its connection from n" + peer.getNode());
+          node.connectionLost(peer);
+        });
+  }
+
+  private <T> T await(Consumer<Consumer<T>> question) {
+    List<T> answer = new ArrayList<>();
+    question.accept(answer::add);
+    if (!realm.timeline().runUntil(() -> !answer.isEmpty(), ANSWER_LIMIT_MS)) {
+      throw new Violation("Progress (status)", machine + " gave no answer");
+    }
+    return answer.getFirst();
+  }
+
+  private void send(String address, Envelope envelope) {
+    Machine receiver = realm.at(address);
+    if (receiver != null && isAlive()) {
+      realm.witnesses().forEach(witness -> witness.sent(envelope));
+      realm.wires().send(machine, receiver, envelope);
+    }
+  }
+
+  private final class Reporter implements Observer {
+    private final Trace trace = realm.trace();
+
+    @Override
+    public void on(Event event, PartitionId partition) {
+      trace.count(event.name());
+      trace.note(id(), partition, event::name);
+      realm.witnesses().forEach(witness -> witness.on(member, event, partition));
+      if (event == Event.DELIVERED) {
+        realm.witnesses().forEach(it -> it.firing(member, partition, machine.wallClockMs()));
+      }
+    }
+
+    @Override
+    public void log(String message) {
+      trace.note(id(), null, () -> "log: " + message);
+    }
+
+    @Override
+    public void leading(PartitionId partition, long leg, long term) {
+      trace.note(id(), partition, () -> "leads leg " + leg + " term " + term);
+      realm.witnesses().forEach(witness -> witness.leading(member, partition, leg, term));
+    }
+
+    @Override
+    public void applied(PartitionId partition, long index, Entry entry) {
+      trace.note(id(), partition, () -> "applied " + index + " " + Trace.text(entry));
+      if (entry.getCatalogChange().hasRetire()) {
+        realm.askedToRetire(entry.getCatalogChange().getRetire().getCluster());
+      }
+      realm.witnesses().forEach(witness -> witness.applied(member, partition, index, entry));
+    }
+
+    @Override
+    public void stageChanged(Stage next) {
+      trace.note(id(), null, () -> "is " + next);
+      stage = next;
+      if (next == Stage.RETIRED && broker().node(id()) == null) {
+        realm.retired(machine.cluster());
+      } else if (next == Stage.RETIRED) {
+        realm.removed(id());
+      }
+    }
+
+    @Override
+    public void refused(String reason) {
+      if (reason.contains("was decommissioned")) {
+        realm.removed(id());
+        return;
+      }
+      if (!machine.info().getBuild().isEmpty() && reason.contains("feature level")) {
+        realm.timeline().afterMicros(0, () -> machine.giveUp(reason));
+        return;
+      }
+      if (!realm.wasAskedToRetire(machine.cluster()) || !reason.contains("is retired")) {
+        throw new Violation("NoRefusalToServe", machine + " gave up: " + reason);
+      }
+      realm.retired(machine.cluster());
+    }
+  }
+}
