@@ -88,3 +88,13 @@ check_move() {
   report "$1" '.ackWait | "FAILED: a write waited \(.maxMs | ms) ms; \(.partitionsOver3s) partitions over 3 s"'
   status=1
 }
+
+# Lines of "turn LOOP SECONDS", from builds that report them.
+longest_turns() {
+  all_metrics | sed -n 's/^baton_loop_longest_turn_seconds{.*loop="\([^"]*\)".*} /turn \1 /p'
+}
+
+all_metrics() {
+  local config
+  for config in "$work"/realm/*/*/node.properties; do admin /metrics "$config"; done
+}

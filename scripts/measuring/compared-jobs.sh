@@ -1,13 +1,51 @@
 # The jobs that run on both systems. Each takes further options for its load.
 
+# A twentieth of Northwind, which is its load for three nodes.
+share=(--load northwind --scale 0.05 --dormant-groups 0 --rate 75000 --warm-up 30s)
+
 # So many producers that nearly every request holds one record.
-one_record=(--load northwind --scale 0.05 --producers 4000 --linger-ms 0 --dormant-groups 0 --warm-up 15s)
+one_record=("${share[@]}" --producers 4000 --linger-ms 0 --warm-up 15s)
 
 job_control() {
   servers_up
-  run_load load "$@"
+  run_costed load "$@"
   report_waits load
-  cpu_for_a_million "$(report load .traffic.achievedPerSecond)"
+  report_costs load
+}
+
+# Where servers and load have the same cores, the servers get five eighths of them.
+job_share() {
+  local cores
+  if [[ $SERVER_CORES == "$CLIENT_CORES" && $SERVER_CORES =~ ^0-([1-9][0-9]*)$ ]]; then
+    cores=$((BASH_REMATCH[1] + 1))
+    SERVER_CORES=0-$((cores * 5 / 8 - 1)) CLIENT_CORES=$((cores * 5 / 8))-$((cores - 1))
+  fi
+  servers_up
+  run_costed load "${share[@]}" "$@"
+  report load summary
+  report_costs load
+}
+
+# The same messages with few commits and then with many. Automatic commits hold up no fetch.
+job_commit() {
+  local load=("${share[@]}" --rate 25000 --commit auto "$@")
+  servers_up
+  run_costed few "${load[@]}" --commit-interval-ms 1000
+  servers_anew
+  run_costed many "${load[@]}" --commit-interval-ms 5
+  report few summary
+  report many summary
+  jq -rn -L scripts/measuring 'include "costs"; [inputs] | commit_costs' "$work"/{few,many}.costs
+}
+
+# Stock clients, since light ones wake only once a millisecond. The warm-up is not idle.
+job_lone() {
+  local load=(--topics 1 --partitions 3 --producers 1 --groups 1 --members 1 --lagging-groups 0 --linger-ms 0)
+  servers_up
+  SECONDS_TIMED=1 run_load warm "${load[@]}" --rate 5000 --warm-up 15s "$@"
+  run_load load "${load[@]}" --rate 25 --warm-up 10s "$@"
+  report load summary
+  report load '.latency | "A lone message, p50 / p99 in ms: ack \(.ack | fine), delivery \(.delivery | fine), commit \(.commit | fine)"'
 }
 
 job_move() { time_move switch_old_off "$@"; }
@@ -54,7 +92,7 @@ job_hot() {
   finish others hot
   report others summary
   report hot summary
-  cpu_for_a_million "$RATE"
+  echo "Servers: $cores cores, $(calc "$cores * 1e6 / $RATE | round") µs for a message"
 }
 
 # Every byte is written three times and read once.

@@ -52,3 +52,5 @@ restart_node() {
 }
 
 check_move() { :; }
+
+longest_turns() { :; }

@@ -17,7 +17,7 @@ start_load() {
   local files=$work/$1
   rm -f "$files".*
   BATON_JAVA_OPTS="${BATON_JAVA_OPTS:-} -Xlog:gc:file=$files.gc:timemillis" \
-    taskset -c "$CLIENT_CORES" "$baton" bench --bootstrap "$bootstrap" --commit sync --json \
+    taskset -c "$CLIENT_CORES" "$load_baton" bench --bootstrap "$bootstrap" --commit sync --json \
     ${SECURE:+--client-config "$work/realm/client.properties"} \
     --ready-file "$files.ready" --start-file "$files.start" --stop-file "$files.stop" "${@:2}" \
     >"$files.json" 2>"$files.log" &
@@ -71,13 +71,8 @@ report() {
 # report_waits NAME: a stock load's waits, and what delayed it that was not the servers' doing.
 report_waits() {
   report "$1" 'summary, timeline'
-  awk -F'[][ ]' -v from="$(report "$1" .timedFromEpochMs)" -v seconds="$(report "$1" .timedSeconds)" -v stolen="$stolen" '
-    / Pause / && $2 + 0 > from && $2 - $NF < from + 1000 * seconds && $NF + 0 > longest { longest = $NF + 0 }
-    END { printf "The load paused for at most %d ms, and the host stole %s cores\n", longest, stolen }' "$work/$1.gc"
-}
-
-cpu_for_a_million() {
-  echo "Servers: $cores cores, $(calc "$cores * 1e6 / $1 | round") s of CPU for a million messages"
+  pauses "$1" "$work/$1.gc" | awk -v stolen="$stolen" '$3 > longest { longest = $3 }
+    END { printf "The load paused for at most %d ms, and the host stole %s cores\n", longest, stolen }'
 }
 
 # User and system time of the running servers. A killed one takes its time with it.
@@ -100,7 +95,7 @@ memory_of() { echo "resident $(($(resident_kb "$1") / 1000)) MB, live heap $(($(
 
 # The stock admin client, which works on both systems.
 kafka_admin() {
-  taskset -c "$CLIENT_CORES" "$jdk/bin/java" -cp "$(dirname "$(readlink -f "$baton")")/../lib/*" \
+  taskset -c "$CLIENT_CORES" "$jdk/bin/java" -cp "$(dirname "$(readlink -f "$load_baton")")/../lib/*" \
     scripts/measuring/KafkaAdmin.java "$bootstrap" "$@"
 }
 

@@ -4,6 +4,8 @@ def ms: if type == "string" then "inf" elif . < 10 then . * 10 | round / 10 else
 
 def percentiles: "\(.p50Ms | ms) / \(.p99Ms | ms) / \(.maxMs | ms)";
 
+def fine: [.p50Ms, .p99Ms] | map(if type == "string" then "inf" else . * 100 | round / 100 | tostring end) | join(" / ");
+
 def verdict: if .passed then "passed" else "FAILED: \(.failures[:2] | join("; ") | .[:300])" end;
 
 def summary:

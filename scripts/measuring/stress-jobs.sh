@@ -129,11 +129,6 @@ job_seal() {
   done
 }
 
-all_metrics() {
-  local config
-  for config in "$work"/realm/*/*/node.properties; do admin /metrics "$config"; done
-}
-
 # Sums the nodes' histograms, whose buckets are cumulative, less what they held before the moves.
 seal_to_open() {
   all_metrics | awk -F'[" ]' '

@@ -19,6 +19,7 @@ class MeasureIT {
   private static final Map<String, String> SMALL =
       Map.of(
           "BATON", Program.BATON.toString(),
+          "LOAD_BATON", Program.BATON.toString(),
           "BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1",
           "TRAIN", "no",
           "HEAP", "256m",
@@ -74,7 +75,9 @@ class MeasureIT {
             "NODE_JAVA_OPTS", "-Xmx256m -Xmn64m",
             "KEEP", kept.toString());
 
-    assertThat(measure(settings, "control" + TINY_LOAD)).contains("The load paused for at most");
+    assertThat(measure(settings, "control" + TINY_LOAD))
+        .contains("The load paused for at most")
+        .containsPattern("For a message: server CPU [1-9].* [1-9][0-9]* bytes allocated");
 
     int[] heapMb =
         Pattern.compile("M\\((\\d+)M\\)")

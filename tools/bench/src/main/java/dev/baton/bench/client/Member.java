@@ -56,6 +56,7 @@ public final class Member {
     this.recorder = recorder;
     this.commits = new Commits(consumer, group.name(), recorder);
     this.holdingBack = group.lagging();
+    recorder.meters.add(Count.FETCHES, consumer.metrics(), "fetch-total");
   }
 
   public Thread start() {

@@ -31,6 +31,7 @@ public final class Recorder {
   public final Violations violations = new Violations();
   public final Incidents errors = new Incidents(clock);
   public final Incidents rebalances = new Incidents(clock);
+  public final Meters meters = new Meters();
   public final WaitMeter ackWaits;
   public final WaitMeter deliveryWaits;
 

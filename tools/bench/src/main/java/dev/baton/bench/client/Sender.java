@@ -28,6 +28,7 @@ public final class Sender {
     this.schedule = schedule;
     this.recorder = recorder;
     this.clock = recorder.clock;
+    recorder.meters.add(Count.PRODUCE_REQUESTS, producer.metrics(), "request-total");
   }
 
   public Thread start() {

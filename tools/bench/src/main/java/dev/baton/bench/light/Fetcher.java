@@ -112,6 +112,7 @@ final class Fetcher {
             .replaced(asked.toReplace())
             .build(VERSION);
     session.busy = true;
+    client.loop.fetches.increment();
     leader.send(
         request.data(),
         FetchResponseData.class,

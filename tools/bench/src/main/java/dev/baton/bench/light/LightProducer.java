@@ -203,6 +203,7 @@ final class LightProducer {
                   .setIndex(route.name().partition())
                   .setRecords(batch.encode(pool.compression, producerId)));
     }
+    loop.produceRequests.increment();
     leader.send(request, ProduceResponseData.class, answer -> answered(batches, answer));
   }
 

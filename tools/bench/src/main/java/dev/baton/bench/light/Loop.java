@@ -1,5 +1,6 @@
 package dev.baton.bench.light;
 
+import dev.baton.bench.client.Count;
 import dev.baton.bench.client.Recorder;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -31,6 +33,8 @@ import org.apache.kafka.common.utils.Utils;
 final class Loop implements AutoCloseable {
   final Recorder recorder;
   final RandomGenerator random;
+  final LongAdder produceRequests = new LongAdder();
+  final LongAdder fetches = new LongAdder();
 
   /** As any client last heard of them. */
   Collection<Node> latestBrokers = List.of();
@@ -46,6 +50,8 @@ final class Loop implements AutoCloseable {
     this.recorder = recorder;
     this.timers = new Timers(nowNanos());
     this.random = new SplittableRandom(seed);
+    recorder.meters.add(Count.PRODUCE_REQUESTS, produceRequests::sum);
+    recorder.meters.add(Count.FETCHES, fetches::sum);
     for (String server : bootstrapServers.trim().split("\\s*,\\s*", -1)) {
       bootstrap.add(new Node(-1 - bootstrap.size(), Utils.getHost(server), Utils.getPort(server)));
     }

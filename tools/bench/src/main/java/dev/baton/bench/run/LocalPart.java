@@ -60,7 +60,6 @@ final class LocalPart implements Part {
   private final Auditor auditor;
   private volatile @Nullable Thread auditing;
   private volatile boolean closed;
-  private volatile long cpuAtTimingMs = -1;
   private @Nullable Long stoppedAtNanos;
   private int readBacks;
 
@@ -88,6 +87,7 @@ final class LocalPart implements Part {
       recorder.add(Count.PROCESSES, 1);
     }
     auditor = new Auditor(admin, groups, recorder);
+    recorder.meters.add(Count.CPU_MS, LocalPart::cpuMs);
   }
 
   @Override
@@ -133,7 +133,7 @@ final class LocalPart implements Part {
   @Override
   public void startTiming() {
     recorder.clock.startTiming();
-    cpuAtTimingMs = cpuMs();
+    recorder.meters.start();
   }
 
   @Override
@@ -230,8 +230,8 @@ final class LocalPart implements Part {
     if (backlogGroup != null) {
       recorder.add(Count.BACKLOG_UNREAD, backlogGroup.lag());
     }
+    recorder.meters.stop(recorder::add);
     if (crowd != null) {
-      recorder.add(Count.CPU_MS, cpuAtTimingMs < 0 ? 0 : cpuMs() - cpuAtTimingMs);
       crowd.stopSendingAt(stopAtNanos);
     }
     clients.stopProducers(stopAtNanos, patience);
