@@ -45,6 +45,8 @@ public final class Controller {
   private final Repairer repairer;
   private final Balancer balancer;
   private final Reseater reseater;
+  private final StandIns standIns;
+  private final UpgradeWatch upgrade;
   private final Purger purger;
   private @Nullable Round round;
   private Scheduler.@Nullable Timer nextRound;
@@ -60,6 +62,8 @@ public final class Controller {
     this.repairer = new Repairer(host, steering);
     this.balancer = new Balancer(host, steering);
     this.reseater = new Reseater(host, steering);
+    this.standIns = new StandIns(host, steering);
+    this.upgrade = new UpgradeWatch(host, catalog);
     this.purger = new Purger(host, catalog, calls, this::lookAgain);
     host.routes().onChange(_ -> lookAgain());
   }
@@ -87,7 +91,7 @@ public final class Controller {
   }
 
   private boolean isBehind() {
-    return steering.isFull() || repairer.isSpent();
+    return steering.isFull() || repairer.isSpent() || standIns.isSpent();
   }
 
   private long intervalMs() {
@@ -123,6 +127,7 @@ public final class Controller {
     private int copies;
     private boolean anotherIsDue;
     private boolean woken;
+    private boolean restsForUpgrade;
 
     void start() {
       Survey.control(host.cluster(), host.routes()).forEach(this::survey);
@@ -141,6 +146,7 @@ public final class Controller {
 
     private void tendAll() {
       repairer.begin(intervalMs());
+      standIns.begin(intervalMs());
       forOurs(item -> tend(item, scope, placer), this::reseatAll);
     }
 
@@ -167,7 +173,8 @@ public final class Controller {
 
     /** An upgrade's next wave waits for a moment with no handoff, and will upset the balance. */
     private boolean isBalancingInVain(Move move) {
-      return catalog.content().maintenance().isAboutToDrain(host.cluster())
+      restsForUpgrade = upgrade.isAboutToDrain();
+      return restsForUpgrade
           || (MoveScope.takesEverythingFrom(move, host.cluster())
               && move.getState() != Move.State.PAUSED);
     }
@@ -184,7 +191,7 @@ public final class Controller {
       if (anotherIsDue) {
         lookAgain();
       }
-      watchUnsettledNodes();
+      wakeLaterIf(restsForUpgrade || isAnyNodeUnsettled());
     }
   }
 
@@ -212,24 +219,26 @@ public final class Controller {
     } else if (outdatedPlan || (unaware && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
       steering.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
-    } else {
+    } else if (!standIns.consider(item, placer)) {
       repairer.repair(item, placer);
     }
   }
 
-  /** No event marks the moment when a node has been down, or up, for long enough to act on. */
-  private void watchUnsettledNodes() {
+  /** No event marks when a node has been down or up, or a command silent, for long enough. */
+  private void wakeLaterIf(boolean needed) {
     if (nodeCheck != null) {
       nodeCheck.cancel();
     }
-    boolean unsettled =
-        host.directory().nodes().stream()
-            .map(NodeInfo::getId)
-            .anyMatch(
-                node ->
-                    host.directory().isUp(node)
-                        ? Balancer.isWarmingUp(host, node)
-                        : !Repairer.isGivenUp(host, node));
-    nodeCheck = unsettled ? host.scheduler().after(NODE_CHECK_INTERVAL_MS, this::wake) : null;
+    nodeCheck = needed ? host.scheduler().after(NODE_CHECK_INTERVAL_MS, this::wake) : null;
+  }
+
+  private boolean isAnyNodeUnsettled() {
+    return host.directory().nodes().stream()
+        .map(NodeInfo::getId)
+        .anyMatch(
+            node ->
+                host.directory().isUp(node)
+                    ? Balancer.isWarmingUp(host, node)
+                    : !Repairer.isGivenUp(host, node));
   }
 }

@@ -56,7 +56,6 @@ public final class Drainer {
 
   private final Set<Replica> withoutHeir = new HashSet<>();
   private final List<Runnable> awaitingStop = new ArrayList<>();
-  private boolean stopping;
   private long ledAtMs;
 
   public Drainer(Host host, Replicas replicas) {
@@ -94,7 +93,8 @@ public final class Drainer {
 
   /** Drains for the rest of this run, and answers when waiting longer would help nobody. */
   public void prepareToStop(Runnable done) {
-    stopping = true;
+    host.directory().setStanding(host.directory().standing().toBuilder().setStopping(true));
+    host.peers().announceStanding();
     awaitingStop.add(done);
     reconsider();
   }
@@ -132,7 +132,7 @@ public final class Drainer {
         nowMs - ledAtMs >= MIN_SHEDDING_MS
             && host.directory().standing().getDependentClients() == 0;
     enter(!led.isEmpty() ? Drain.HANDING_OVER : shed ? Drain.EMPTY : Drain.SHEDDING);
-    if (!awaitingStop.isEmpty() && (drain() == Drain.EMPTY || isInVain())) {
+    if (!awaitingStop.isEmpty() && (drain() == Drain.EMPTY || isInVain()) && !awaitsStandIns()) {
       awaitingStop.forEach(Runnable::run);
       awaitingStop.clear();
     }
@@ -165,6 +165,11 @@ public final class Drainer {
         || host.directory().nodesOf(host.cluster()).stream().noneMatch(it -> mayLead(it.getId()));
   }
 
+  private boolean awaitsStandIns() {
+    return replicas.all().stream()
+        .anyMatch(replica -> StandIns.isAwaited(host.directory(), replica.route()));
+  }
+
   private boolean mayLead(int node) {
     Standing standing = host.directory().standing(node);
     return standing != null
@@ -173,7 +178,8 @@ public final class Drainer {
   }
 
   private boolean isWanted() {
-    return stopping || host.directory().duties().of(host.node()) != Duty.IN_SERVICE;
+    return host.directory().isStopping(host.node())
+        || host.directory().duties().of(host.node()) != Duty.IN_SERVICE;
   }
 
   private Drain drain() {

@@ -113,10 +113,20 @@ public final class Placer {
    */
   public List<Integer> choose(
       int count, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
+    return choose(count, spread.membersPerZone(count), kept, preferred, fit);
+  }
+
+  /** As {@link #choose}, but it would rather crowd a zone than leave a seat empty. */
+  List<Integer> chooseInAnyZone(
+      int count, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
+    return choose(count, count, kept, preferred, fit);
+  }
+
+  private List<Integer> choose(
+      int count, int perZone, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
     var chosen =
         new ArrayList<>(nodes.stream().filter(node -> kept.contains(node.getId())).toList());
     var ids = new ArrayList<>(kept);
-    int perZone = spread.membersPerZone(count);
     while (ids.size() < count) {
       NodeInfo best = best(chosen, ids, perZone, preferred, fit);
       if (best == null) {
@@ -226,7 +236,7 @@ public final class Placer {
               + (!holders.contains(id) && HealthGate.isDiskLow(directory, id)
                   ? COST_OF_A_FULL_DISK
                   : 0)
-              + (directory.isUp(id) ? 0 : COST_OF_BEING_DOWN);
+              + (directory.isUp(id) && !directory.isStopping(id) ? 0 : COST_OF_BEING_DOWN);
       if (cost < bestCost && inZone < perZone && !ids.contains(id) && fit.test(id)) {
         best = node;
         bestCost = cost;

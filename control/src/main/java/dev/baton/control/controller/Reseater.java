@@ -43,7 +43,9 @@ final class Reseater {
         members.stream().filter(node -> !host.directory().duties().isLeaving(node)).toList();
     boolean leaving = staying.size() < members.size();
     boolean misplaced = leaving || (!route.getUnreleased() && placer.spread().isCrowded(members));
-    if (!misplaced || !staying.stream().allMatch(node -> isUp(item, node))) {
+    if (!misplaced
+        || !staying.stream().allMatch(node -> isUp(item, node))
+        || members.stream().anyMatch(host.directory()::isStopping)) {
       return false;
     }
     // A cluster that shrinks below five nodes keeps control on three: four would outlast no zone.
@@ -69,6 +71,7 @@ final class Reseater {
   private boolean mayTakeSeat(Survey.Item item, int node, boolean ofALeavingNode) {
     return isUp(item, node)
         && Balancer.isSettled(host, node)
+        && !host.directory().isStopping(node)
         && (ofALeavingNode || !HealthGate.isDiskLow(host.directory(), node));
   }
 

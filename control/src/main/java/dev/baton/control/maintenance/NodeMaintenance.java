@@ -92,7 +92,7 @@ public final class NodeMaintenance implements Maintenance {
   @Override
   public void advanceUpgrade(
       String driver, boolean restarting, Consumer<UpgradeStatus> done, Consumer<Reply> failed) {
-    surveyed(failed, survey -> upgrades.advance(driver, restarting, survey, done, failed));
+    informed(failed, () -> upgrades.advance(driver, restarting, done, failed));
   }
 
   @Override
@@ -107,7 +107,7 @@ public final class NodeMaintenance implements Maintenance {
 
   @Override
   public void upgradeStatus(Consumer<UpgradeStatus> done, Consumer<Reply> failed) {
-    surveyed(failed, survey -> done.accept(upgrades.status(survey)));
+    informed(failed, () -> upgrades.status(done));
   }
 
   @Override

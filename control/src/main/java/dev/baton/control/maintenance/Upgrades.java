@@ -1,5 +1,7 @@
 package dev.baton.control.maintenance;
 
+import static dev.baton.core.state.MaintenanceTable.DRIVER_GONE_MS;
+
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.maintenance.Wave.Verdict;
@@ -8,6 +10,7 @@ import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Move;
@@ -17,6 +20,8 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Upgrade;
 import dev.baton.core.proto.Upgrade.State;
 import dev.baton.core.state.MaintenanceTable;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -26,9 +31,6 @@ import java.util.function.Consumer;
  * node, so that command is its driver. Each method expects a catalog that has just been confirmed.
  */
 final class Upgrades {
-  /** A driver that has been silent for this long may be replaced. The old one is then refused. */
-  private static final long DRIVER_GONE_MS = 8_000;
-
   private static final long DRIVER_HEARTBEAT_MS = 2_000;
 
   private final Host host;
@@ -40,8 +42,26 @@ final class Upgrades {
   }
 
   void start(UpgradeRequest request, Consumer<Reply> done) {
+    Move move = catalog.content().move();
+    var scope = new MoveScope(move);
+    var unreleased = new ArrayList<Survey.Item>();
+    Slices.run(
+        host.scheduler(),
+        move.getState() == Move.State.RUNNING
+            ? Survey.lazily(catalog.content(), host.routes())
+            : Collections.emptyIterator(),
+        item -> {
+          if (scope.selects(item) && scope.phase(item.route()) != MoveScope.Phase.RELEASED) {
+            unreleased.add(item);
+          }
+        },
+        () ->
+            start(request, !unreleased.isEmpty() || !move.equals(catalog.content().move()), done));
+  }
+
+  private void start(UpgradeRequest request, boolean moving, Consumer<Reply> done) {
     Upgrade current = table().upgrade();
-    Reply verdict = mayStart(request, current);
+    Reply verdict = mayStart(request, current, moving);
     if (current.getDriver().equals(request.driver())) {
       done.accept(Replies.OK);
     } else if (Replies.isOk(verdict)) {
@@ -56,21 +76,21 @@ final class Upgrades {
   }
 
   void advance(
-      String driver,
-      boolean restarting,
-      StopSurvey survey,
-      Consumer<UpgradeStatus> done,
-      Consumer<Reply> failed) {
+      String driver, boolean restarting, Consumer<UpgradeStatus> done, Consumer<Reply> failed) {
+    judge(restarting, verdict -> advance(driver, verdict, done, failed));
+  }
+
+  private void advance(
+      String driver, Verdict verdict, Consumer<UpgradeStatus> done, Consumer<Reply> failed) {
     Upgrade current = table().upgrade();
     if (!current.getDriver().equals(driver)) {
       failed.accept(Replies.refused("another command has taken the upgrade over"));
       return;
     }
     if (current.getState() != State.RUNNING) {
-      done.accept(status(survey));
+      done.accept(status(current, verdict));
       return;
     }
-    Verdict verdict = new Wave(host, catalog.content(), survey).judge(restarting);
     if (verdict instanceof Verdict.Wait && silenceMs(current) < DRIVER_HEARTBEAT_MS) {
       done.accept(status(current, verdict));
       return;
@@ -101,19 +121,33 @@ final class Upgrades {
     }
   }
 
-  UpgradeStatus status(StopSurvey survey) {
+  void status(Consumer<UpgradeStatus> done) {
     Upgrade current = table().upgrade();
-    if (current.getState() != State.RUNNING) {
-      return status(current, new Verdict.Proceed());
+    if (current.getState() == State.RUNNING && silenceMs(current) >= DRIVER_GONE_MS) {
+      done.accept(
+          status(current, new Verdict.Wait("its command has stopped: run it again", List.of())));
+    } else {
+      judge(false, verdict -> done.accept(status(table().upgrade(), verdict)));
     }
-    return status(
-        current,
-        silenceMs(current) >= DRIVER_GONE_MS
-            ? new Verdict.Wait("its command has stopped: run it again", List.of())
-            : new Wave(host, catalog.content(), survey).judge(false));
   }
 
-  private Reply mayStart(UpgradeRequest request, Upgrade current) {
+  /** Only a running upgrade is worth a look at every partition. It may end during that look. */
+  private void judge(boolean restarting, Consumer<Verdict> done) {
+    if (table().upgrade().getState() != State.RUNNING) {
+      done.accept(new Verdict.Proceed());
+      return;
+    }
+    StopSurvey.take(
+        host,
+        catalog.content(),
+        survey ->
+            done.accept(
+                table().upgrade().getState() == State.RUNNING
+                    ? new Wave(host, catalog.content(), survey).judge(restarting)
+                    : new Verdict.Proceed()));
+  }
+
+  private Reply mayStart(UpgradeRequest request, Upgrade current, boolean moving) {
     if (table().activeNodesOf(request.cluster()).isEmpty()) {
       return Replies.refused("no cluster in service is named " + request.cluster());
     }
@@ -124,19 +158,9 @@ final class Upgrades {
       return Replies.of(
           Status.NOT_YET, "another command is upgrading cluster " + current.getCluster());
     }
-    return isMoving()
+    return moving
         ? Replies.refused("a move is under way: wait for it, or run 'baton move pause'")
         : Replies.OK;
-  }
-
-  private boolean isMoving() {
-    Move move = catalog.content().move();
-    var scope = new MoveScope(move);
-    return move.getState() == Move.State.RUNNING
-        && Survey.of(catalog.content(), host.routes()).stream()
-            .anyMatch(
-                item ->
-                    scope.selects(item) && scope.phase(item.route()) != MoveScope.Phase.RELEASED);
   }
 
   private void write(Upgrade.Builder next, Consumer<Reply> done) {

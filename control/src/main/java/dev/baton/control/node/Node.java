@@ -158,6 +158,7 @@ public final class Node {
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
     firstLegs = new FirstLegs(host, replicas);
     controller = new Controller(host, replicas, catalog, calls);
+    directory.onFitnessChanged(controller::wake);
     lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);
     var reader = new Reader(host, replicas, calls, historyPeers);
     broker =

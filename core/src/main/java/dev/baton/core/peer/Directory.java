@@ -37,6 +37,7 @@ public final class Directory {
   private @Nullable List<NodeInfo> sortedNodes;
   private @Nullable Map<String, List<NodeInfo>> nodesByCluster;
   private @Nullable Set<String> addresses;
+  private Runnable fitnessListener = () -> {};
   private int linksUp;
   private long lastStranger;
 
@@ -63,7 +64,14 @@ public final class Directory {
   }
 
   public void setStanding(Standing.Builder changed) {
+    Standing before = standing;
     standing = changed.build();
+    compare(before, standing);
+  }
+
+  /** The one listener hears when a node has become more or less fit to be given work. */
+  public void onFitnessChanged(Runnable listener) {
+    fitnessListener = listener;
   }
 
   public boolean isRetired(String cluster) {
@@ -91,6 +99,12 @@ public final class Directory {
     Standing last = node == self.getNode() ? standing : link == null ? null : link.standing;
     return duties.of(node) != Duty.IN_SERVICE
         || (last != null && last.getDrain() != Standing.Drain.UNDRAINED);
+  }
+
+  /** Whether the node is up, but has been told to end. */
+  public boolean isStopping(int node) {
+    Standing stands = standing(node);
+    return stands != null && stands.getStopping();
   }
 
   /** All known nodes by rising id, alive or not. One that is removed counts only while it is up. */
@@ -229,6 +243,12 @@ public final class Directory {
     return link;
   }
 
+  void setStanding(Link link, Standing latest) {
+    Standing before = link.standing;
+    link.standing = latest;
+    compare(before, latest);
+  }
+
   void setUp(Link link, boolean up) {
     link.up = up;
     if (duties.of(link.node()) == Duty.REMOVED) {
@@ -276,6 +296,12 @@ public final class Directory {
       addresses = everyone().map(NodeInfo::getPeerAddress).collect(Collectors.toSet());
     }
     return addresses.contains(address);
+  }
+
+  private void compare(Standing before, Standing after) {
+    if (before.getStopping() != after.getStopping()) {
+      scheduler.soon(fitnessListener);
+    }
   }
 
   private Stream<NodeInfo> everyone() {

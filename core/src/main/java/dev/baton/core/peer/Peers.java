@@ -162,7 +162,7 @@ public final class Peers {
     link.receivedSequence = envelope.getSequence();
     link.peerResets = envelope.getResets();
     link.hearsUs = envelope.getHearsYou();
-    link.standing = envelope.getStanding();
+    directory.setStanding(link, envelope.getStanding());
     update(link, lost, resetByPeer);
     link.outbox.confirm(envelope.getConfirmsSequence());
     deliver(from, link, envelope);

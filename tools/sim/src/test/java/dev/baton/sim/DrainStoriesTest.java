@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes that are drained, stopped or decommissioned. */
 class DrainStoriesTest extends MaintenanceStories {
@@ -220,6 +222,28 @@ class DrainStoriesTest extends MaintenanceStories {
     realm.machines().forEach(machine -> terminate(machine, ready));
     scenario.runFor(200);
     assertThat(ready).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 2", "6, 3", "4, 2"})
+  void membersThatAreStoppedTogetherLeaveAQuorumBehind(int nodes, int stopped) {
+    start(nodes, 0, 60);
+    scenario.write(partition, 5);
+    scenario.runFor(20_000);
+    List<Machine> victims = members().subList(0, stopped);
+    List<Machine> ready = new ArrayList<>();
+
+    victims.forEach(machine -> terminate(machine, ready));
+    while (victims.stream().anyMatch(machine -> machine.process() != null)) {
+      scenario.runUntil("one may stop", () -> !ready.isEmpty());
+      ready.removeFirst().kill();
+    }
+
+    scenario.runFor(1_000);
+    assertThat(realm.serving().getFirst().status().unavailable()).isZero();
+    scenario.write(partition, 5);
+    assertThat(scenario.readAll(partition)).hasSize(10);
+    scenario.recover();
   }
 
   @Test

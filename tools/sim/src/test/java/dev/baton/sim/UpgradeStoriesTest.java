@@ -69,6 +69,19 @@ class UpgradeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void theBalancerGoesOnWhenAnUpgradesCommandHasDied() {
+    start(3, 0, 300);
+    Machine first = realm.machines().getFirst();
+    drain(first);
+    awaitSafeToStop(first);
+    order((core, done) -> core.undrain(ids(first), done));
+
+    begin("a", OLD, "v2");
+
+    scenario.runUntil("leads return", () -> leadsOf(first) > 90);
+  }
+
+  @Test
   void itHaltsWhenAnotherNodeDiesAndResumesWhereItWas() {
     start(3, 0);
     begin("a", OLD, "v2");
