@@ -213,7 +213,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       }
       log.startOffset = Math.max(log.startOffset, before);
     } else if (isRetry(log, request.getWrite().getRecords())) {
-      reply.setOffset(-1); // As from a partition that has forgotten where.
+      reply
+          .setOffset(-1)
+          .setStoredBefore(log.endOffset); // As from a partition that has forgotten where.
     } else if (request.hasWrite() && !append(log, request.getWrite().getRecords())) {
       return Replies.of(Status.SEQUENCE_GAP);
     }

@@ -57,6 +57,7 @@ class ProduceTest extends OnFakeRealm {
     "OVERLOADED, 19",
     "OUT_OF_SEQUENCE, 45",
     "STALE_PRODUCER_EPOCH, 47",
+    "PRODUCER_FORGOTTEN, 59",
     "REFUSED, 87"
   })
   void reportsAFailureWithNoOffset(Status status, short code) throws IOException {
@@ -98,6 +99,39 @@ class ProduceTest extends OnFakeRealm {
 
     assertThat(answer.errorCode()).isZero();
     assertThat(answer.baseOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void tellsAnOldRetryWithNewTimestampsFromOtherRecordsUnderItsSequence() throws IOException {
+    for (int sequence = 0; sequence < 100; sequence++) {
+      write(client, 0, sentAt(1, 7, sequence));
+    }
+    var other = new SimpleRecord(2, new byte[] {1});
+
+    var retry = write(client, 0, sentAt(2, 7, 3));
+    var reuse =
+        write(
+            client,
+            0,
+            MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 3, other));
+
+    assertThat(retry.baseOffset()).isEqualTo(3);
+    assertThat(reuse.errorCode()).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+    assertThat(endOffset(0)).isEqualTo(100);
+  }
+
+  @Test
+  void acknowledgesAForgottenProducersRetryFromTheLogLestItBeSentInANewEpoch() throws IOException {
+    write(client, 0, sentAt(1, 7, 0));
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+
+    var retry = write(client, 0, sentAt(1, 7, 0));
+    var next = write(client, 0, sentAt(1, 7, 1));
+
+    assertThat(retry.errorCode()).isZero();
+    assertThat(retry.baseOffset()).isZero();
+    assertThat(next.errorCode()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
+    assertThat(next.logStartOffset()).isNotNegative();
   }
 
   private static MemoryRecords sentAt(long timestamp, long producer, int sequence) {

@@ -7,6 +7,7 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.service.ProducerLimits;
 import dev.baton.groups.Coordinators;
 import dev.baton.server.net.Address;
 import dev.baton.storage.DamagedJournalException;
@@ -57,7 +58,8 @@ record Recovery(
                 text(config.seeds()),
                 text(config.link()),
                 config.checkpointBytes(),
-                Relaying.DEFAULT),
+                Relaying.DEFAULT,
+                ProducerLimits.forHeap(Runtime.getRuntime().maxMemory())),
             new Node.Ports(
                 scheduler,
                 new SplittableRandom(entropy.nextLong()),

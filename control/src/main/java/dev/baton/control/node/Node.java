@@ -59,6 +59,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Standing;
+import dev.baton.core.service.ProducerLimits;
 import dev.baton.core.service.Services;
 import java.util.List;
 import java.util.function.Supplier;
@@ -84,7 +85,8 @@ public final class Node {
       List<String> seeds,
       List<String> link,
       long checkpointBytes,
-      Relaying relaying) {}
+      Relaying relaying,
+      ProducerLimits producerLimits) {}
 
   public record Ports(
       Scheduler scheduler,
@@ -172,7 +174,16 @@ public final class Node {
             reader,
             watches,
             lifecycle);
-    services = new Services(host, replicas, reader, calls, catalog, broker, ports.coordinators());
+    services =
+        new Services(
+            host,
+            replicas,
+            reader,
+            calls,
+            catalog,
+            broker,
+            ports.coordinators(),
+            config.producerLimits());
     gate = new FeatureGate(host);
     drainer = new Drainer(host, replicas);
     maintenance = new NodeMaintenance(host, catalog, drainer);

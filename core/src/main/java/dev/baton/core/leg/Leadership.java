@@ -64,6 +64,10 @@ public final class Leadership {
     return !sealing && !ended;
   }
 
+  public long lastIndex() {
+    return ledger.log().lastIndex();
+  }
+
   public long uncommittedBytes() {
     return ledger.log().bytes(ledger.commitIndex(), ledger.log().lastIndex());
   }

@@ -16,6 +16,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CommitTable;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.ProducerTable;
 import java.util.function.Consumer;
 
 /** Serves a user's partition: records, offsets and groups' commits. */
@@ -27,11 +28,11 @@ final class DataService implements Service {
   private final Leadership term;
   private final LogService log;
   private final Retention retention;
-  private final Overtakers overtakers;
+  private final OutOfOrderBatches outOfOrder;
   private final Courier courier;
   private final Scales scales;
   private final ScheduleBudget scheduleBudget;
-  private long timedAtMs;
+  private final ProducerAdmission admission;
 
   DataService(
       Host host,
@@ -39,18 +40,19 @@ final class DataService implements Service {
       Leadership term,
       Retention retention,
       Courier courier,
-      ScheduleBudget scheduleBudget) {
+      ScheduleBudget scheduleBudget,
+      ProducerBudget producerBudget) {
     this.courier = courier;
     this.scheduleBudget = scheduleBudget;
     this.host = host;
-    this.timedAtMs = host.scheduler().nowMs();
+    this.admission = new ProducerAdmission(host, replica, term, producerBudget);
     this.replica = replica;
     this.term = term;
     this.retention = retention;
     this.log = new LogService(term);
     this.scales = new Scales(host, replica, term);
-    this.overtakers = new Overtakers(host, replica.id(), this::append);
-    term.whenEnded(overtakers::unparkAll);
+    this.outOfOrder = new OutOfOrderBatches(host, replica.id(), this::append);
+    term.whenEnded(outOfOrder::unparkAll);
   }
 
   @Override
@@ -81,10 +83,21 @@ final class DataService implements Service {
   }
 
   private void append(Records records, Consumer<Reply> done) {
+    if (records.hasProducerId()) {
+      if (hasUnrecordedLoss(records)) {
+        term.barrier(Replies.then(_ -> refuseIfStillLost(records, done), done));
+        return;
+      }
+      Reply refusal = admission.refusal(records.getProducerId(), records.getProducerEpoch());
+      if (refusal != null) {
+        done.accept(refusal);
+        return;
+      }
+    }
     term.propose(
         entryOf(records),
         reply -> {
-          overtakers.answerOrPark(records, reply, done);
+          outOfOrder.answerOrPark(records, reply, done);
           retention.onAppended();
           if (records.getScheduledCount() > 0) {
             courier.onScheduled(records);
@@ -93,18 +106,30 @@ final class DataService implements Service {
         });
   }
 
+  private boolean hasUnrecordedLoss(Records records) {
+    ProducerTable table = replica.state().data().producers();
+    return table.hasUnrecordedLoss(records.getProducerId(), records.getProducerEpoch());
+  }
+
+  /** Only after a barrier: another leader, which did not see the producer go, may have taken it. */
+  private void refuseIfStillLost(Records records, Consumer<Reply> done) {
+    if (hasUnrecordedLoss(records)) {
+      done.accept(ProducerTable.FORGOTTEN);
+    } else {
+      append(records, done);
+    }
+  }
+
   private Entry.Builder entryOf(Records records) {
     Entry.Builder entry = Entry.newBuilder();
     Records.Builder stamped = retention.stamp(records);
     if (records.getReceivedBy() == 0) {
       stamped.setReceivedBy(host.node());
     }
-    if (records.hasProducerId()
-        && host.directory().standing().getFeatureLevel() >= FeatureLevel.STEADY_AGES) {
-      long nowMs = host.scheduler().nowMs();
-      stamped.setElapsedMs(nowMs - timedAtMs);
-      timedAtMs = nowMs;
-      entry.setFeatureLevel(FeatureLevel.STEADY_AGES);
+    int level = host.directory().standing().getFeatureLevel();
+    if (records.hasProducerId() && level >= FeatureLevel.STEADY_AGES) {
+      stamped.setElapsedMs(admission.takeElapsedMs());
+      entry.setFeatureLevel(Math.min(level, FeatureLevel.FENCES));
     }
     return entry.setRecords(stamped);
   }

@@ -21,6 +21,7 @@ public final class Services {
   private final Host host;
   private final Reader reader;
   private final ScheduleBudget scheduleBudget;
+  private final ProducerBudget producerBudget;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -36,10 +37,12 @@ public final class Services {
       Calls calls,
       CatalogCopy catalog,
       Broker broker,
-      GroupShard.CoordinatorFactory coordinators) {
+      GroupShard.CoordinatorFactory coordinators,
+      ProducerLimits producerLimits) {
     this.host = host;
     this.reader = reader;
     this.scheduleBudget = new ScheduleBudget(host, replicas);
+    this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
     this.calls = calls;
     this.catalog = catalog;
     this.broker = broker;
@@ -57,7 +60,7 @@ public final class Services {
       calls.serve(
           partition,
           term,
-          new DataService(host, replica, term, retention, courier, scheduleBudget));
+          new DataService(host, replica, term, retention, courier, scheduleBudget, producerBudget));
       scheduleBudget.recountSoon();
     } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {
       calls.serve(partition, term, new LogService(term));

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
@@ -73,6 +74,10 @@ public final class DataContent implements Content {
     return crossings;
   }
 
+  public ProducerTable producers() {
+    return producers;
+  }
+
   public CommitTable commits() {
     return commits;
   }
@@ -82,7 +87,15 @@ public final class DataContent implements Content {
    * true, so even a deposed leader may say so. Every other verdict can change, and needs the log.
    */
   public @Nullable Reply acknowledgeRetry(Records sent) {
-    Reply stored = sent.hasProducerId() ? producers.acknowledgement(sent) : null;
+    Reply stored =
+        sent.hasProducerId()
+            ? producers.acknowledgement(
+                sent.getProducerId(),
+                sent.getProducerEpoch(),
+                sent.getFirstSequence(),
+                sent.getCount(),
+                sent.getFingerprint())
+            : null;
     return stored == null ? null : stored.toBuilder().setStartOffset(startOffset).build();
   }
 
@@ -90,10 +103,25 @@ public final class DataContent implements Content {
    * Deduplication happens here, not before the append. So every verdict on a sequence is a
    * committed fact, and a retry is never answered before its original has committed.
    */
-  Reply append(Records sent, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
+  Reply append(
+      Records sent, int featureLevel, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
     long offset = sent.getScheduledCount() == 0 ? endOffset() : NO_OFFSET;
     if (sent.hasProducerId()) {
-      Reply verdict = producers.admit(sent, offset);
+      if (featureLevel >= FeatureLevel.FENCES) {
+        producers.leaveLegacyRules();
+      }
+      long elapsedMs = sent.hasElapsedMs() ? sent.getElapsedMs() : -1;
+      Reply verdict =
+          producers.admit(
+              sent.getProducerId(),
+              sent.getProducerEpoch(),
+              sent.getFirstSequence(),
+              sent.getCount(),
+              sent.getFingerprint(),
+              sent.getPredecessor() == Records.Predecessor.NONE,
+              sent.getReceivedBy(),
+              offset,
+              producers.advance(elapsedMs, sent.getAppendTimeMs()));
       if (verdict != null) {
         return Replies.isOk(verdict)
             ? verdict.toBuilder().setStartOffset(startOffset).build()

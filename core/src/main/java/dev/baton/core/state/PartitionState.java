@@ -61,7 +61,9 @@ public final class PartitionState {
     check(!route.getDeleted(), "nothing follows a final seal", route);
     terms.add(++index, entry);
     return switch (entry.getBodyCase()) {
-      case RECORDS -> data().append(entry.getRecords(), route.getLeaderEpoch(), store);
+      case RECORDS ->
+          data().append(entry.getRecords(), entry.getFeatureLevel(), route.getLeaderEpoch(), store);
+      case FORGET_PRODUCERS -> data().producers().forget(entry.getForgetProducers());
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
       case COMMIT -> data().commits().commit(entry.getCommit());
       case FENCE -> data().commits().raise(entry.getFence());

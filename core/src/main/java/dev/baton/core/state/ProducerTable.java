@@ -2,14 +2,17 @@ package dev.baton.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.DataState;
-import dev.baton.core.proto.Records;
+import dev.baton.core.proto.ForgetProducers;
+import dev.baton.core.proto.Producer;
+import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,124 +20,271 @@ import org.jspecify.annotations.Nullable;
  * The idempotent producers of one partition.
  *
  * <p>To forget a producer that is still retrying would store its batch twice. So producers age by
- * the time that leaders have measured between batches, which no setting of a clock can change. A
- * batch adds one week at most.
+ * the time that leaders have measured between batches, which no setting of a clock can change, and
+ * a batch adds one week at most. A producer goes after 26 idle weeks, or when a leader needs room
+ * and has it forgotten. From then on its batches are refused, until it starts a new epoch.
+ *
+ * <p>Until its first entry of feature level 4 a table must store just what release 0.1.0 does,
+ * which evicts by itself and keeps no record of whom. Only a leader can keep that from harm, by not
+ * appending: see {@link #batchesBeforeUnsafeEviction} and {@link #hasUnrecordedLoss}.
  */
-final class ProducerTable {
-  private static final int MAX_PRODUCERS = 250_000;
+public final class ProducerTable {
+  public static final Reply FORGOTTEN =
+      Replies.of(
+          Status.PRODUCER_FORGOTTEN,
+          "the partition may have forgotten this idle producer, which must start a new epoch");
 
-  /** Finding the idlest producers takes a sort, so many go at once. */
-  private static final int EVICTED_AT_ONCE = MAX_PRODUCERS / 50;
+  private static final int LEGACY_MAX_PRODUCERS = 250_000;
+  private static final int LEGACY_EVICTED_AT_ONCE = 5_000;
 
   private static final long WEEK_MS = 7 * 24 * 3_600_000L;
   private static final int SHRINK_AFTER_WEEKS = 2;
   private static final int FORGET_AFTER_WEEKS = 26;
 
-  private static final byte[] UNKNOWN = {};
+  /** By producer id. See {@link Sequences}. */
+  private final Long2ObjectHashMap<byte[]> rows = new Long2ObjectHashMap<>();
 
-  /** Each producer's {@link Sequences}, compressed. */
-  private final Long2ObjectHashMap<byte[]> producers = new Long2ObjectHashMap<>();
+  private final ForgottenProducers forgotten;
 
+  /** Those forgotten below feature level 4. Replicas differ in this, so the fold never reads it. */
+  private final ForgottenProducers unrecorded = new ForgottenProducers(List.of());
+
+  private boolean legacy;
   private int week;
   private long weekStartMs;
   private long steadyMs;
 
   ProducerTable(DataState state) {
+    legacy = !state.hasProducerRows();
     week = state.getWeek();
     weekStartMs = state.getWeekStartMs();
     steadyMs = state.getSteadyMs();
-    state
-        .getProducersList()
-        .forEach(stored -> producers.put(stored.getId(), new Sequences(stored).compress(UNKNOWN)));
+    forgotten = new ForgottenProducers(state.getForgottenList());
+    for (Producer stored : state.getProducersList()) {
+      rows.put(stored.getId(), Sequences.of(stored).pack(Sequences.NO_ROW));
+    }
+    readRows(state.getProducerRows().toByteArray());
   }
 
-  /** Returns the answer for a batch that must not be stored, or null after noting its offset. */
+  public int size() {
+    return rows.size();
+  }
+
+  /** Whether taking this batch could add a producer to the table. */
+  public boolean isNewcomer(long id, int epoch) {
+    return !rows.containsKey(id) && !forgotten.mayInclude(id, epoch);
+  }
+
+  /** Whether this replica saw the producer go, and the fold would take it for a new one. */
+  public boolean hasUnrecordedLoss(long id, int epoch) {
+    return !unrecorded.isEmpty() && !rows.containsKey(id) && unrecorded.mayInclude(id, epoch);
+  }
+
+  /**
+   * How many more batches the rules of release 0.1.0 are sure to take without evicting a producer
+   * that has been idle for less than {@code idleMs}. It reads the whole table.
+   */
+  public int batchesBeforeUnsafeEviction(long elapsedMs, long idleMs) {
+    long idleBefore = idleBefore(steadyMs + elapsedMs, idleMs);
+    long idle = rows.values().stream().filter(row -> lastActive(row) < idleBefore).count();
+    // Each batch may wake one of the idle, and bring the eviction of another closer.
+    return (int) Math.max((idle - LEGACY_EVICTED_AT_ONCE) / 2, 0);
+  }
+
+  /** Every entry of feature level 4 that concerns the table calls this first. */
+  void leaveLegacyRules() {
+    legacy = false;
+  }
+
+  /**
+   * Moves the table's time on to a batch's, and returns it.
+   *
+   * @param elapsedMs negative for an entry from below feature level 3, which has only the wall
+   *     clock's time
+   */
+  long advance(long elapsedMs, long wallClockMs) {
+    steadyMs += Math.max(elapsedMs, 0);
+    return elapsedMs >= 0 || steadyMs > 0 ? steadyMs : wallClockMs;
+  }
+
+  /**
+   * Returns the answer for a batch that must not be stored, or null after noting its offset.
+   *
+   * @param resumes whether an unknown producer may begin with this batch, whatever its sequence
+   * @param node the one that received the batch
+   */
   @SuppressWarnings("ReferenceEquality") // The same array means that it was changed in place.
-  @Nullable Reply admit(Records batch, long offset) {
-    steadyMs += batch.getElapsedMs();
-    // Entries from before the feature level have only the wall clock's time.
-    long nowMs = batch.hasElapsedMs() || steadyMs > 0 ? steadyMs : batch.getAppendTimeMs();
-    byte[] stored = producers.getOrDefault(batch.getProducerId(), UNKNOWN);
-    Sequences known = stored.length == 0 ? null : new Sequences(stored);
-    if (known != null && batch.getProducerEpoch() < known.epoch) {
-      return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch);
+  @Nullable Reply admit(
+      long id,
+      int epoch,
+      int first,
+      int count,
+      int fingerprint,
+      boolean resumes,
+      int node,
+      long offset,
+      long nowMs) {
+    byte[] row = rows.get(id);
+    Sequences known = row == null ? null : Sequences.of(row);
+    if (known == null && forgotten.mayInclude(id, epoch)) {
+      return FORGOTTEN;
     }
-    if (known == null || batch.getProducerEpoch() > known.epoch) {
+    if (known != null && epoch < known.epoch()) {
+      return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch());
+    }
+    if (known == null || epoch > known.epoch()) {
       // Taking any other start would let a second batch in ahead of a first that was delayed.
-      if (batch.getFirstSequence() != 0) {
-        return Replies.of(
-            Status.SEQUENCE_GAP, "expected sequence 0, not " + batch.getFirstSequence());
+      if (first != 0 && !(known == null && resumes && !legacy)) {
+        return Replies.of(Status.SEQUENCE_GAP, "expected sequence 0, not " + first);
       }
-      known = new Sequences(batch.getProducerEpoch());
+      known = Sequences.startingAt(epoch, first);
     }
-    Reply verdict = known.judge(batch);
-    if (verdict == null) {
-      known.add(batch, offset, nowMs);
-      boolean aged = age(nowMs);
-      known.week = week;
-      byte[] compressed = known.compress(stored);
-      // At the same length it was written in place, but aging may have replaced or dropped that.
-      if (aged || compressed.length != stored.length) {
-        producers.put(batch.getProducerId(), compressed);
-      }
-      if (producers.size() > MAX_PRODUCERS) {
-        evictIdlest();
-      }
+    Reply verdict = known.judge(first, count, fingerprint);
+    if (verdict != null) {
+      return verdict;
     }
-    return verdict;
+    boolean newWeek = Math.abs(nowMs - weekStartMs) >= WEEK_MS;
+    known.add(offset, count, fingerprint, node, newWeek ? week + 1 : week, (int) (nowMs / 1000));
+    byte[] packed = known.pack(row == null ? Sequences.NO_ROW : row);
+    if (packed != row) {
+      rows.put(id, packed);
+    }
+    if (newWeek) {
+      startWeek(nowMs);
+    }
+    if (legacy && rows.size() > LEGACY_MAX_PRODUCERS) {
+      forgetIdlest(LEGACY_EVICTED_AT_ONCE, Long.MAX_VALUE);
+    }
+    return null;
   }
 
   /** The acknowledgement of a batch that is stored already, or null. It changes nothing. */
-  @Nullable Reply acknowledgement(Records batch) {
-    byte[] stored = producers.get(batch.getProducerId());
-    if (stored == null) {
+  @Nullable Reply acknowledgement(long id, int epoch, int first, int count, int fingerprint) {
+    byte[] row = rows.get(id);
+    if (row == null || !Sequences.isBehind(row, epoch, first)) {
       return null;
     }
-    var known = new Sequences(stored);
-    return known.epoch == batch.getProducerEpoch() ? known.acknowledgement(batch) : null;
+    Reply verdict = requireNonNull(Sequences.of(row).judge(first, count, fingerprint));
+    return Replies.isOk(verdict) ? verdict : null;
+  }
+
+  Reply forget(ForgetProducers order) {
+    leaveLegacyRules();
+    long nowMs = advance(order.getElapsedMs(), 0);
+    if (Math.abs(nowMs - weekStartMs) >= WEEK_MS) {
+      startWeek(nowMs);
+    }
+    int gone = forgetIdlest(order.getAtMost(), idleBefore(nowMs, order.getIdleMs()));
+    return gone > 0 ? Replies.OK : Replies.of(Status.NOT_YET, "no producer is idle");
   }
 
   void writeTo(DataState.Builder state) {
     state.setWeek(week).setWeekStartMs(weekStartMs).setSteadyMs(steadyMs);
-    ids().forEach(id -> state.addProducers(of(id).stored().setId(id)));
-  }
-
-  /** The map's own order depends on its past, which differs between replicas. */
-  private Stream<Long> ids() {
-    return producers.keySet().stream().sorted();
-  }
-
-  private Sequences of(long id) {
-    return new Sequences(requireNonNull(producers.get(id)));
-  }
-
-  private void evictIdlest() {
-    record Idle(long id, long lastActive) {}
-    ids()
-        .map(id -> new Idle(id, of(id).lastActive()))
-        .sorted(Comparator.comparingLong(Idle::lastActive))
-        .limit(EVICTED_AT_ONCE)
-        .map(Idle::id)
-        .toList()
-        .forEach(producers::remove);
-  }
-
-  /** Returns whether a new week began. */
-  private boolean age(long nowMs) {
-    if (Math.abs(nowMs - weekStartMs) < WEEK_MS) {
-      return false;
+    state.addAllForgotten(forgotten.ranges());
+    if (legacy) {
+      for (long id : ids()) {
+        state.addProducers(Sequences.of(row(id)).stored().setId(id));
+      }
+    } else {
+      writeRows(state);
     }
-    week++;
-    weekStartMs = nowMs;
-    for (long id : List.copyOf(producers.keySet())) {
-      Sequences idle = of(id);
-      if (week - idle.week > FORGET_AFTER_WEEKS) {
-        producers.remove(id);
-      } else if (week - idle.week > SHRINK_AFTER_WEEKS) {
-        idle.shrinkToLastBatch();
-        producers.put(id, idle.compress(UNKNOWN));
+  }
+
+  private void writeRows(DataState.Builder state) {
+    long[] ids = ids();
+    byte[][] sorted = new byte[ids.length][];
+    Arrays.setAll(sorted, i -> row(ids[i]));
+    byte[] all =
+        new byte[Arrays.stream(sorted).mapToInt(row -> Varints.MAX_BYTES + row.length).sum()];
+    var out = new Varints().at(all, 0);
+    for (int i = 0; i < ids.length; i++) {
+      out.write(ids[i] - (i == 0 ? 0 : ids[i - 1]));
+      int length = Sequences.rowLength(sorted[i], 0);
+      System.arraycopy(sorted[i], 0, all, out.position(), length);
+      out.at(all, out.position() + length);
+    }
+    state.setProducerRows(UnsafeByteOperations.unsafeWrap(all, 0, out.position()));
+  }
+
+  private void readRows(byte[] all) {
+    var in = new Varints().at(all, 0);
+    for (long id = 0; in.position() < all.length; ) {
+      id += in.read();
+      int end = in.position() + Sequences.rowLength(all, in.position());
+      rows.put(id, Arrays.copyOfRange(all, in.position(), end));
+      in.at(all, end);
+    }
+  }
+
+  /** Sorted, as the map's own order depends on its past, which differs between replicas. */
+  private long[] ids() {
+    long[] ids = new long[rows.size()];
+    var keys = rows.keySet().iterator();
+    Arrays.setAll(ids, _ -> keys.nextLong());
+    Arrays.sort(ids);
+    return ids;
+  }
+
+  private byte[] row(long id) {
+    return requireNonNull(rows.get(id));
+  }
+
+  private static long lastActive(byte[] row) {
+    return Sequences.of(row).lastActive();
+  }
+
+  /** Whoever was last active before this has been idle for at least that long. */
+  private long idleBefore(long nowMs, long idleMs) {
+    long sinceMs = nowMs - idleMs;
+    // The seconds of an earlier week may be a wall clock's, and then make a producer seem younger.
+    return Sequences.activeAt(sinceMs >= weekStartMs ? week : week - 1, (int) (sinceMs / 1000));
+  }
+
+  /** Among equally idle ones, the lowest ids go. Returns how many went. */
+  private int forgetIdlest(int atMost, long activeBefore) {
+    long[] ids = ids();
+    long[] times = Arrays.stream(ids).map(id -> lastActive(row(id))).toArray();
+    long[] going = Arrays.stream(times).filter(at -> at < activeBefore).sorted().toArray();
+    int count = Math.min(atMost, going.length);
+    if (count == 0) {
+      return 0;
+    }
+    long latest = going[count - 1];
+    long ties = Arrays.stream(going, 0, count).filter(at -> at == latest).count();
+    List<ProducerRange> gone = new ArrayList<>();
+    for (int i = 0; i < ids.length; i++) {
+      if (times[i] < latest || (times[i] == latest && ties-- > 0)) {
+        gone.add(remove(ids[i]));
       }
     }
-    return true;
+    record(gone);
+    return count;
+  }
+
+  private void startWeek(long nowMs) {
+    week++;
+    weekStartMs = nowMs;
+    List<ProducerRange> gone = new ArrayList<>();
+    for (long id : ids()) {
+      Sequences idle = Sequences.of(row(id));
+      if (week - idle.week() > FORGET_AFTER_WEEKS) {
+        gone.add(remove(id));
+      } else if (week - idle.week() > SHRINK_AFTER_WEEKS) {
+        rows.put(id, idle.shrunkToLastBatch().pack(row(id)));
+      }
+    }
+    record(gone);
+  }
+
+  private ProducerRange remove(long id) {
+    return ForgottenProducers.only(id, Sequences.of(requireNonNull(rows.remove(id))).epoch());
+  }
+
+  private void record(List<ProducerRange> gone) {
+    if (!gone.isEmpty()) {
+      (legacy ? unrecorded : forgotten).addAll(gone);
+      // A map never shrinks by itself, and a node's bound counts producers.
+      rows.compact();
+    }
   }
 }

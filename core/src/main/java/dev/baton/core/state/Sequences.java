@@ -2,7 +2,6 @@ package dev.baton.core.state;
 
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Producer;
-import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.Arrays;
@@ -15,201 +14,308 @@ import org.jspecify.annotations.Nullable;
  * changes, five can be stuck at the old one while any number are acknowledged by the new. So the
  * last five are kept for each node that the producer has recently sent to, not just the last five
  * of all.
+ *
+ * <p>A table keeps each producer as a packed <b>row</b> of some 50 bytes. Each thread has one
+ * object of this class, into which it unpacks a row, and from which it packs it back in place. Rows
+ * are also a stored format:
+ *
+ * <pre>
+ * row    length (2 bytes), epoch, next sequence, week, start, size, batches from the newest
+ * batch  2 x count + irregular, offset, second, fingerprint (4 bytes), if irregular: sequence, node
+ * </pre>
+ *
+ * A batch gives its offset, second, sequence and node by how they differ from the batch after it.
  */
 final class Sequences {
+  static final byte[] NO_ROW = {};
+
   private static final int BATCHES_PER_NODE = 5;
   private static final int MAX_BATCHES = 3 * BATCHES_PER_NODE;
 
   /** Twice the longest that a stock client retries a batch by default. */
-  private static final long OLD_NODE_MS = 600_000;
+  private static final int OLD_NODE_SECONDS = 600;
 
   /** Sequences wrap, so those within half the range count as ahead and the others as behind. */
   private static final int HALF_RANGE = 1 << 30;
 
-  // Each batch takes three slots, oldest first: its offset, its sequences, and its node and time.
-  private static final int SLOTS = 3;
+  /** Of a batch that a node of release 0.1.0 received or folded. It matches any. */
+  private static final int NO_FINGERPRINT = 0;
 
-  final int epoch;
-  int week;
+  private static final int LENGTH_BYTES = 2;
+
+  /** An array takes a 12-byte header and is padded to 8, so lengths of 4, 12, 20... waste none. */
+  private static final int ALIGNMENT = 8;
+
+  private static final ThreadLocal<Sequences> OF_THREAD = ThreadLocal.withInitial(Sequences::new);
+
+  private static final class Batch {
+    long offset;
+    int first;
+    int count;
+    int fingerprint;
+    int node;
+    int second;
+  }
+
+  private final Varints cursor = new Varints();
+  private final byte[] packed = new byte[(1 + MAX_BATCHES) * 6 * Varints.MAX_BYTES];
+
+  /** Oldest first. Those from {@code size} on are spare. */
+  private final Batch[] batches = new Batch[MAX_BATCHES];
+
+  private int size;
+  private int epoch;
   private int next;
-  private long[] batches;
-
-  Sequences(int epoch) {
-    this.epoch = epoch;
-    batches = new long[0];
-  }
-
-  Sequences(Producer stored) {
-    epoch = stored.getEpoch();
-    week = stored.getWeek();
-    next = stored.getNextSequence();
-    batches = stored.getBatchesList().stream().mapToLong(Long::longValue).toArray();
-  }
-
-  /** Reads what {@link #compress} wrote. */
-  Sequences(byte[] compressed) {
-    var in = new Varints(compressed);
-    epoch = in.readInt();
-    week = in.readInt();
-    next = in.readInt();
-    batches = new long[in.readInt() * SLOTS];
-    long offset = 0;
-    int first = next;
-    int node = 0;
-    int second = 0;
-    for (int at = batches.length - SLOTS; at >= 0; at -= SLOTS) {
-      int count = in.readInt();
-      offset += in.read();
-      first += in.readInt() - count;
-      node += in.readInt();
-      second += in.readInt();
-      batches[at] = offset;
-      batches[at + 1] = pack(first, count);
-      batches[at + 2] = pack(node, second);
-    }
-  }
+  private int week;
 
   /**
-   * The form in which a table keeps it, written over {@code old} if that fits. Each batch is given
-   * by how it differs from the one after it, which mostly takes a byte for each number.
+   * The first sequence that was stored. It is zero unless the producer came from a deleted topic.
    */
-  byte[] compress(byte[] old) {
-    var out = new Varints(old);
+  private int start;
+
+  private Sequences() {
+    Arrays.setAll(batches, _ -> new Batch());
+  }
+
+  /** A producer with no batch yet. Like each of these, it is good until the thread's next. */
+  static Sequences startingAt(int epoch, int sequence) {
+    Sequences it = OF_THREAD.get();
+    it.epoch = epoch;
+    it.next = sequence;
+    it.start = sequence;
+    it.week = 0;
+    it.size = 0;
+    return it;
+  }
+
+  static Sequences of(byte[] row) {
+    return OF_THREAD.get().unpack(row);
+  }
+
+  static Sequences of(Producer stored) {
+    Sequences it = startingAt(stored.getEpoch(), 0);
+    it.next = stored.getNextSequence();
+    it.week = stored.getWeek();
+    it.size = stored.getBatchesCount() / 3;
+    for (int i = 0; i < it.size; i++) {
+      Batch batch = it.batches[i];
+      batch.offset = stored.getBatches(3 * i);
+      batch.first = (int) (stored.getBatches(3 * i + 1) >>> 32);
+      batch.count = (int) stored.getBatches(3 * i + 1);
+      batch.node = (int) (stored.getBatches(3 * i + 2) >>> 32);
+      batch.second = (int) stored.getBatches(3 * i + 2);
+      batch.fingerprint = i < stored.getFingerprintsCount() ? stored.getFingerprints(i) : 0;
+    }
+    return it;
+  }
+
+  /** Whether a batch lies before the row's next sequence in its epoch. It unpacks nothing. */
+  static boolean isBehind(byte[] row, int epoch, int first) {
+    Varints in = OF_THREAD.get().cursor.at(row, LENGTH_BYTES);
+    return in.readInt() == epoch && wrap(first - in.readInt()) >= HALF_RANGE;
+  }
+
+  /** The length of the row that begins there, without the slack of its array. */
+  static int rowLength(byte[] bytes, int at) {
+    return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8;
+  }
+
+  /** Writes over the old row and returns it, unless that is a poor fit. */
+  byte[] pack(byte[] old) {
+    Varints out = cursor.at(packed, LENGTH_BYTES);
     out.write(epoch);
-    out.write(week);
     out.write(next);
-    out.write(size());
+    out.write(week);
+    out.write(start);
+    out.write(size);
     long offset = 0;
     int first = next;
     int node = 0;
     int second = 0;
-    for (int i = size() - 1; i >= 0; i--) {
-      out.write(count(i));
-      out.write(batches[i * SLOTS] - offset);
-      out.write(firstSequence(i) + count(i) - (long) first);
-      out.write(node(i) - (long) node);
-      out.write(second(i) - (long) second);
-      offset = batches[i * SLOTS];
-      first = firstSequence(i);
-      node = node(i);
-      second = second(i);
+    for (int i = size - 1; i >= 0; i--) {
+      Batch batch = batches[i];
+      int gap = batch.first + batch.count - first;
+      boolean irregular = gap != 0 || batch.node != node;
+      out.write(2L * batch.count + (irregular ? 1 : 0));
+      out.write(batch.offset - offset);
+      out.write(batch.second - second);
+      out.writeFixed(batch.fingerprint);
+      if (irregular) {
+        out.write(gap);
+        out.write(batch.node - node);
+      }
+      offset = batch.offset;
+      first = batch.first;
+      node = batch.node;
+      second = batch.second;
     }
-    return out.written();
+    int length = out.position();
+    packed[0] = (byte) length;
+    packed[1] = (byte) (length >>> 8);
+    boolean fits = length <= old.length && old.length - length < 2 * ALIGNMENT;
+    byte[] row = fits ? old : new byte[length + Math.floorMod(ALIGNMENT / 2 - length, ALIGNMENT)];
+    System.arraycopy(packed, 0, row, 0, length);
+    return row;
   }
 
+  private Sequences unpack(byte[] row) {
+    Varints in = cursor.at(row, LENGTH_BYTES);
+    epoch = in.readInt();
+    next = in.readInt();
+    week = in.readInt();
+    start = in.readInt();
+    size = in.readInt();
+    long offset = 0;
+    int first = next;
+    int node = 0;
+    int second = 0;
+    for (int i = size - 1; i >= 0; i--) {
+      Batch batch = batches[i];
+      long countAndFlag = in.read();
+      batch.count = (int) (countAndFlag >> 1);
+      first -= batch.count;
+      offset += in.read();
+      second += in.readInt();
+      batch.fingerprint = in.readFixed();
+      if ((countAndFlag & 1) != 0) {
+        first += in.readInt();
+        node += in.readInt();
+      }
+      batch.offset = offset;
+      batch.first = first;
+      batch.node = node;
+      batch.second = second;
+    }
+    return this;
+  }
+
+  /** The form that release 0.1.0 reads. */
   Producer.Builder stored() {
     var stored = Producer.newBuilder().setEpoch(epoch).setWeek(week).setNextSequence(next);
-    Arrays.stream(batches).forEach(stored::addBatches);
+    for (int i = 0; i < size; i++) {
+      Batch batch = batches[i];
+      stored.addBatches(batch.offset);
+      stored.addBatches(join(batch.first, batch.count)).addBatches(join(batch.node, batch.second));
+      stored.addFingerprints(batch.fingerprint);
+    }
     return stored;
   }
 
-  /** The answer for a batch that is not the next, or null if it is. */
-  @Nullable Reply judge(Records batch) {
-    int ahead = wrap(batch.getFirstSequence() - next);
-    if (ahead == 0) {
-      return null;
-    }
-    return ahead < HALF_RANGE ? mismatch(Status.SEQUENCE_GAP, batch) : original(batch);
+  int epoch() {
+    return epoch;
   }
 
-  /** The answer for a batch that is stored already, or null if it is not. */
-  @Nullable Reply acknowledgement(Records batch) {
-    Reply verdict = wrap(batch.getFirstSequence() - next) < HALF_RANGE ? null : original(batch);
-    return verdict != null && Replies.isOk(verdict) ? verdict : null;
-  }
-
-  void add(Records batch, long offset, long nowMs) {
-    int second = (int) (nowMs / 1000);
-    int index = needless(batch.getReceivedBy());
-    if (index < 0) {
-      batches = Arrays.copyOf(batches, batches.length + SLOTS);
-    } else {
-      remove(index);
-      // One more goes if it can, or the array would never shrink after a handoff.
-      if (size() > BATCHES_PER_NODE && isFromOldNode(0, batch.getReceivedBy(), second)) {
-        batches = Arrays.copyOfRange(batches, SLOTS, batches.length);
-      }
-    }
-    int at = batches.length - SLOTS;
-    batches[at] = offset;
-    batches[at + 1] = pack(next, batch.getCount());
-    batches[at + 2] = pack(batch.getReceivedBy(), second);
-    next = wrap(next + batch.getCount());
+  int week() {
+    return week;
   }
 
   /** Orders producers by the week, and then the second, of their last batches. */
   long lastActive() {
-    return ((long) week << 32) + second(size() - 1);
+    return activeAt(week, batches[size - 1].second);
   }
 
-  void shrinkToLastBatch() {
-    batches = Arrays.copyOfRange(batches, batches.length - SLOTS, batches.length);
+  static long activeAt(int week, int second) {
+    return ((long) week << 32) + second;
   }
 
-  /** Clients reuse a first sequence for a batch of another size, so both must match. */
-  private Reply original(Records retry) {
-    int first = retry.getFirstSequence();
-    for (int i = 0; i < size(); i++) {
-      if (firstSequence(i) == first && count(i) == retry.getCount()) {
-        return Reply.newBuilder().setOffset(batches[i * SLOTS]).build();
+  /** The answer for a batch that is not the next, or null if it is. */
+  @Nullable Reply judge(int first, int count, int fingerprint) {
+    int ahead = wrap(first - next);
+    if (ahead == 0) {
+      return null;
+    }
+    return ahead < HALF_RANGE
+        ? Replies.of(Status.SEQUENCE_GAP, "expected sequence " + next + ", not " + first)
+        : original(first, count, fingerprint);
+  }
+
+  void add(long offset, int count, int fingerprint, int node, int inWeek, int second) {
+    int needless = needless(node);
+    if (needless >= 0) {
+      remove(needless);
+      // One more goes if it can, or the row would never shrink after a handoff.
+      if (size >= BATCHES_PER_NODE
+          && batches[0].node != node
+          && second - batches[0].second > OLD_NODE_SECONDS) {
+        remove(0);
       }
-      if (wrap(first - firstSequence(i)) < count(i)
-          || wrap(firstSequence(i) - first) < retry.getCount()) {
-        return mismatch(Status.OUT_OF_SEQUENCE, retry);
+    }
+    Batch batch = batches[size++];
+    batch.offset = offset;
+    batch.first = next;
+    batch.count = count;
+    batch.fingerprint = fingerprint;
+    batch.node = node;
+    batch.second = second;
+    week = inWeek;
+    next = wrap(next + count);
+    if (wrap(next - start) >= HALF_RANGE) {
+      start = 0;
+    }
+  }
+
+  Sequences shrunkToLastBatch() {
+    while (size > 1) {
+      remove(0);
+    }
+    return this;
+  }
+
+  /** After a failed send, clients give its sequences to other records. So those must match too. */
+  private Reply original(int first, int count, int fingerprint) {
+    if (start != 0 && wrap(next - first) > wrap(next - start)) {
+      return Replies.of(
+          Status.OUT_OF_SEQUENCE,
+          "the producer began here at sequence " + start + ", not " + first);
+    }
+    long storedBefore = 0;
+    for (int i = size - 1; i >= 0; i--) {
+      Batch batch = batches[i];
+      if (batch.first == first && batch.count == count && matches(batch, fingerprint)) {
+        return Reply.newBuilder().setOffset(batch.offset).build();
+      }
+      if (wrap(first - batch.first) < batch.count || wrap(batch.first - first) < count) {
+        return Replies.of(
+            Status.OUT_OF_SEQUENCE,
+            "other records are stored under sequence " + first + ", and the next is " + next);
+      }
+      if (wrap(batch.first - first) < HALF_RANGE && batch.offset >= 0) {
+        storedBefore = batch.offset;
       }
     }
     // Sequences have no gaps, so it is stored. An error would make the client store it again.
-    return Reply.newBuilder().setOffset(DataContent.NO_OFFSET).build();
+    return Reply.newBuilder()
+        .setOffset(DataContent.NO_OFFSET)
+        .setStoredBefore(storedBefore)
+        .build();
+  }
+
+  private static boolean matches(Batch batch, int fingerprint) {
+    return batch.fingerprint == fingerprint
+        || batch.fingerprint == NO_FINGERPRINT
+        || fingerprint == NO_FINGERPRINT;
   }
 
   /** The batch that one more from this node makes needless, or -1. */
   private int needless(int node) {
     int oldest = -1;
     int fromNode = 0;
-    for (int i = size() - 1; i >= 0; i--) {
-      if (node(i) == node) {
+    for (int i = size - 1; i >= 0; i--) {
+      if (batches[i].node == node) {
         oldest = i;
         fromNode++;
       }
     }
-    return fromNode == BATCHES_PER_NODE ? oldest : size() == MAX_BATCHES ? 0 : -1;
+    return fromNode == BATCHES_PER_NODE ? oldest : size == MAX_BATCHES ? 0 : -1;
   }
 
-  /** Moves the later batches down, and leaves the last slots to be overwritten. */
   private void remove(int index) {
-    int from = (index + 1) * SLOTS;
-    System.arraycopy(batches, from, batches, index * SLOTS, batches.length - from);
+    Batch spare = batches[index];
+    System.arraycopy(batches, index + 1, batches, index, --size - index);
+    batches[size] = spare;
   }
 
-  private boolean isFromOldNode(int index, int node, int second) {
-    return node(index) != node && second - second(index) > OLD_NODE_MS / 1000;
-  }
-
-  private int size() {
-    return batches.length / SLOTS;
-  }
-
-  private int firstSequence(int index) {
-    return (int) (batches[index * SLOTS + 1] >>> 32);
-  }
-
-  private int count(int index) {
-    return (int) batches[index * SLOTS + 1];
-  }
-
-  private int node(int index) {
-    return (int) (batches[index * SLOTS + 2] >>> 32);
-  }
-
-  private int second(int index) {
-    return (int) batches[index * SLOTS + 2];
-  }
-
-  private Reply mismatch(Status status, Records batch) {
-    return Replies.of(status, "expected sequence " + next + ", not " + batch.getFirstSequence());
-  }
-
-  private static long pack(int high, int low) {
+  private static long join(int high, int low) {
     return (long) high << 32 | Integer.toUnsignedLong(low);
   }
 

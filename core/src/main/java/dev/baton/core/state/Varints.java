@@ -1,20 +1,31 @@
 package dev.baton.core.state;
 
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
- * A cursor that reads or writes signed numbers, as Protobuf's {@code sint64} encodes them. Unlike
- * Protobuf's streams, it writes over an existing array and grows it only if it must.
+ * A cursor over an array, which reads or writes numbers as Protobuf's {@code sint64} and {@code
+ * fixed32} do. Unlike Protobuf's streams, it can be pointed at another array, so it makes no
+ * garbage.
  */
 final class Varints {
-  /** An array takes a 12-byte header and is padded to 8, so lengths of 4, 12, 20... waste none. */
-  private static final int ALIGNMENT = 8;
+  static final int MAX_BYTES = 10;
 
-  private byte[] bytes;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] bytes = {};
   private int position;
 
-  Varints(byte[] bytes) {
-    this.bytes = bytes;
+  Varints at(byte[] array, int start) {
+    bytes = array;
+    position = start;
+    return this;
+  }
+
+  int position() {
+    return position;
   }
 
   long read() {
@@ -32,27 +43,21 @@ final class Varints {
     return (int) read();
   }
 
+  int readFixed() {
+    position += Integer.BYTES;
+    return (int) INTS.get(bytes, position - Integer.BYTES);
+  }
+
   void write(long value) {
     long zigzag = (value << 1) ^ (value >> 63);
     for (; (zigzag & ~0x7FL) != 0; zigzag >>>= 7) {
-      put((byte) (zigzag | 0x80));
+      bytes[position++] = (byte) (zigzag | 0x80);
     }
-    put((byte) zigzag);
+    bytes[position++] = (byte) zigzag;
   }
 
-  /** What was written, and some slack. It is the original array unless that is a poor fit. */
-  byte[] written() {
-    return bytes.length - position < 2 * ALIGNMENT ? bytes : Arrays.copyOf(bytes, fit(position));
-  }
-
-  private void put(byte value) {
-    if (position == bytes.length) {
-      bytes = Arrays.copyOf(bytes, fit(position + 1));
-    }
-    bytes[position++] = value;
-  }
-
-  private static int fit(int length) {
-    return length + Math.floorMod(ALIGNMENT / 2 - length, ALIGNMENT);
+  void writeFixed(int value) {
+    INTS.set(bytes, position, value);
+    position += Integer.BYTES;
   }
 }

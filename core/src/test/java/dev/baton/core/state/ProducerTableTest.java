@@ -2,24 +2,29 @@ package dev.baton.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Producer;
-import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.testing.Samples;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerTableTest {
   private static final long PRODUCER = 7;
 
   private ProducerTable table = new ProducerTable(DataState.getDefaultInstance());
   private long endOffset;
+  private int fingerprint = 1;
+  private boolean resumes;
 
   @Test
   void aRetryOfTheLastFiveBatchesGetsItsOffsetEvenAfterASnapshot() {
@@ -41,8 +46,7 @@ class ProducerTableTest {
     send(0, 0, 1);
     send(0, 1, 1);
     for (int week = 1; week <= 20; week++) {
-      Records.Builder other = Records.newBuilder().setProducerId(PRODUCER + week).setCount(1);
-      table.admit(other.setAppendTimeMs(week * 7L * 24 * 3_600_000L).build(), endOffset++);
+      table.admit(PRODUCER + week, 0, 0, 1, 0, false, 0, endOffset++, week * 7L * 24 * 3_600_000L);
     }
     DataState.Builder state = DataState.newBuilder();
     table.writeTo(state);
@@ -55,9 +59,7 @@ class ProducerTableTest {
   @Test
   void batchesStuckAtTheOldLeaderOutliveAnyNumberSentToTheNewOne() {
     for (int sequence = 0; sequence < 100; sequence++) {
-      Records.Builder batch =
-          Records.newBuilder().setProducerId(PRODUCER).setCount(1).setFirstSequence(sequence);
-      table.admit(batch.setReceivedBy(sequence < 8 ? 1001 : 2001).build(), endOffset++);
+      table.admit(PRODUCER, 0, sequence, 1, 0, false, sequence < 8 ? 1001 : 2001, endOffset++, 0);
     }
 
     assertThat(send(0, 3, 1)).isEqualTo("already at 3");
@@ -66,17 +68,23 @@ class ProducerTableTest {
   }
 
   @Property
-  void compressionLosesNothing(
+  void packingLosesNothing(
       @ForAll int epoch,
       @ForAll int next,
       @ForAll @Size(15) List<Long> numbers,
+      @ForAll @Size(5) List<Integer> fingerprints,
       @ForAll @Size(max = 200) byte[] old) {
     Producer stored =
-        Producer.newBuilder().setEpoch(epoch).setNextSequence(next).addAllBatches(numbers).build();
+        Producer.newBuilder()
+            .setEpoch(epoch)
+            .setNextSequence(next)
+            .addAllBatches(numbers)
+            .addAllFingerprints(fingerprints)
+            .build();
 
-    byte[] compressed = new Sequences(stored).compress(old);
+    byte[] row = Sequences.of(stored).pack(old);
 
-    assertThat(new Sequences(compressed).stored().build()).isEqualTo(stored);
+    assertThat(Sequences.of(row).stored().build()).isEqualTo(stored);
   }
 
   @Test
@@ -85,6 +93,57 @@ class ProducerTableTest {
 
     assertThat(send(0, 0, 3)).isEqualTo("OUT_OF_SEQUENCE");
     assertThat(send(0, 1, 1)).isEqualTo("OUT_OF_SEQUENCE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherRecordsOfTheSameSizeAreNotARetryEvenAfterASnapshot(boolean atLevelFour) {
+    if (atLevelFour) {
+      table.leaveLegacyRules();
+    }
+    send(0, 0, 2);
+    restore();
+
+    assertThat(send(0, 0, 2)).isEqualTo("already at 0");
+    fingerprint = 2;
+    assertThat(send(0, 0, 2)).isEqualTo("OUT_OF_SEQUENCE");
+    assertThat(table.acknowledgement(PRODUCER, 0, 0, 2, fingerprint)).isNull();
+    fingerprint = 0;
+    assertThat(send(0, 0, 2)).as("through a node of 0.1.0").isEqualTo("already at 0");
+  }
+
+  @Test
+  void aRetryThatIsTooOldIsToldWhereTheNextBatchThatIsRememberedLies() {
+    IntStream.range(0, 8).forEach(sequence -> send(0, sequence, 1));
+
+    assertThat(table.acknowledgement(PRODUCER, 0, 1, 1, 0)).returns(3L, Reply::getStoredBefore);
+  }
+
+  @Test
+  void aProducerThatResumesIsNeverToldThatAnEarlierBatchIsStored() {
+    resumes = true;
+    assertThat(send(0, 50, 1)).as("below feature level 4").isEqualTo("SEQUENCE_GAP");
+    table.leaveLegacyRules();
+    IntStream.range(50, 60)
+        .forEach(sequence -> assertThat(send(0, sequence, 1)).isEqualTo("stored"));
+    restore();
+
+    assertThat(send(0, 49, 1)).isEqualTo("OUT_OF_SEQUENCE");
+    assertThat(send(0, 50, 1)).isEqualTo("already at -1");
+    assertThat(send(0, 61, 1)).isEqualTo("SEQUENCE_GAP");
+    assertThat(send(1, 1, 1)).isEqualTo("SEQUENCE_GAP");
+  }
+
+  @Test
+  void aKnownProducersBatchesAllocateNothing() {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (int sequence = 0; sequence < 1_000_000; sequence++) {
+      table.acknowledgement(PRODUCER, 0, sequence, 1, sequence);
+      table.admit(PRODUCER, 0, sequence, 1, sequence, false, sequence >> 16, sequence, sequence);
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(1_000_000);
   }
 
   @Test
@@ -128,7 +187,7 @@ class ProducerTableTest {
     var subject = new ProducerTable(DataState.getDefaultInstance());
     int next = 0;
     for (int batch : arrivals) {
-      Reply verdict = subject.admit(batch(0, batch * 3, 3), next);
+      Reply verdict = subject.admit(PRODUCER, 0, batch * 3, 3, 0, false, 0, next, 0);
       assertThat(verdict == null).isEqualTo(batch == next);
       if (verdict == null) {
         next++;
@@ -139,7 +198,8 @@ class ProducerTableTest {
   }
 
   private String send(int epoch, int sequence, int count) {
-    Reply verdict = table.admit(batch(epoch, sequence, count), endOffset);
+    Reply verdict =
+        table.admit(PRODUCER, epoch, sequence, count, fingerprint, resumes, 0, endOffset, 0);
     if (verdict == null) {
       endOffset += count;
       return "stored";
@@ -147,11 +207,9 @@ class ProducerTableTest {
     return Replies.isOk(verdict) ? "already at " + verdict.getOffset() : verdict.getStatus().name();
   }
 
-  private static Records batch(int epoch, int sequence, int count) {
-    return Samples.records("", count)
-        .setProducerId(PRODUCER)
-        .setProducerEpoch(epoch)
-        .setFirstSequence(sequence)
-        .build();
+  private void restore() {
+    DataState.Builder state = DataState.newBuilder();
+    table.writeTo(state);
+    table = new ProducerTable(state.build());
   }
 }

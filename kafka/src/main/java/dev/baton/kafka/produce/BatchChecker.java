@@ -42,6 +42,7 @@ final class BatchChecker {
 
   private final short version;
   private final ScheduleSplitter splitter = new ScheduleSplitter();
+  private final Fingerprint fingerprint = new Fingerprint();
   private long decompressedBytes;
 
   BatchChecker(short version) {
@@ -99,7 +100,8 @@ final class BatchChecker {
       records
           .setProducerId(batch.producerId())
           .setProducerEpoch(batch.producerEpoch())
-          .setFirstSequence(batch.baseSequence());
+          .setFirstSequence(batch.baseSequence())
+          .setFingerprint(fingerprint.value());
     }
     return records.build();
   }
@@ -133,6 +135,7 @@ final class BatchChecker {
   private record Contents(long maxTimestamp, boolean hasScheduled) {}
 
   private Contents checkRecords(RecordBatch batch) {
+    fingerprint.reset();
     boolean hasScheduled = false;
     long maxTimestamp = RecordBatch.NO_TIMESTAMP;
     // Unlike skipKeyValueIterator, this checks each record's fields against its stated size.
@@ -148,6 +151,7 @@ final class BatchChecker {
         }
         decompressedBytes += Math.max(record.sizeInBytes(), MIN_RECORD_BYTES);
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+        fingerprint.add(record);
         hasScheduled |= ScheduleSplitter.isScheduled(record);
       }
     } catch (RuntimeException e) {

@@ -2,106 +2,197 @@ package dev.baton.kafka.produce;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
- * Finds the offset of a retry that a partition knows to be stored, but no longer knows where.
+ * Looks in the log for the first copy of a batch that is too old for the producer table.
  *
- * <p>The partition remembers five batches for each node, as many as a connection has in flight. But
- * a client goes on sending while it retries, so a batch that fails alone can fall further behind.
- * Its first copy has the same timestamps, and so lies shortly after the first record of that time.
+ * <p>The table remembers five batches for each node, as many as a connection has in flight. But a
+ * client goes on sending while it retries, so a batch that fails alone can fall further behind. A
+ * true retry mostly has its first copy's timestamps, so the search begins at that time. Failing
+ * that it goes back from the producer's later batches, to see what is stored under those sequences.
  */
 final class FirstOffsets {
-  private static final int MAX_SEARCHED_BYTES = 16 << 20;
-  private static final int READ_BYTES = 256 << 10;
-  private static final int MAX_SEARCHES = 1_000;
-  private static final long MAX_QUEUED_MS = 2_000;
+  /** This node has no replica, the copy has expired, or the search would cost too much. */
   private static final long UNKNOWN = -1;
 
-  private record Search(
-      Client client, PartitionId partition, Records retry, long askedAtMs, LongConsumer done) {}
+  /** Other records are stored under the batch's sequences. */
+  private static final long TAKEN = -2;
+
+  private static final int MAX_SEARCHED_BYTES = 16 << 20;
+  private static final int READ_BYTES = 256 << 10;
+  private static final int FIRST_STEP_BACK = 64;
+
+  /** So that a storm of retries cannot become one of reads. */
+  private static final int MAX_RUNNING = 4;
+
+  private static final int MAX_QUEUED = 1_000;
+
+  /** All later answers on the client's connection wait for this one. */
+  private static final long MAX_WAIT_MS = 250;
+
+  /** Where a Kafka batch's header has the producer's id. */
+  private static final int PRODUCER_ID_AT = 43;
 
   private final Broker broker;
-
-  /** Only the first is under way, so that a storm of retries cannot become one of reads. */
-  private final Queue<Search> searches = new ArrayDeque<>();
+  private final Queue<Search> queued = new ArrayDeque<>();
+  private int running;
 
   FirstOffsets(Broker broker) {
     this.broker = broker;
   }
 
-  /** Gives -1 if this node has no replica, or if the search would cost too much. */
-  void find(Client client, PartitionId partition, Records retry, LongConsumer done) {
-    if (searches.size() == MAX_SEARCHES) {
-      done.accept(UNKNOWN);
+  /** Gives what the log shows, or else the table's verdict. */
+  void find(
+      Client client, PartitionId partition, Records retry, Reply verdict, Consumer<Reply> done) {
+    if (queued.size() == MAX_QUEUED) {
+      done.accept(verdict);
       return;
     }
-    searches.add(new Search(client, partition, retry, broker.scheduler().nowMs(), done));
-    if (searches.size() == 1) {
-      begin(searches.element());
+    var search = new Search(client, partition, retry, verdict, done);
+    queued.add(search);
+    startNext();
+    if (!search.started) {
+      broker.scheduler().after(MAX_WAIT_MS, search::giveUpIfQueued);
     }
   }
 
-  /** Most old retries are strays from a connection that their producer has long since left. */
-  private void begin(Search search) {
-    long queuedMs = broker.scheduler().nowMs() - search.askedAtMs();
-    if (search.client().isClosed() || queuedMs > MAX_QUEUED_MS) {
-      broker.scheduler().soon(() -> end(UNKNOWN));
-    } else {
-      long timestamp = search.retry().getMaxTimestamp();
-      broker.readByTime(search.partition(), 0, timestamp, first -> scan(search, first, 0));
+  private void startNext() {
+    if (running < MAX_RUNNING && !queued.isEmpty()) {
+      running++;
+      queued.remove().start();
     }
   }
 
-  private void scan(Search search, Broker.Reading reading, long bytesBefore) {
-    long bytes = bytesBefore;
-    for (Batch batch : reading.batches()) {
-      if (isFirstCopy(batch, search.retry())) {
-        end(batch.getBaseOffset());
+  private final class Search {
+    final Client client;
+    final PartitionId partition;
+    final Records retry;
+    final Reply verdict;
+    final Consumer<Reply> done;
+    boolean started;
+
+    /** The first copy lies before this offset, unless it is zero. */
+    long before;
+
+    long stepBack = FIRST_STEP_BACK;
+    long bytesLeft = MAX_SEARCHED_BYTES;
+
+    Search(
+        Client client, PartitionId partition, Records retry, Reply verdict, Consumer<Reply> done) {
+      this.client = client;
+      this.partition = partition;
+      this.retry = retry;
+      this.done = done;
+      this.verdict = verdict;
+      before = verdict.getStoredBefore();
+    }
+
+    void giveUpIfQueued() {
+      if (!started) {
+        queued.remove(this);
+        done.accept(verdict);
+      }
+    }
+
+    /** Most old retries are strays from a connection that their producer has long since left. */
+    void start() {
+      started = true;
+      if (client.isClosed()) {
+        end(UNKNOWN);
         return;
       }
-      bytes += batch.getPayload().size();
+      long until = before == 0 ? Long.MAX_VALUE : before;
+      Runnable otherwise =
+          () -> {
+            bytesLeft = MAX_SEARCHED_BYTES;
+            goBack();
+          };
+      broker.readByTime(
+          partition, 0, retry.getMaxTimestamp(), first -> scan(first, until, otherwise));
     }
-    if (reading.status() != Status.OK
-        || reading.batches().isEmpty()
-        || bytes > MAX_SEARCHED_BYTES) {
-      end(UNKNOWN);
-      return;
-    }
-    Batch last = reading.batches().getLast();
-    long nextOffset = last.getBaseOffset() + last.getCount();
-    long bytesSoFar = bytes;
-    Runnable readOn =
-        () ->
-            broker.read(
-                search.partition(), nextOffset, READ_BYTES, more -> scan(search, more, bytesSoFar));
-    broker.scheduler().soon(readOn);
-  }
 
-  private static boolean isFirstCopy(Batch batch, Records retry) {
-    if (batch.getCount() != retry.getCount()
-        || batch.getMaxTimestamp() != retry.getMaxTimestamp()) {
-      return false;
+    void goBack() {
+      if (before <= verdict.getStartOffset() || bytesLeft < 0) {
+        end(UNKNOWN);
+        return;
+      }
+      long until = before;
+      before = Math.max(before - stepBack, verdict.getStartOffset());
+      stepBack *= 2;
+      read(before, until, this::goBack);
     }
-    RecordBatch stored = OutgoingRecords.copyOf(batch).firstBatch();
-    return stored.producerId() == retry.getProducerId()
-        && stored.producerEpoch() == retry.getProducerEpoch()
-        && stored.baseSequence() == retry.getFirstSequence();
-  }
 
-  private void end(long offset) {
-    Search ended = searches.remove();
-    if (!searches.isEmpty()) {
-      broker.scheduler().soon(() -> begin(searches.element()));
+    void read(long offset, long until, Runnable otherwise) {
+      broker
+          .scheduler()
+          .soon(() -> broker.read(partition, offset, READ_BYTES, it -> scan(it, until, otherwise)));
     }
-    ended.done().accept(offset);
+
+    void scan(Broker.Reading reading, long until, Runnable otherwise) {
+      if (reading.status() != Status.OK) {
+        end(UNKNOWN);
+        return;
+      }
+      long next = until;
+      for (Batch batch : reading.batches()) {
+        long found = compare(batch);
+        if (found != UNKNOWN) {
+          end(found);
+          return;
+        }
+        bytesLeft -= batch.getPayload().size();
+        next = batch.getBaseOffset() + batch.getCount();
+      }
+      if (next >= until || bytesLeft < 0) {
+        otherwise.run();
+      } else {
+        read(next, until, otherwise);
+      }
+    }
+
+    long compare(Batch batch) {
+      if (batch.getPayload().asReadOnlyByteBuffer().slice().getLong(PRODUCER_ID_AT)
+          != retry.getProducerId()) {
+        return UNKNOWN;
+      }
+      RecordBatch stored = OutgoingRecords.copyOf(batch).firstBatch();
+      // Sequences wrap.
+      int ahead = (retry.getFirstSequence() - stored.baseSequence()) & Integer.MAX_VALUE;
+      int behind = -ahead & Integer.MAX_VALUE;
+      if (stored.producerEpoch() != retry.getProducerEpoch()
+          || (ahead >= batch.getCount() && behind >= retry.getCount())) {
+        return UNKNOWN;
+      }
+      boolean same =
+          ahead == 0
+              && batch.getCount() == retry.getCount()
+              && (batch.getPayload().equals(retry.getPayload())
+                  || Fingerprint.of(stored) == retry.getFingerprint());
+      return same ? batch.getBaseOffset() : TAKEN;
+    }
+
+    void end(long outcome) {
+      running--;
+      broker.scheduler().soon(FirstOffsets.this::startNext);
+      if (outcome == UNKNOWN) {
+        done.accept(verdict);
+      } else if (outcome == TAKEN) {
+        String cause = "other records are stored under sequence " + retry.getFirstSequence();
+        done.accept(Replies.of(Status.OUT_OF_SEQUENCE, cause));
+      } else {
+        done.accept(verdict.toBuilder().clearStatus().setOffset(outcome).build());
+      }
+    }
   }
 }

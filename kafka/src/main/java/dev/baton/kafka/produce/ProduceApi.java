@@ -91,6 +91,7 @@ public final class ProduceApi {
     return switch (status) {
       case OUT_OF_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
+      case PRODUCER_FORGOTTEN -> Errors.UNKNOWN_PRODUCER_ID;
       case REFUSED -> Errors.INVALID_RECORD;
       case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
       case OVERLOADED -> Errors.NOT_ENOUGH_REPLICAS;
@@ -196,32 +197,37 @@ public final class ProduceApi {
     }
 
     private void written(Write write, PartitionId partition, Reply reply) {
+      boolean tooOld =
+          Replies.isOk(reply)
+              ? reply.getOffset() < 0
+              : reply.getStatus() == Status.PRODUCER_FORGOTTEN;
+      if (tooOld && write.records().getScheduledCount() == 0) {
+        firstOffsets.find(
+            exchange.client(),
+            partition,
+            write.records(),
+            reply,
+            better -> answer(write, partition, better));
+      } else {
+        answer(write, partition, reply);
+      }
+    }
+
+    private void answer(Write write, PartitionId partition, Reply reply) {
       if (Replies.isOk(reply)) {
         write.answer.setBaseOffset(reply.getOffset()).setLogStartOffset(reply.getStartOffset());
-        if (reply.getOffset() < 0 && write.records().getScheduledCount() == 0) {
-          findFirstOffset(write, partition);
-        }
       } else {
         Errors error = errorOf(reply.getStatus());
         fail(write.answer, error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(broker.route(partition));
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null && takesHints()) {
           hint(write.answer, redirect);
+        } else if (error == Errors.UNKNOWN_PRODUCER_ID) {
+          // Java takes -1 to mean "try again", and would never start a new epoch.
+          write.answer.setLogStartOffset(0);
         }
       }
       gather.partDone();
-    }
-
-    private void findFirstOffset(Write write, PartitionId partition) {
-      gather.partStarted();
-      firstOffsets.find(
-          exchange.client(),
-          partition,
-          write.records(),
-          offset -> {
-            write.answer.setBaseOffset(offset);
-            gather.partDone();
-          });
     }
 
     private boolean takesHints() {

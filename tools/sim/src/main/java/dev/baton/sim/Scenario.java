@@ -71,7 +71,12 @@ public final class Scenario {
   }
 
   public static Scenario start(long seed, Layout layout) {
+    return start(seed, layout, _ -> {});
+  }
+
+  static Scenario start(long seed, Layout layout, Consumer<Realm> beforeBoot) {
     var scenario = new Scenario(layout, new Dice(seed), null);
+    beforeBoot.accept(scenario.realm);
     scenario.realm.boot();
     return scenario;
   }

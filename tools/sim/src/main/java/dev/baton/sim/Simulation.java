@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
 import dev.baton.core.proto.Reply;
+import dev.baton.core.service.ProducerLimits;
 import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Workload;
@@ -43,6 +44,13 @@ public final class Simulation {
     dice = new Dice(seed);
     scenario = new Scenario(Layout.random(dice), dice.fork(), log);
     realm = scenario.realm();
+    // Dice of their own, so that these draws shift no others.
+    var crowding = new Dice(~seed);
+    if (crowding.chance(0.25)) {
+      realm.limitProducers(
+          new ProducerLimits(
+              crowding.between(2, 6), crowding.spread(4, 40), crowding.spread(50, 2_000)));
+    }
   }
 
   public static Outcome run(long seed, Trace.@Nullable Log log) {

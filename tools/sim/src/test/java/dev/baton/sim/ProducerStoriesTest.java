@@ -5,6 +5,7 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
@@ -12,8 +13,10 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.service.ProducerLimits;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.time.Duration;
@@ -29,6 +32,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** What other brokers did to producers. The numbers are rows in docs/guarantees.md. */
 class ProducerStoriesTest extends Stories {
+  private static final long KEPT_MS = 20_000;
+
   @ParameterizedTest // 1
   @EnumSource
   void fiveBatchesWhoseRepliesWereLostGetTheirFirstOffsetsFromTheNextLeader(Change change) {
@@ -193,6 +198,73 @@ class ProducerStoriesTest extends Stories {
     LongStream ids = LongStream.generate(() -> broker.nextProducerId().orElseThrow()).limit(40_000);
 
     assertThat(ids.distinct().count()).isEqualTo(40_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFullPartitionRefusesNewcomersUntilOthersAreIdleAndThenRefusesThose(Change change) {
+    start(Layout.of(3, 3), 1, it -> it.limitProducers(new ProducerLimits(2, 100, KEPT_MS)));
+    var first = new ScriptedProducer(scenario, partition);
+    var second = new ScriptedProducer(scenario, partition);
+    var newcomer = new ScriptedProducer(scenario, partition);
+    first.store(0);
+    second.store(0);
+    changeLeader(change);
+
+    assertThat(statusOf(newcomer, 0)).isEqualTo(Status.OVERLOADED);
+    scenario.runFor(1_000);
+    assertThat(first.store(0)).isZero();
+
+    scenario.runFor(KEPT_MS);
+    second.store(1);
+    assertThat(statusOf(newcomer, 0)).isEqualTo(Status.OVERLOADED);
+    scenario.runFor(100);
+    newcomer.store(0);
+
+    assertThat(statusOf(first, 0)).isEqualTo(Status.PRODUCER_FORGOTTEN);
+    assertThat(second.store(0)).isEqualTo(1);
+    assertThat(scenario.readAll(partition)).hasSize(4);
+  }
+
+  @Test
+  void aFullNodeHoldsPartitionsToTheirSharesAndTakesBackWhatAnIdleOneHasTooMuch() {
+    start(Layout.of(3, 0), 1, it -> it.limitProducers(new ProducerLimits(100, 6, KEPT_MS)));
+    PartitionId other = scenario.createTopic("other", 1);
+    IntStream.range(0, 6).forEach(_ -> new ScriptedProducer(scenario, partition).store(0));
+    scenario.runFor(3_000);
+
+    assertThat(statusOf(new ScriptedProducer(scenario, partition), 0)).isEqualTo(Status.OVERLOADED);
+    IntStream.range(0, 3).forEach(_ -> new ScriptedProducer(scenario, other).store(0));
+    var fourth = new ScriptedProducer(scenario, other);
+    assertThat(fourth.send(0, leader())).map(Reply::getStatus).contains(Status.OVERLOADED);
+
+    scenario.runFor(KEPT_MS + 5_000);
+    fourth.send(0, leader());
+    scenario.runFor(100);
+    assertThat(fourth.store(0)).isEqualTo(3);
+  }
+
+  @Test
+  void belowLevelFourAFullPartitionRefusesNewcomersToo() {
+    start(
+        Layout.of(3, 0),
+        1,
+        it -> {
+          it.limitProducers(new ProducerLimits(1, 100, KEPT_MS));
+          it.foundAt(FeatureLevel.STEADY_AGES);
+        });
+    BooleanSupplier tooNew =
+        sent(appending(entry -> entry.getFeatureLevel() > FeatureLevel.STEADY_AGES));
+    var first = new ScriptedProducer(scenario, partition);
+    first.store(0);
+
+    assertThat(statusOf(new ScriptedProducer(scenario, partition), 0)).isEqualTo(Status.OVERLOADED);
+    assertThat(first.store(0)).isZero();
+    assertThat(tooNew.getAsBoolean()).isFalse();
+  }
+
+  private Status statusOf(ScriptedProducer producer, int sequence) {
+    return producer.send(sequence, leader()).orElseThrow().getStatus();
   }
 
   @Test

@@ -54,7 +54,11 @@ abstract class Stories {
   }
 
   void start(Layout layout, int partitions) {
-    scenario = Scenario.start(1, layout);
+    start(layout, partitions, _ -> {});
+  }
+
+  void start(Layout layout, int partitions, Consumer<Realm> beforeBoot) {
+    scenario = Scenario.start(1, layout, beforeBoot);
     realm = scenario.realm();
     wires = realm.wires();
     errands = new Errands(scenario.clients());

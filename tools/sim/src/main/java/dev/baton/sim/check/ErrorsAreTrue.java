@@ -31,6 +31,16 @@ public final class ErrorsAreTrue {
             "%s answered %s to %s, which was in turn".formatted(batch.partition(), status, batch));
   }
 
+  /** A producer is remembered for a while after each batch that it has stored. */
+  public void forgotten(Sent batch, long idleMs, long keptMs) {
+    Violation.unless(
+        idleMs >= keptMs,
+        this,
+        () ->
+            "%s forgot the producer of %s, which had been idle for %d ms at most, not %d"
+                .formatted(batch.partition(), batch, idleMs, keptMs));
+  }
+
   /** Any refusal of a request that deserves none, other than "try again". */
   public void refused(PartitionId partition, Status status, Object request) {
     boolean plausible =

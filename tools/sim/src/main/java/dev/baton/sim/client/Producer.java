@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An idempotent producer on one partition. It has up to five batches in flight. After any failure
  * it connects to another node, and sends all that are unacknowledged again, for as long as it
- * takes.
+ * takes. Told that it was forgotten, it cannot know which of them are stored, so it gives them up
+ * and starts a new epoch.
  */
 public final class Producer {
   private static final int MAX_IN_FLIGHT = 5;
@@ -32,9 +33,11 @@ public final class Producer {
     final Sent batch;
     final int epoch;
     final int firstSequence;
+    final long madeAtMs;
     boolean acknowledged;
 
-    Flight(Batches.Parcel parcel, int epoch, int firstSequence) {
+    Flight(Batches.Parcel parcel, int epoch, int firstSequence, long madeAtMs) {
+      this.madeAtMs = madeAtMs;
       this.parcel = parcel;
       batch = parcel.batch();
       this.epoch = epoch;
@@ -52,6 +55,7 @@ public final class Producer {
   private boolean connecting;
   private int epoch;
   private int nextSequence;
+  private @Nullable Flight lastStored;
   private String lastFailure = "none";
 
   public Producer(Clients clients, PartitionId partition) {
@@ -77,7 +81,7 @@ public final class Producer {
 
   private void produce(int count, Supplier<Batches.Parcel> parcels) {
     for (int i = 0; i < count && window.size() < MAX_IN_FLIGHT; i++) {
-      var flight = new Flight(parcels.get(), epoch, nextSequence);
+      var flight = new Flight(parcels.get(), epoch, nextSequence, nowMs());
       nextSequence += flight.parcel.count();
       window.add(flight);
       if (connection != null) {
@@ -107,6 +111,10 @@ public final class Producer {
     List<Sent> waiting = window.stream().map(flight -> flight.batch).toList();
     return "a producer on %s waits for %s, last told: %s"
         .formatted(partition, waiting, lastFailure);
+  }
+
+  private long nowMs() {
+    return clients.realm().timeline().nowMs();
   }
 
   private void reconnect() {
@@ -148,7 +156,8 @@ public final class Producer {
             .records()
             .setProducerId(producerId.orElseThrow())
             .setProducerEpoch(flight.epoch)
-            .setFirstSequence(flight.firstSequence);
+            .setFirstSequence(flight.firstSequence)
+            .setFingerprint(flight.batch.toString().hashCode());
     Request request = Requests.write(Entry.newBuilder().setRecords(records));
     boolean followsAnAck = window.getFirst().batch.equals(flight.batch);
     through.call(
@@ -163,6 +172,9 @@ public final class Producer {
     Status status = reply.getStatus();
     boolean current = flight.epoch == epoch;
     boolean recent = batches.made() - flight.batch.serial() <= MAX_IN_FLIGHT;
+    if (status == Status.OK && (lastStored == null || lastStored.madeAtMs <= flight.madeAtMs)) {
+      lastStored = flight;
+    }
     if (status == Status.OK && !recent && reply.getOffset() == AcknowledgedAppears.NO_OFFSET) {
       // Only a late copy of a request that nobody waits for any more may go without its offset.
       checks.schedule.acknowledged(flight.batch, flight.parcel.scheduled(), reply.getOffset());
@@ -174,6 +186,12 @@ public final class Producer {
           checks.errors.sequenceError(flight.batch, status, followsAnAck && current);
       case OUT_OF_SEQUENCE -> checks.errors.sequenceError(flight.batch, status, true);
       case STALE_PRODUCER_EPOCH -> checks.errors.sequenceError(flight.batch, status, current);
+      case PRODUCER_FORGOTTEN -> {
+        if (lastStored != null && lastStored.epoch == flight.epoch) {
+          long keptMs = clients.realm().producerLimits().keptMs();
+          checks.errors.forgotten(flight.batch, nowMs() - lastStored.madeAtMs, keptMs);
+        }
+      }
       default -> checks.errors.refused(partition, status, flight.batch);
     }
   }
@@ -185,6 +203,11 @@ public final class Producer {
       while (!window.isEmpty() && window.getFirst().acknowledged) {
         window.removeFirst();
       }
+    } else if (flight.epoch == epoch
+        && reply.filter(it -> it.getStatus() == Status.PRODUCER_FORGOTTEN).isPresent()) {
+      clients.realm().trace().count("client: producers told that they were forgotten");
+      window.clear();
+      bumpEpochIfDrained();
     } else if (through.equals(connection)) {
       lastFailure =
           reply.map(it -> it.getStatus().name()).orElse("nothing") + " by " + through.server();

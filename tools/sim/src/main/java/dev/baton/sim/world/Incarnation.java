@@ -60,7 +60,8 @@ public final class Incarnation {
                 machine.seeds(),
                 machine.link(),
                 checkpointBytes,
-                realm.layout().relaying(id)),
+                realm.layout().relaying(id),
+                realm.producerLimits()),
             new Node.Ports(
                 loop,
                 dice.fork(),

@@ -7,6 +7,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.service.ProducerLimits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,6 +39,8 @@ public final class Realm {
   private final List<Witness> witnesses = new ArrayList<>();
   private final Set<String> askedToRetire = new HashSet<>();
   private final Set<String> retired = new HashSet<>();
+  private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
+  private int firstLevel = FeatureLevel.LATEST;
 
   public Realm(Layout layout, Dice dice, Trace.@Nullable Log log) {
     this.layout = layout;
@@ -49,6 +52,20 @@ public final class Realm {
 
   public Layout layout() {
     return layout;
+  }
+
+  public ProducerLimits producerLimits() {
+    return producerLimits;
+  }
+
+  /** For the nodes that start from now on. */
+  public void limitProducers(ProducerLimits limits) {
+    producerLimits = limits;
+  }
+
+  /** Before the boot: the nodes are of a build that supports no higher feature level. */
+  public void foundAt(int featureLevel) {
+    firstLevel = featureLevel;
   }
 
   public Timeline timeline() {
@@ -208,7 +225,7 @@ public final class Realm {
               .setId(id)
               .setCluster(name)
               .setStore(store)
-              .setMaxFeatureLevel(FeatureLevel.LATEST)
+              .setMaxFeatureLevel(firstLevel)
               .setZone("zone" + id % layout.zones())
               .setHost("n" + id)
               .setPeerAddress(address(id))

@@ -11,16 +11,16 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class OvertakersTest {
+class OutOfOrderBatchesTest {
   private final TestRealm realm = new TestRealm();
-  private final Overtakers overtakers =
-      new Overtakers(
+  private final OutOfOrderBatches outOfOrder =
+      new OutOfOrderBatches(
           realm.start(1).host, new PartitionId(PartitionId.FIRST_USER_TOPIC, 0), (_, _) -> {});
   private final Map<Long, Status> answers = new HashMap<>();
 
   @Test
   void anOldGapIsCalledRealUnlessTooManyOthersHavePushedItOut() {
-    for (long producer = 0; producer <= Overtakers.MAX_GAPS; producer++) {
+    for (long producer = 0; producer <= OutOfOrderBatches.MAX_GAPS; producer++) {
       sendAhead(producer);
     }
     realm.scheduler.runFor(11_000);
@@ -34,7 +34,7 @@ class OvertakersTest {
   }
 
   private void sendAhead(long producer) {
-    overtakers.answerOrPark(
+    outOfOrder.answerOrPark(
         Records.newBuilder().setProducerId(producer).setFirstSequence(1).build(),
         Replies.of(Status.SEQUENCE_GAP),
         reply -> answers.put(producer, reply.getStatus()));

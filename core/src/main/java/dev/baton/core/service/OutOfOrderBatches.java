@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * <p>This happens whenever a client turns to a new leader while its earlier batches are still being
  * forwarded. Told "out of sequence", most clients would start a new epoch and store a batch twice.
  */
-final class Overtakers {
+final class OutOfOrderBatches {
   private static final long PARK_MS = 500;
   private static final int MAX_PARKED_PER_PRODUCER = 16;
 
@@ -42,7 +42,7 @@ final class Overtakers {
   private final SequencedMap<Long, Gap> gaps = new LinkedHashMap<>();
   private long lastTicket;
 
-  Overtakers(Host host, PartitionId partition, BiConsumer<Records, Consumer<Reply>> append) {
+  OutOfOrderBatches(Host host, PartitionId partition, BiConsumer<Records, Consumer<Reply>> append) {
     this.host = host;
     this.partition = partition;
     this.append = append;

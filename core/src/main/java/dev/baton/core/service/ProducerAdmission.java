@@ -1,0 +1,134 @@
+package dev.baton.core.service;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.ForgetProducers;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.core.state.ProducerTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's care of its partition's producer table. It measures the time by which producers age,
+ * has idle ones forgotten when room is short, and turns new ones away while there is none.
+ */
+final class ProducerAdmission {
+  /** Finding the idlest takes a pass over the table, so this share of it goes at once. */
+  private static final int FORGET_ONE_IN = 8;
+
+  /** How often a table is searched in vain while its youngest producer grows old enough. */
+  private static final int SEARCHES_PER_KEPT_TIME = 60;
+
+  private final Host host;
+  private final Replica replica;
+  private final Leadership term;
+  private final ProducerBudget budget;
+  private final ProducerLimits limits;
+  private int share;
+  private long timedAtMs;
+  private long nextSearchMs = Long.MIN_VALUE;
+
+  /** Below feature level 4: entries up to this one can evict only producers that are idle. */
+  private long safeUntilIndex;
+
+  ProducerAdmission(Host host, Replica replica, Leadership term, ProducerBudget budget) {
+    this.host = host;
+    this.replica = replica;
+    this.term = term;
+    this.budget = budget;
+    limits = budget.limits();
+    share = budget.shareOf(replica.route());
+    timedAtMs = host.scheduler().nowMs();
+    budget.add(this);
+    term.whenEnded(() -> budget.remove(this));
+  }
+
+  /** The time since the last call, for an entry that is about to be proposed. */
+  long takeElapsedMs() {
+    long elapsedMs = host.scheduler().nowMs() - timedAtMs;
+    timedAtMs += elapsedMs;
+    return elapsedMs;
+  }
+
+  /** The answer for a new producer that there is no room for, or null. */
+  @Nullable Reply refusal(long id, int epoch) {
+    ProducerTable table = table();
+    // Each entry that has yet to be folded may be another newcomer's.
+    long atMost = table.size() + term.lastIndex() - replica.state().index();
+    if (atMost < Math.min(share, limits.perPartition()) || !table.isNewcomer(id, epoch)) {
+      return null;
+    }
+    if (canForget()) {
+      forgetIdle();
+    } else if (atMost < share && evictsOnlyIdle()) {
+      return null;
+    }
+    host.observer().on(Observer.Event.PRODUCER_REFUSED, replica.id());
+    return Replies.of(
+        Status.OVERLOADED,
+        "the partition has no room for a new idempotent producer until one of its "
+            + table.size()
+            + " has been idle for an hour"
+            + (canForget() ? "" : ", or the realm is at feature level " + FeatureLevel.FENCES));
+  }
+
+  /** Gives back what is over the share, as other partitions of those nodes may need it. */
+  void review() {
+    share = budget.shareOf(replica.route());
+    if (table().size() > share && canForget()) {
+      forgetIdle();
+    }
+  }
+
+  /** Even an entry that finds nobody is of use: it records time that a new leader cannot know. */
+  private void forgetIdle() {
+    if (host.scheduler().nowMs() < nextSearchMs) {
+      return;
+    }
+    nextSearchMs = Long.MAX_VALUE;
+    var order =
+        ForgetProducers.newBuilder()
+            .setElapsedMs(takeElapsedMs())
+            .setIdleMs(limits.keptMs())
+            .setAtMost(Math.ceilDiv(table().size(), FORGET_ONE_IN));
+    term.propose(
+        Entry.newBuilder().setFeatureLevel(FeatureLevel.FENCES).setForgetProducers(order),
+        reply -> {
+          if (Replies.isOk(reply)) {
+            host.observer().on(Observer.Event.PRODUCERS_FORGOTTEN, replica.id());
+            nextSearchMs = Long.MIN_VALUE;
+          } else {
+            searchLater();
+          }
+        });
+  }
+
+  private boolean evictsOnlyIdle() {
+    long nowMs = host.scheduler().nowMs();
+    if (term.lastIndex() >= safeUntilIndex && nowMs >= nextSearchMs) {
+      int safe = table().batchesBeforeUnsafeEviction(nowMs - timedAtMs, limits.keptMs());
+      safeUntilIndex = replica.state().index() + safe;
+      if (term.lastIndex() >= safeUntilIndex) {
+        searchLater();
+      }
+    }
+    return term.lastIndex() < safeUntilIndex;
+  }
+
+  private void searchLater() {
+    nextSearchMs = host.scheduler().nowMs() + limits.keptMs() / SEARCHES_PER_KEPT_TIME;
+  }
+
+  private boolean canForget() {
+    return host.directory().standing().getFeatureLevel() >= FeatureLevel.FENCES;
+  }
+
+  private ProducerTable table() {
+    return replica.state().data().producers();
+  }
+}

@@ -1,0 +1,94 @@
+package dev.baton.core.service;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.state.DataContent;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Bounds the producers of all of a node's replicas together.
+ *
+ * <p>A follower must fold whatever its leaders append. So a node that is over its limit tells all
+ * others each replica's share, and leaders hold their partitions to the least share of any member.
+ * One crowded topic then shuts no other out, and a node stays within about twice its limit.
+ */
+final class ProducerBudget {
+  private static final long RECOUNT_MS = 1_000;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final ProducerLimits limits;
+  private final Set<ProducerAdmission> led = new LinkedHashSet<>();
+
+  ProducerBudget(Host host, Replicas replicas, ProducerLimits limits) {
+    this.host = host;
+    this.replicas = replicas;
+    this.limits = limits;
+    host.scheduler().after(RECOUNT_MS, this::recount);
+  }
+
+  ProducerLimits limits() {
+    return limits;
+  }
+
+  void add(ProducerAdmission partition) {
+    led.add(partition);
+  }
+
+  void remove(ProducerAdmission partition) {
+    led.remove(partition);
+  }
+
+  /** The most producers that the nodes which keep a partition, or soon will, have room for. */
+  int shareOf(Route route) {
+    int least = Integer.MAX_VALUE;
+    for (Member member : route.getLeg().getMembersList()) {
+      least = Math.min(least, shareOn(member.getNode()));
+    }
+    for (int i = 0; i < route.getPlanned().getNodesCount(); i++) {
+      least = Math.min(least, shareOn(route.getPlanned().getNodes(i)));
+    }
+    return least;
+  }
+
+  private int shareOn(int node) {
+    Standing standing =
+        node == host.node() ? host.directory().standing() : host.directory().standing(node);
+    return standing == null || standing.getProducerShare() == 0
+        ? Integer.MAX_VALUE
+        : standing.getProducerShare();
+  }
+
+  private void recount() {
+    long producers = 0;
+    int tables = 0;
+    for (Replica replica : replicas.all()) {
+      if (replica.state().content() instanceof DataContent data) {
+        producers += data.producers().size();
+        tables++;
+      }
+    }
+    int share =
+        producers < limits.perNode()
+            ? 0
+            : Math.clamp(limits.perNode() / tables, 1, limits.perPartition());
+    Standing standing = host.directory().standing();
+    if (share != standing.getProducerShare()) {
+      host.directory().setStanding(standing.toBuilder().setProducerShare(share));
+      if (standing.getProducerShare() == 0) {
+        host.observer()
+            .warn(
+                "this node's heap has room for %d idempotent producers, so a partition with %d takes no new ones until others have been idle for an hour"
+                    .formatted(limits.perNode(), share));
+      }
+    }
+    List.copyOf(led).forEach(ProducerAdmission::review);
+    host.scheduler().after(RECOUNT_MS, this::recount);
+  }
+}

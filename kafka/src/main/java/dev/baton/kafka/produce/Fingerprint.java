@@ -1,0 +1,43 @@
+package dev.baton.kafka.produce;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.record.internal.Record;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a retry from other records under the same sequence. It covers only keys and values, as
+ * clients that encode a retry anew may change its timestamps, headers and compression.
+ *
+ * <p>Fingerprints are stored, so this must never change: the CRC32C of each record's key and then
+ * its value, each after the low byte of its length, which is -1 for null.
+ */
+final class Fingerprint {
+  private final CRC32C crc = new CRC32C();
+
+  static int of(Iterable<Record> records) {
+    var fingerprint = new Fingerprint();
+    records.forEach(fingerprint::add);
+    return fingerprint.value();
+  }
+
+  void reset() {
+    crc.reset();
+  }
+
+  void add(Record record) {
+    add(record.key());
+    add(record.value());
+  }
+
+  int value() {
+    return (int) crc.getValue();
+  }
+
+  private void add(@Nullable ByteBuffer field) {
+    crc.update(field == null ? -1 : field.remaining());
+    if (field != null) {
+      crc.update(field);
+    }
+  }
+}
