@@ -6,6 +6,7 @@ import dev.baton.groups.GroupApi;
 import dev.baton.kafka.admin.ConfigsApi;
 import dev.baton.kafka.admin.DeleteRecordsApi;
 import dev.baton.kafka.admin.TopicsApi;
+import dev.baton.kafka.fetch.EpochEndApi;
 import dev.baton.kafka.fetch.FetchApi;
 import dev.baton.kafka.fetch.ListOffsetsApi;
 import dev.baton.kafka.login.SaslSettings;
@@ -16,7 +17,8 @@ import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.GroupTraffic;
-import dev.baton.kafka.shedding.GroupWatchers;
+import dev.baton.kafka.shedding.LagMonitors;
+import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Shedder;
 import dev.baton.kafka.wire.Api;
@@ -40,6 +42,7 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -51,7 +54,7 @@ final class Services implements AutoCloseable {
   private final Clients clients;
   private final Directory directory;
   private final Leaders leaders;
-  private final GroupWatchers watchers;
+  private final LagMonitors monitors;
   private final Shedder shedder;
   private final AccessServices access;
 
@@ -60,8 +63,8 @@ final class Services implements AutoCloseable {
     this.clients = new Clients(broker, sasl.isPresent() ? Phase.LOGGING_IN : Phase.OPEN);
     this.directory = new Directory(broker);
     this.leaders = new Leaders(broker);
-    this.watchers = new GroupWatchers(broker.scheduler());
-    this.shedder = new Shedder(broker, clients, leaders, watchers);
+    this.monitors = new LagMonitors(broker.scheduler());
+    this.shedder = new Shedder(broker, clients, leaders, monitors);
     addMetadataApis();
     addDataApis();
     addAdminApis();
@@ -96,7 +99,7 @@ final class Services implements AutoCloseable {
   }
 
   private void addMetadataApis() {
-    var versions = new ApiVersionsApi(broker, directory, apis(), watchers);
+    var versions = new ApiVersionsApi(broker, directory, apis(), monitors);
     var metadata = new MetadataApi(broker, directory, leaders);
     apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
     apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));
@@ -107,7 +110,9 @@ final class Services implements AutoCloseable {
 
   private void addDataApis() {
     var redirects = new Redirects(broker, directory, leaders);
-    var produce = new ProduceApi(broker, directory, redirects);
+    var produce =
+        new ProduceApi(
+            broker, directory, redirects, new ProducerTraffic(broker, clients, redirects));
     var ids = new ProducerIdApi(broker);
     var fetch = new FetchApi(broker, directory, leaders, redirects);
     var offsets = new ListOffsetsApi(broker, directory, redirects);
@@ -115,6 +120,13 @@ final class Services implements AutoCloseable {
     apis.put(ApiKeys.INIT_PRODUCER_ID, Api.of(0, 5, InitProducerIdRequestData.class, ids::serve));
     apis.put(ApiKeys.FETCH, Api.of(4, 18, FetchRequestData.class, fetch::serve));
     apis.put(ApiKeys.LIST_OFFSETS, Api.of(1, 11, ListOffsetsRequestData.class, offsets::serve));
+    apis.put(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+        Api.of(
+            2,
+            4,
+            OffsetForLeaderEpochRequestData.class,
+            new EpochEndApi(broker, directory)::serve));
   }
 
   private void addAdminApis() {

@@ -140,9 +140,13 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   }
 
   int connections(FakeBroker broker) {
+    return vitals(broker).getConnections();
+  }
+
+  Vitals vitals(FakeBroker broker) {
     var vitals = Vitals.newBuilder();
     listeners.get(broker == old ? 0 : 1).addVitals(vitals);
-    return vitals.getConnections();
+    return vitals.build();
   }
 
   void checkLoop() {

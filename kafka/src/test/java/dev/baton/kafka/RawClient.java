@@ -19,12 +19,18 @@ import org.apache.kafka.common.requests.ResponseHeader;
 
 /** Sends exactly the requests that a test spells out, and checks that answers come in order. */
 final class RawClient implements AutoCloseable {
+  private final String clientId;
   private final Socket socket;
   private final DataInputStream in;
   private final Queue<RequestHeader> unanswered = new ArrayDeque<>();
   private int correlationId;
 
   RawClient(FakeBroker broker) throws IOException {
+    this(broker, "test");
+  }
+
+  RawClient(FakeBroker broker, String clientId) throws IOException {
+    this.clientId = clientId;
     socket = new Socket(broker.address.getAddress(), broker.address.getPort());
     socket.setSoTimeout(20_000);
     socket.setTcpNoDelay(true);
@@ -38,7 +44,7 @@ final class RawClient implements AutoCloseable {
 
   void send(ApiMessage request, int version) throws IOException {
     var key = ApiKeys.forId(request.apiKey());
-    var header = new RequestHeader(key, (short) version, "test", correlationId++);
+    var header = new RequestHeader(key, (short) version, clientId, correlationId++);
     if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
       unanswered.add(header);
     }

@@ -95,6 +95,7 @@ final class RuleCases {
         of(Samples.fetch(0).setMaxWaitMs(0), READ, TOPIC, 4, 12),
         of(Samples.metadata(ORDERS), DESCRIBE, TOPIC, 0, 13),
         of(new ListOffsetsRequestData().setTopics(List.of(offsets)), DESCRIBE, TOPIC, 1, 10),
+        of(Samples.epochEnd(0, 0), DESCRIBE, TOPIC, 2, 4),
         of(
             new InitProducerIdRequestData().setTransactionalId(null),
             IDEMPOTENT_WRITE,

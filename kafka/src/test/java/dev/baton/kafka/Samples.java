@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -23,6 +25,12 @@ final class Samples {
   static final int BY_NAME = 12;
 
   private Samples() {}
+
+  static ApiVersionsRequestData hello(String software) {
+    return new ApiVersionsRequestData()
+        .setClientSoftwareName(software)
+        .setClientSoftwareVersion("1");
+  }
 
   static MemoryRecords batch(int valueBytes) {
     return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[valueBytes]));
@@ -84,6 +92,21 @@ final class Samples {
       }
     }
     return found;
+  }
+
+  static OffsetForLeaderEpochRequestData epochEnd(int partition, int epoch) {
+    var asked =
+        new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+            .setPartition(partition)
+            .setLeaderEpoch(epoch);
+    var request = new OffsetForLeaderEpochRequestData();
+    request
+        .topics()
+        .add(
+            new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                .setTopic(TOPIC)
+                .setPartitions(List.of(asked)));
+    return request;
   }
 
   static MetadataRequestData metadata(String... topics) {

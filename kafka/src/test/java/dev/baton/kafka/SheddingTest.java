@@ -47,8 +47,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SheddingTest extends OnFakeRealm {
-  private static final ApiVersionsRequestData HELLO =
-      new ApiVersionsRequestData().setClientSoftwareName("lib").setClientSoftwareVersion("1");
+  private static final ApiVersionsRequestData HELLO = Samples.hello("lib");
 
   private FetchRequestData fetchById(long... offsets) {
     FetchRequestData request = fetch(offsets);
@@ -205,32 +204,6 @@ class SheddingTest extends OnFakeRealm {
       client.close();
       realm.await(() -> realm.old.dependentClients == 0);
       assertThat(told.call(metadata(), 13, MetadataResponseData.class).brokers()).hasSize(2);
-    }
-  }
-
-  @Test
-  void dismissesLongIdleClientsAFewAtATime() throws Exception {
-    realm.stopClock();
-    List<RawClient> idle = new ArrayList<>();
-    for (int n = 0; n < 60; n++) {
-      idle.add(new RawClient(realm.old));
-      idle.getLast().call(metadata(TOPIC), 13, MetadataResponseData.class);
-    }
-    realm.skipMs(10_000);
-    realm.run(() -> realm.old.vacating = true);
-    realm.await(() -> realm.old.dependentClients == idle.size());
-    realm.move(TOPIC, 0);
-    realm.move(TOPIC, 1);
-
-    realm.skipMs(1_250);
-    realm.await(() -> realm.old.dependentClients < idle.size());
-    assertThat(realm.get(() -> realm.old.dependentClients)).isGreaterThan(1);
-
-    realm.skipMs(1_250);
-    for (RawClient each : idle) {
-      try (each) {
-        assertThat(each.isClosedByBroker()).isTrue();
-      }
     }
   }
 

@@ -27,6 +27,9 @@ record ClusterRequests(Session session, Topics topics) {
       request.setClusterId("elsewhere");
     }
     session.compare(request, version, ApiVersionsResponseData.class);
+    if (request.clusterId() != null) {
+      session.reconnect();
+    }
   }
 
   void metadata() {

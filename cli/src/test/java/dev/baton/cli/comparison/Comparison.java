@@ -172,6 +172,7 @@ public final class Comparison {
         reads::fetchInSession,
         reads::listOffsets,
         reads::listOffsets,
+        reads::epochEnd,
         reads::deleteRecords,
         members::join,
         members::join,

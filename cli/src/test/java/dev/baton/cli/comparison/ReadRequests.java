@@ -14,6 +14,10 @@ import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
@@ -92,6 +96,19 @@ record ReadRequests(Session session, Topics topics, long startMs) {
       request.topics().getFirst().setPartitions(List.of(partition, partition));
     }
     session.compare(request, version, ListOffsetsResponseData.class);
+  }
+
+  void epochEnd() {
+    short version = session.nextVersion(ApiKeys.OFFSET_FOR_LEADER_EPOCH);
+    var partition =
+        new OffsetForLeaderPartition()
+            .setPartition(topics.anyPartition())
+            .setLeaderEpoch(session.odd("future epoch") ? FUTURE_EPOCH : session.below(2) - 1);
+    var request = new OffsetForLeaderEpochRequestData().setReplicaId(version >= 3 ? -1 : -2);
+    request
+        .topics()
+        .add(new OffsetForLeaderTopic().setTopic(topics.any()).setPartitions(List.of(partition)));
+    session.compare(request, version, OffsetForLeaderEpochResponseData.class);
   }
 
   void deleteRecords() {

@@ -40,11 +40,10 @@ final class ClientRisks {
     if (kind.getProducesWithoutIdempotence()) {
       risks.add("no idempotence: a retry may store a message twice or out of order");
     }
-    if (kind.getProducesWithoutHints()) {
+    if (!kind.getCaveat().isEmpty()) {
+      risks.add(kind.getCaveat());
+    } else if (kind.getProducesWithoutHints()) {
       risks.add("old library: it is sent to the new leader by closing its connection");
-    }
-    if (kind.getSoftware().isEmpty()) {
-      risks.add("old library: it may rejoin its group, or not learn of new nodes while idle");
     }
     return new MovePlan.Client(
         kind.getSoftware().isEmpty() ? "unnamed" : kind.getSoftware() + " " + kind.getVersion(),

@@ -21,6 +21,10 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
@@ -101,6 +105,22 @@ final class DataRules {
                     new ListOffsetsPartitionResponse()
                         .setPartitionIndex(asked.partitionIndex())
                         .setErrorCode(code));
+          }
+          response.topics().add(refusal);
+        });
+  }
+
+  static void epochEnds(Screening s, OffsetForLeaderEpochRequestData request) {
+    s.strip(
+        request.topics(),
+        topic -> s.topic(DESCRIBE, topic.topic()),
+        OffsetForLeaderEpochResponseData.class,
+        (response, topic, code) -> {
+          var refusal = new OffsetForLeaderTopicResult().setTopic(topic.topic());
+          for (var asked : topic.partitions()) {
+            refusal
+                .partitions()
+                .add(new EpochEndOffset().setPartition(asked.partition()).setErrorCode(code));
           }
           response.topics().add(refusal);
         });

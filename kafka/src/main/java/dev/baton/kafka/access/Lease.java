@@ -1,8 +1,8 @@
 package dev.baton.kafka.access;
 
 import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
-import dev.baton.kafka.wire.Usage;
 
 /**
  * Bounds how old this node's users and ACLs can be.
@@ -21,7 +21,7 @@ public final class Lease implements AutoCloseable {
   private final Scheduler scheduler;
   private final Clients clients;
   private final long lengthMs;
-  private long endMs = Usage.NEVER;
+  private long endMs = ClientProfile.NEVER;
   private Scheduler.Timer renewal = () -> {};
 
   Lease(Scheduler scheduler, Clients clients, long lengthMs) {

@@ -35,6 +35,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -59,6 +60,7 @@ public final class Rules {
     add(new InitProducerIdRequestData(), DataRules::initProducerId);
     add(new FetchRequestData(), DataRules::fetch);
     add(new ListOffsetsRequestData(), DataRules::listOffsets);
+    add(new OffsetForLeaderEpochRequestData(), DataRules::epochEnds);
     add(new MetadataRequestData(), DataRules::metadata);
 
     add(new DescribeClusterRequestData(), AdminRules::describeCluster);

@@ -140,7 +140,7 @@ public final class FetchApi {
       session.update(request);
       sessionPartitions += lasting ? session.size() - sizeBefore : 0;
       if (session.size() > 0) {
-        exchange.client().usage().servedAtMs = broker.scheduler().nowMs();
+        exchange.client().profile().served(broker.scheduler().nowMs());
       }
       var poll =
           new LongPoll(

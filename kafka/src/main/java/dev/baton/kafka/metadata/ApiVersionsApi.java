@@ -2,11 +2,12 @@ package dev.baton.kafka.metadata;
 
 import dev.baton.core.api.Broker;
 import dev.baton.kafka.routing.Directory;
-import dev.baton.kafka.shedding.GroupWatchers;
+import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.wire.Api;
-import dev.baton.kafka.wire.ClientKinds;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Usage;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -15,19 +16,29 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 
-/** ApiVersions. */
+/**
+ * ApiVersions. From v5, a client says which cluster and node it expects. One that expects another
+ * node of this realm is served, as it is behind a signpost: any node answers for the whole realm,
+ * and Kafka's {@code REBOOTSTRAP_REQUIRED} can make Java 4.4 throw.
+ */
 public final class ApiVersionsApi {
+  /**
+   * A client that has a live node's address wrong may refresh its metadata here. It keeps
+   * connections by node id, so only a close makes it use the right address.
+   */
+  private static final long MISADDRESSED_STAY_MS = 1_000;
+
   private final Broker broker;
   private final Directory directory;
   private final Map<ApiKeys, Api> apis;
-  private final GroupWatchers watchers;
+  private final LagMonitors monitors;
 
   public ApiVersionsApi(
-      Broker broker, Directory directory, Map<ApiKeys, Api> apis, GroupWatchers watchers) {
+      Broker broker, Directory directory, Map<ApiKeys, Api> apis, LagMonitors monitors) {
     this.broker = broker;
     this.directory = directory;
     this.apis = apis;
-    this.watchers = watchers;
+    this.monitors = monitors;
   }
 
   public void serve(Exchange exchange, ApiVersionsRequestData request) {
@@ -36,30 +47,35 @@ public final class ApiVersionsApi {
       exchange.answer(response.setErrorCode(Errors.INVALID_REQUEST.code()));
       return;
     }
-    if (meantAnotherBroker(request)) {
+    Client client = exchange.client();
+    if (request.clusterId() != null && !request.clusterId().equals(directory.clusterId())) {
       exchange.answer(response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
+      // Java closes only its connections to listed nodes, and would keep one to a coordinator.
+      client.closeAfterAnswers();
       return;
     }
-    Usage usage = exchange.client().usage();
-    usage.survivesAClose = !request.clientSoftwareName().isEmpty();
-    usage.software = ClientKinds.printable(request.clientSoftwareName());
-    usage.softwareVersion = ClientKinds.printable(request.clientSoftwareVersion());
-    usage.isJava = request.clientSoftwareName().equals("apache-kafka-java");
-    usage.clientId = ClientKinds.printable(exchange.header().clientId());
-    if (watchers.turnsAway(exchange.client())) {
-      exchange.client().bar();
+    ClientProfile profile = client.profile();
+    profile.introduced(
+        request.clientSoftwareName(),
+        request.clientSoftwareVersion(),
+        exchange.header().clientId(),
+        exchange.version());
+    if (monitors.turnsAway(client)) {
+      client.bar();
       exchange.finish();
       return;
     }
-    apis.forEach((key, api) -> response.apiKeys().add(advertise(key, api)));
+    if (request.nodeId() != broker.self().getId()
+        && directory.serving().containsKey(request.nodeId())) {
+      broker.scheduler().after(MISADDRESSED_STAY_MS, client::closeAfterAnswers);
+    }
+    apis.forEach(
+        (key, api) -> {
+          if (key != ApiKeys.OFFSET_FOR_LEADER_EPOCH || !profile.has(Trait.SKIPS_VALIDATION)) {
+            response.apiKeys().add(advertise(key, api));
+          }
+        });
     exchange.answer(response);
-  }
-
-  /** From v5, a client says whom it expects, in case the address has since been given away. */
-  private boolean meantAnotherBroker(ApiVersionsRequestData request) {
-    return request.clusterId() != null
-        && (!request.clusterId().equals(directory.clusterId())
-            || request.nodeId() != broker.self().getId());
   }
 
   /**

@@ -5,6 +5,8 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
 import java.util.HashSet;
@@ -72,12 +74,15 @@ public final class MetadataApi {
         new MetadataResponseData()
             .setClusterId(directory.clusterId())
             .setControllerId(directory.controllerId());
-    exchange.client().usage().toldOfNewBrokers |= directory.successor() != null;
+    ClientProfile profile = exchange.client().profile();
+    if (directory.successor() != null) {
+      profile.toldOfSuccessor();
+    }
     Map<Integer, Endpoint> serving = directory.serving();
     // librdkafka, from 2.10, drops its connection to a broker that is no longer listed, and sends
     // again what it had in flight there. Java keeps it, and is better off not knowing.
     var alsoListed = new HashSet<Endpoint>();
-    if (!exchange.client().usage().isJava) {
+    if (!profile.has(Trait.KEEPS_UNLISTED_BROKERS)) {
       alsoListed.addAll(directory.shedding());
     }
     if (wantsAll) {

@@ -18,8 +18,8 @@ import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
-import dev.baton.kafka.wire.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
@@ -35,19 +35,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
 public final class ProduceApi {
-  private static final short FIRST_VERSION_WITH_HINTS = 10;
-
   private final Broker broker;
   private final Directory directory;
   private final Redirects redirects;
   private final ProducerTraffic traffic;
   private final FirstOffsets firstOffsets;
 
-  public ProduceApi(Broker broker, Directory directory, Redirects redirects) {
+  public ProduceApi(
+      Broker broker, Directory directory, Redirects redirects, ProducerTraffic traffic) {
     this.broker = broker;
     this.directory = directory;
     this.redirects = redirects;
-    this.traffic = new ProducerTraffic(broker, redirects);
+    this.traffic = traffic;
     this.firstOffsets = new FirstOffsets(broker);
   }
 
@@ -128,7 +127,7 @@ public final class ProduceApi {
           return;
         }
       }
-      exchange.client().usage().servedAtMs = broker.scheduler().nowMs();
+      exchange.client().profile().served(broker.scheduler().nowMs());
       writes.forEach(this::start);
       gather.then(this::finish);
     }
@@ -156,9 +155,10 @@ public final class ProduceApi {
         fail(write.answer, Directory.missing(confirmed, topic, write.topic.topicId()), null);
         return;
       }
-      Usage usage = exchange.client().usage();
-      usage.producedWithoutIdempotence |= !write.records().hasProducerId();
-      usage.producedWithoutHints |= !takesHints();
+      exchange
+          .client()
+          .profile()
+          .produced(partition, exchange.version(), write.records().hasProducerId());
       int bytes = write.sentBytes;
       long maxBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
       if (bytes > maxBytes) {
@@ -178,22 +178,16 @@ public final class ProduceApi {
       broker.call(partition, write.request, reply -> written(write, partition, reply));
     }
 
-    /**
-     * Refuses the batch, if its producer is due to move and is sure to send it again to the right
-     * place and in order. Any other producer is forwarded, and left to the {@code Shedder}.
-     */
+    /** Refuses the batch, if its producer is due to move and can be sent on in that way. */
     private boolean shed(Write write, PartitionId partition) {
       Redirect redirect = redirects.of(broker.route(partition));
-      if (redirect == null || !redirects.isProducerDue(partition, exchange.client())) {
+      if (redirect == null
+          || !traffic.refuses(exchange.client(), partition, write.records(), wantsAnswer)) {
         return false;
       }
-      if (wantsAnswer && takesHints() && write.records().hasProducerId()) {
-        fail(write.answer, Errors.NOT_LEADER_OR_FOLLOWER, null);
-        hint(write.answer, redirect);
-        return true;
-      }
-      traffic.misdirected(exchange.client(), exchange.version());
-      return false;
+      fail(write.answer, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      hint(write.answer, redirect);
+      return true;
     }
 
     private void written(Write write, PartitionId partition, Reply reply) {
@@ -220,7 +214,7 @@ public final class ProduceApi {
         Errors error = errorOf(reply.getStatus());
         fail(write.answer, error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(broker.route(partition));
-        if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null && takesHints()) {
+        if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {
           hint(write.answer, redirect);
         } else if (error == Errors.UNKNOWN_PRODUCER_ID) {
           // Java takes -1 to mean "try again", and would never start a new epoch.
@@ -230,12 +224,11 @@ public final class ProduceApi {
       gather.partDone();
     }
 
-    private boolean takesHints() {
-      return exchange.version() >= FIRST_VERSION_WITH_HINTS;
-    }
-
     private void hint(PartitionProduceResponse answer, Redirect redirect) {
       redirects.sent(exchange.client(), redirect);
+      if (exchange.version() < ClientProfile.FIRST_PRODUCE_WITH_HINTS) {
+        return;
+      }
       Endpoint leader = redirect.leader();
       answer.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(redirect.leaderEpoch());
       if (response.nodeEndpoints().find(leader.id()) == null) {
@@ -258,7 +251,7 @@ public final class ProduceApi {
     /** As in Kafka, a closed connection is the only sign of failure that acks=0 can be given. */
     private void finish() {
       if (wantsAnswer) {
-        exchange.answer(response.setThrottleTimeMs(traffic.pauseMs(exchange.client())));
+        exchange.answer(response.setThrottleTimeMs(traffic.throttleMs(exchange.client())));
         return;
       }
       if (failed) {

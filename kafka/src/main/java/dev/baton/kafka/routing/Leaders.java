@@ -73,8 +73,11 @@ public final class Leaders implements AutoCloseable {
     followCatalog();
     return partitionsLed > 0
         || IntStream.range(0, PartitionId.GROUP_SHARDS)
-            .anyMatch(
-                shard -> leads(broker.route(new PartitionId(PartitionId.GROUPS_TOPIC, shard))));
+            .anyMatch(shard -> leads(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
+  }
+
+  public boolean leads(PartitionId id) {
+    return leads(broker.route(id));
   }
 
   @Override
@@ -109,7 +112,6 @@ public final class Leaders implements AutoCloseable {
 
     void close() {
       for (Partition partition : partitions) {
-
         partitionsLed -= leads(partition.route) ? 1 : 0;
       }
     }

@@ -4,9 +4,10 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
-import dev.baton.kafka.wire.Usage;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -27,7 +28,7 @@ public final class GroupTraffic {
    * A member that is closing commits and then leaves. Had it lost its coordinator in between, it
    * would not say so, and would keep its partitions until its session expired.
    */
-  private static final long FAREWELL_MS = 50;
+  private static final long LEAVE_MS = 50;
 
   private final Broker broker;
   private final Scheduler scheduler;
@@ -41,10 +42,10 @@ public final class GroupTraffic {
 
   public void serve(Exchange exchange, ApiMessage request) {
     Client client = exchange.client();
-    Usage usage = client.usage();
+    ClientProfile profile = client.profile();
     long nowMs = scheduler.nowMs();
-    record(usage, exchange, nowMs);
-    boolean spared = isClassicJavaMember(usage) && !usage.commits.hasStopped(nowMs);
+    profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
+    boolean spared = hasFragileCommits(profile) && !profile.commits().hasStopped(nowMs);
     groups.handle(
         client.identity(spared),
         exchange.header(),
@@ -53,53 +54,25 @@ public final class GroupTraffic {
           exchange.answer(Operations.allowAll(request, response));
           if (request instanceof OffsetCommitRequestData commit) {
             committed(client, commit.groupId());
-          } else if (response instanceof FindCoordinatorResponseData found) {
-            usage.toldOfNewBrokers |= namesSuccessor(found);
+          } else if (response instanceof FindCoordinatorResponseData found
+              && namesSuccessor(found)) {
+            profile.toldOfSuccessor();
           }
         });
   }
 
-  private static void record(Usage usage, Exchange exchange, long nowMs) {
-    switch (exchange.header().apiKey()) {
-      case FIND_COORDINATOR -> {
-        return;
-      }
-      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE -> recordRead(usage, nowMs);
-      case OFFSET_COMMIT -> {
-        usage.commits.committed(nowMs);
-        usage.changesGroups = true;
-      }
-      case JOIN_GROUP, SYNC_GROUP, HEARTBEAT -> {
-        usage.isClassicMember = true;
-        usage.changesGroups = true;
-      }
-      case CONSUMER_GROUP_HEARTBEAT -> usage.changesGroups = true;
-      default -> {}
-    }
-    usage.runsGroups = true;
-    usage.servedAtMs = nowMs;
-  }
-
-  private static void recordRead(Usage usage, long nowMs) {
-    if (usage.readGroupAtMs != Usage.NEVER) {
-      usage.longestGroupReadGapMs =
-          Math.max(usage.longestGroupReadGapMs, nowMs - usage.readGroupAtMs);
-    }
-    usage.readGroupAtMs = nowMs;
-  }
-
-  private static boolean isClassicJavaMember(Usage usage) {
-    return usage.isClassicMember && usage.isJava;
+  private static boolean hasFragileCommits(ClientProfile profile) {
+    return profile.isClassicMember() && profile.has(Trait.FRAGILE_COMMITS);
   }
 
   private void committed(Client client, String group) {
-    if (isClassicJavaMember(client.usage()) && groups.isServedElsewhere(group)) {
-      scheduler.after(FAREWELL_MS, () -> closeBetweenCommits(client));
+    if (hasFragileCommits(client.profile()) && groups.isServedElsewhere(group)) {
+      scheduler.after(LEAVE_MS, () -> closeBetweenCommits(client));
     }
   }
 
   private void closeBetweenCommits(Client client) {
-    if (client.usage().commits.isClearFor(NOTICE_MS, scheduler.nowMs())) {
+    if (client.profile().commits().isClearFor(NOTICE_MS, scheduler.nowMs())) {
       client.closeIfQuiet();
     }
   }

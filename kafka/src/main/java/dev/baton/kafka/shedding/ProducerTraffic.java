@@ -3,8 +3,13 @@ package dev.baton.kafka.shedding;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Records;
+import dev.baton.kafka.shedding.SheddingPolicy.Action;
+import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.Usage;
+import dev.baton.kafka.wire.ClientLibrary.Redirection;
+import dev.baton.kafka.wire.ClientProfile;
+import dev.baton.kafka.wire.Clients;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,34 +25,25 @@ import java.util.Set;
  *   <li>Its first batch to the new leader overtakes its last ones to the old, which take one hop
  *       more. So that first batch waits.
  *   <li>Its connection to the old leader is closed with several batches unread, and Java and
- *       kafka-python queue those again in reverse. So it is told to pause, and is closed in the
- *       pause.
+ *       kafka-python queue those again in reverse. So it is throttled, and is closed meanwhile.
  * </ul>
  */
 public final class ProducerTraffic {
   /** The start that forwarded batches are given. The hop takes a millisecond or two. */
   private static final long HEAD_START_MS = 100;
 
-  /** Long enough for the close, and about what a client's reconnection costs anyway. */
-  private static final int PAUSE_MS = 100;
-
-  /**
-   * kafka-python throws away an answer that it reads together with the close, and sends the batch
-   * again. So it gets the long silence of a fragile client, and a sweep's time on top.
-   */
-  private static final int FRAGILE_PAUSE_MS = 1_400;
-
-  /** The last Produce of kafka-python, and one past that of kafkajs. */
-  private static final short KAFKA_PYTHON_VERSION = 8;
-
   /** A shorter silence may be no more than the gap between two requests of a burst. */
   private static final long QUIET_MS = 15;
+
+  /** How often a misdirected producer is looked at, until it has gone. */
+  private static final long CHECK_MS = 250;
 
   private record Arrival(Client client, PartitionId partition) {}
 
   private final Broker broker;
   private final Scheduler scheduler;
   private final Redirects redirects;
+  private final EarlyReconnects reconnects;
 
   /** Bounded by the requests that a connection may have in flight. */
   private final Map<Arrival, List<Runnable>> waiting = new HashMap<>();
@@ -55,10 +51,12 @@ public final class ProducerTraffic {
   /** Those that have waited. Each is forgotten once no newcomer would wait any more. */
   private final Set<Arrival> admitted = new HashSet<>();
 
-  public ProducerTraffic(Broker broker, Redirects redirects) {
+  public ProducerTraffic(Broker broker, Clients clients, Redirects redirects) {
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.redirects = redirects;
+    this.reconnects = new EarlyReconnects(scheduler);
+    clients.onConnect(reconnects::connected);
   }
 
   /** Starts the write of a batch without sequence numbers, after the client's earlier ones. */
@@ -83,31 +81,58 @@ public final class ProducerTraffic {
     writes.forEach(Runnable::run);
   }
 
-  /** Notes a producer that is due elsewhere, and cannot be told so in a response. */
-  public void misdirected(Client client, short version) {
-    Usage usage = client.usage();
-    if (usage.misdirectedAtMs == Usage.NEVER) {
-      usage.misdirectedAtMs = scheduler.nowMs();
-      usage.survivesAClose &= usage.isJava || version != KAFKA_PYTHON_VERSION;
-      usage.takesAPause = usage.survivesAClose || version >= KAFKA_PYTHON_VERSION;
+  /**
+   * For a batch whose partition is led elsewhere. True if its producer is due to move, and is sure
+   * to send it again to the right place and in order. Any other is forwarded, and closed when safe.
+   */
+  public boolean refuses(Client client, PartitionId partition, Records records, boolean answered) {
+    if (!redirects.isProducerDue(partition, client)) {
+      return false;
     }
+    ClientProfile profile = client.profile();
+    profile.recognize(records.getPayload().asReadOnlyByteBuffer());
+    boolean takesHint = records.hasProducerId() && !profile.hasProducedWithoutHints();
+    if (answered && (takesHint || profile.library().redirection() == Redirection.REFUSE)) {
+      return true;
+    }
+    if (!profile.isMisdirected()) {
+      profile.misdirected(scheduler.nowMs());
+      scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
+    }
+    return false;
   }
 
   /** The throttle time for an answer. If there is one, the connection is closed during it. */
-  public int pauseMs(Client client) {
-    if (!client.usage().takesAPause || Shedder.overdueMs(client, scheduler.nowMs()) < 0) {
+  public int throttleMs(Client client) {
+    if (!client.profile().isMisdirected()) {
       return 0;
     }
-    if (!client.usage().survivesAClose) {
-      return FRAGILE_PAUSE_MS;
+    int throttleMs = SheddingPolicy.throttleMs(Snapshot.of(client, scheduler.nowMs()));
+    if (throttleMs > 0 && !needsLongThrottle(client)) {
+      scheduler.after(
+          2 * QUIET_MS,
+          () -> {
+            if (client.quietMs() > QUIET_MS) {
+              client.closeIfQuiet();
+            }
+          });
     }
-    scheduler.after(
-        2 * QUIET_MS,
-        () -> {
-          if (client.quietMs() > QUIET_MS) {
-            client.closeIfQuiet();
-          }
-        });
-    return PAUSE_MS;
+    return throttleMs;
+  }
+
+  private void closeWhenSafe(Client client) {
+    if (client.isClosed() || client.isClosing()) {
+      return;
+    }
+    Action action = SheddingPolicy.forProducer(Snapshot.of(client, scheduler.nowMs()));
+    action.applyTo(client);
+    if (action != Action.KEEP && needsLongThrottle(client)) {
+      reconnects.closedInThrottle(client);
+    }
+    scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
+  }
+
+  private static boolean needsLongThrottle(Client client) {
+    return client.profile().library().redirection() == Redirection.LONG_THROTTLE;
   }
 }

@@ -65,7 +65,9 @@ public final class Redirects {
 
   /** A client that is refused and sent on refreshes its metadata, if only from another node. */
   public void sent(Client client, Redirect redirect) {
-    client.usage().toldOfNewBrokers |= broker.isSuccessor(redirect.leader().id());
+    if (broker.isSuccessor(redirect.leader().id())) {
+      client.profile().toldOfSuccessor();
+    }
   }
 
   /** Whether the route is so recent that things may yet fall into place. */

@@ -40,7 +40,7 @@ public final class Client {
   private final String host;
   private final long id = ThreadLocalRandom.current().nextLong();
   private final double pace = ThreadLocalRandom.current().nextDouble();
-  private final Usage usage = new Usage();
+  private final ClientProfile profile = new ClientProfile();
   private long connectedAtWallMs;
   private long connectedAtMs;
   private long lastBusyMs;
@@ -52,6 +52,9 @@ public final class Client {
 
   /** Read on the client's loop, which starts no request while a change of it is under way. */
   private volatile Phase phase;
+
+  /** Set on the client's loop. */
+  volatile boolean closing;
 
   private @Nullable List<Exchange> held;
   private @Nullable Resident resident;
@@ -92,7 +95,12 @@ public final class Client {
 
   public GroupApi.Client identity(boolean spared) {
     return new GroupApi.Client(
-        host, login == null ? "" : login.user(), id, connectedAtWallMs, usage.isJava, spared);
+        host,
+        login == null ? "" : login.user(),
+        id,
+        connectedAtWallMs,
+        profile.library() == ClientLibrary.JAVA,
+        spared);
   }
 
   /** For the log. The client's own id is cut short, and keeps only printable characters. */
@@ -106,8 +114,8 @@ public final class Client {
         .formatted(name, host, user, lastRequest.apiKey().name);
   }
 
-  public Usage usage() {
-    return usage;
+  public ClientProfile profile() {
+    return profile;
   }
 
   /** This client's own part of a span of time, which keeps clients from all acting at once. */
@@ -126,6 +134,11 @@ public final class Client {
 
   public boolean isClosed() {
     return closed;
+  }
+
+  /** Whether this node has shut its half of the socket, and only waits for the client's. */
+  public boolean isClosing() {
+    return closing;
   }
 
   public @Nullable Resident resident() {
@@ -165,7 +178,7 @@ public final class Client {
     connectedAtWallMs = wallClockMs;
     connectedAtMs = clients.nowMs();
     lastBusyMs = connectedAtMs;
-    usage.commits.connected(connectedAtMs);
+    profile.commits().connected(connectedAtMs);
   }
 
   void closed() {
@@ -181,7 +194,7 @@ public final class Client {
     requestsInFlight++;
     ApiKeys key = exchange.header().apiKey();
     if (key != ApiKeys.API_VERSIONS) {
-      usage.pastHandshake = true;
+      profile.passedHandshake(exchange.header().clientId());
     }
     if (resident != null && key != ApiKeys.FETCH) {
       resident.hurry();

@@ -3,10 +3,13 @@ package dev.baton.kafka.wire;
 import dev.baton.core.proto.ClientKind;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Sorts a node's connections by their library and by how they produce. */
 public final class ClientKinds {
   private static final int MAX_KINDS = 200;
+  private static final int MAX_TEXT_LENGTH = 60;
+  private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
   private ClientKinds() {}
 
@@ -14,14 +17,15 @@ public final class ClientKinds {
   public static List<ClientKind> of(Clients clients) {
     var kinds = new LinkedHashMap<ClientKind, ClientKind.Builder>();
     for (Client client : clients.all()) {
-      Usage usage = client.usage();
-      if (usage.pastHandshake) {
+      ClientProfile profile = client.profile();
+      if (profile.isPastHandshake()) {
         ClientKind kind =
             ClientKind.newBuilder()
-                .setSoftware(usage.software)
-                .setVersion(usage.softwareVersion)
-                .setProducesWithoutIdempotence(usage.producedWithoutIdempotence)
-                .setProducesWithoutHints(usage.producedWithoutHints)
+                .setSoftware(profile.software())
+                .setVersion(profile.softwareVersion())
+                .setProducesWithoutIdempotence(profile.hasProducedWithoutIdempotence())
+                .setProducesWithoutHints(profile.hasProducedWithoutHints())
+                .setCaveat(profile.library().caveat())
                 .build();
         if (kinds.size() >= MAX_KINDS && !kinds.containsKey(kind)) {
           kind = kind.toBuilder().setSoftware("other").clearVersion().build();
@@ -35,7 +39,9 @@ public final class ClientKinds {
   }
 
   /** A client's text, made fit to keep and to print. */
-  public static String printable(String text) {
-    return "%.60s".formatted(text).replaceAll("[^ -~]", "?");
+  static String printable(String text) {
+    return UNPRINTABLE
+        .matcher(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)))
+        .replaceAll("?");
   }
 }

@@ -16,6 +16,7 @@ public final class Clients {
   private final Set<Client> connected = new LinkedHashSet<>();
   private final Phase firstPhase;
   private final RefusalLog log = new RefusalLog(Clients.class);
+  private Consumer<Client> connectListener = _ -> {};
 
   public Clients(Broker broker, Phase firstPhase) {
     this.firstPhase = firstPhase;
@@ -28,9 +29,14 @@ public final class Clients {
     return Collections.unmodifiableSet(connected);
   }
 
+  public void onConnect(Consumer<Client> listener) {
+    connectListener = listener;
+  }
+
   void add(Client client) {
     client.opened(scheduler.wallClockMs());
     connected.add(client);
+    connectListener.accept(client);
     if (broker.isCutOff()) {
       client.closeNow();
     }

@@ -52,7 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Map<ApiKeys, Api> apis;
   private final NodeRoom room;
   private final Allowance allowance;
-  private final Stragglers stragglers;
+  private final SlowTransfers slowTransfers;
   private final Clients clients;
   private final Lane toProtocol;
   private final Client client;
@@ -77,7 +77,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.apis = apis;
     this.room = room;
     this.allowance = new Allowance(room);
-    this.stragglers = new Stragglers(socket, room, this::drop);
+    this.slowTransfers = new SlowTransfers(socket, room, this::drop);
     this.clients = clients;
     this.toProtocol = lanes.toProtocol();
     this.client = new Client(clients, this, lanes.toSocket(), toProtocol, address);
@@ -98,14 +98,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (socket.isWritable()) {
-      stragglers.countUnsent();
+      slowTransfers.countUnsent();
       socket.eventLoop().execute(this::startRequests);
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    stragglers.countUnsent();
+    slowTransfers.countUnsent();
     if (state != State.GONE) {
       state = State.MUTE;
       startRequests();
@@ -135,7 +135,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       write(exchange);
     }
     socket.flush();
-    stragglers.countUnsent();
+    slowTransfers.countUnsent();
     if (gatheredBytes > 0) {
       room.gatheredBytes.addAndGet(-gatheredBytes);
     }
@@ -229,8 +229,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void awaitRemainder() {
-    if (!stragglers.isWatchingArrival()) {
-      stragglers.watchArrival(
+    if (!slowTransfers.isWatchingArrival()) {
+      slowTransfers.watchArrival(
           reservedBytes, () -> Frames.PREFIX_BYTES + reservedBytes - unread.readableBytes());
     }
   }
@@ -246,7 +246,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private int takeReservation() {
-    stragglers.endArrival();
+    slowTransfers.endArrival();
     int size = reservedBytes;
     reservedBytes = 0;
     return size;
@@ -297,6 +297,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void shutOutput() {
+    client.closing = true;
     state = State.MUTE;
     SslHandler tls = socket.pipeline().get(SslHandler.class);
     var written = tls == null ? socket.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound();

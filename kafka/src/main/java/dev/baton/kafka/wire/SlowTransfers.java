@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Watches a connection while a half-sent request, or answers that it has not read, hold some of the
  * node's room. It may be as slow as it likes until others have to wait for that room.
  */
-final class Stragglers {
+final class SlowTransfers {
   private static final int CHECK_MS = 500;
 
   private final Channel socket;
@@ -22,7 +22,7 @@ final class Stragglers {
   private @Nullable Future<?> unsentCheck;
   private long countedUnsentBytes;
 
-  Stragglers(Channel socket, NodeRoom room, Consumer<String> drop) {
+  SlowTransfers(Channel socket, NodeRoom room, Consumer<String> drop) {
     this.socket = socket;
     this.room = room;
     this.drop = drop;

@@ -1,0 +1,87 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Topic;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.wire.Exchange;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * OffsetForLeaderEpoch, by which a consumer asks a new leader whether what it has read is still
+ * there. franz-go insists on that after a leader hint, and ignores epochs in Metadata without it.
+ *
+ * <p>Consumers read only what has committed, so every epoch is said to end where the log does. Its
+ * true end would be wrong: a fetch shows newer batches under the epoch that the consumer knows, so
+ * the consumer would seem to have read past it, and would rewind.
+ */
+public final class EpochEndApi {
+  private final Broker broker;
+  private final Directory directory;
+
+  public EpochEndApi(Broker broker, Directory directory) {
+    this.broker = broker;
+    this.directory = directory;
+  }
+
+  public void serve(Exchange exchange, OffsetForLeaderEpochRequestData request) {
+    if (namesMissingPartition(request) && exchange.awaitCatalog()) {
+      return;
+    }
+    var response = new OffsetForLeaderEpochResponseData();
+    var gather = new Gather();
+    for (var askedTopic : request.topics()) {
+      Topic topic = directory.topic(askedTopic.topic());
+      var topicAnswer = new OffsetForLeaderTopicResult().setTopic(askedTopic.topic());
+      for (var asked : askedTopic.partitions()) {
+        var answer = new EpochEndOffset().setPartition(asked.partition());
+        topicAnswer.partitions().add(answer);
+        PartitionId partition = Directory.partition(topic, asked.partition());
+        if (partition == null) {
+          Errors error = Directory.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
+          answer.setErrorCode(error.code());
+        } else if (asked.leaderEpoch() >= 0) {
+          findEnd(partition, asked.leaderEpoch(), answer, gather);
+        }
+      }
+      response.topics().add(topicAnswer);
+    }
+    gather.then(() -> exchange.answer(response));
+  }
+
+  /** Through a read barrier, as this node's own replica may end before the consumer's position. */
+  private void findEnd(PartitionId partition, int epoch, EpochEndOffset answer, Gather gather) {
+    gather.partStarted();
+    broker.call(
+        partition,
+        Requests.BARRIER,
+        reply -> {
+          if (Replies.isOk(reply)) {
+            answer.setLeaderEpoch(epoch).setEndOffset(reply.getOffset());
+          } else {
+            answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+          }
+          gather.partDone();
+        });
+  }
+
+  private boolean namesMissingPartition(OffsetForLeaderEpochRequestData request) {
+    for (var asked : request.topics()) {
+      Topic topic = directory.topic(asked.topic());
+      for (var partition : asked.partitions()) {
+        if (Directory.partition(topic, partition.partition()) == null) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

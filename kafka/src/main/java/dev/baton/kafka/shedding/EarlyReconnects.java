@@ -1,0 +1,59 @@
+package dev.baton.kafka.shedding;
+
+import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary;
+import dev.baton.kafka.wire.ClientProfile;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Wakes a kafka-python producer that has connected again before its throttle was over. It has no
+ * timer for a throttle's end, so unless its application sends more, it sleeps until its batches
+ * expire. A second close wakes it. It may have sent nothing, so it is known only by its address.
+ */
+final class EarlyReconnects {
+  private static final long RECONNECTS_WITHIN_MS = 3_000;
+
+  /** Longer than what was left of the throttle. */
+  private static final long SILENCE_MS = 500;
+
+  private final Scheduler scheduler;
+
+  /** The producers that were closed in the last {@code RECONNECTS_WITHIN_MS}, by address. */
+  private final Map<InetAddress, Integer> expected = new HashMap<>();
+
+  EarlyReconnects(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  void closedInThrottle(Client client) {
+    InetAddress address = client.address();
+    expected.merge(address, 1, Integer::sum);
+    scheduler.after(
+        RECONNECTS_WITHIN_MS,
+        () -> expected.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1));
+  }
+
+  void connected(Client client) {
+    if (expected.containsKey(client.address())) {
+      scheduler.after(SILENCE_MS, () -> closeIfSilent(client));
+    }
+  }
+
+  private void closeIfSilent(Client client) {
+    ClientProfile profile = client.profile();
+    boolean mayBeIt =
+        profile.library() == ClientLibrary.UNKNOWN
+            || profile.library() == ClientLibrary.KAFKA_PYTHON;
+    if (!mayBeIt || client.isClosed() || profile.servedAtMs() != ClientProfile.NEVER) {
+      return;
+    }
+    if (client.quietMs() >= SILENCE_MS) {
+      client.closeIfQuiet();
+    } else if (client.ageMs() < RECONNECTS_WITHIN_MS) {
+      scheduler.after(SILENCE_MS - client.quietMs(), () -> closeIfSilent(client));
+    }
+  }
+}

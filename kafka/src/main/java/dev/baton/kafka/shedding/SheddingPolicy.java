@@ -1,0 +1,219 @@
+package dev.baton.kafka.shedding;
+
+import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
+
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary;
+import dev.baton.kafka.wire.ClientLibrary.Redirection;
+import dev.baton.kafka.wire.ClientProfile;
+
+/**
+ * When to close a connection whose client belongs elsewhere, and how long to wait for one that will
+ * not go. These are pure functions of its {@link ClientProfile} and of time.
+ */
+final class SheddingPolicy {
+  enum Action {
+    KEEP,
+    CLOSE_IF_QUIET,
+    CLOSE_AFTER_ANSWERS;
+
+    void applyTo(Client client) {
+      switch (this) {
+        case KEEP -> {}
+        case CLOSE_IF_QUIET -> client.closeIfQuiet();
+        case CLOSE_AFTER_ANSWERS -> client.closeAfterAnswers();
+      }
+    }
+  }
+
+  /**
+   * A connection at one instant.
+   *
+   * @param jitterMs its own part of a second, which keeps clients from all acting at once
+   */
+  record Snapshot(ClientProfile profile, long nowMs, long ageMs, long quietMs, long jitterMs) {
+    static Snapshot of(Client client, long nowMs) {
+      return new Snapshot(
+          client.profile(), nowMs, client.ageMs(), client.quietMs(), client.jitterMs(1_000));
+    }
+  }
+
+  /** Long enough for the close, and about what a client's reconnection costs anyway. */
+  private static final int THROTTLE_MS = 100;
+
+  /** The silence after which even a busy kafka-python has read its last answer. */
+  private static final long LONG_QUIET_MS = 1_000;
+
+  /** That silence, and time to notice it. */
+  private static final int LONG_THROTTLE_MS = 1_400;
+
+  /** In a wave of handoffs, a producer is made to reconnect at most this often. */
+  private static final long MIN_CONNECTION_AGE_MS = 2_000;
+
+  /** How long a client that should leave may stay too busy for a quiet close. */
+  private static final long BUSY_MS = 1_000;
+
+  /** A client that was served this recently is still at work here. */
+  private static final long ACTIVE_MS = 1_500;
+
+  /** Long enough for every answer that sends a producer or a consumer on. */
+  private static final long STAY_MS = 2_500;
+
+  /** Longer than a heartbeat interval, so that a live member is sent on by an answer instead. */
+  private static final long GROUP_STAY_MS = 6_000;
+
+  /** A member that commits is spared for 10 s, and sent on by the heartbeat after that. */
+  private static final long CLASSIC_MEMBER_STAY_MS = 17_000;
+
+  /** A node waits for the next call of a monitor that calls about once a minute, or more often. */
+  private static final long SLOWEST_MONITOR_MS = 65_000;
+
+  /** With the stay that comes first, this fits into the 25 s that a stopping node drains for. */
+  private static final long LONGEST_TURN_AWAY_MS = 12_000;
+
+  private static final long TURN_AWAY_MARGIN_MS = 2_000;
+
+  /** A monitor's calls for several groups come in a burst, with gaps shorter than this. */
+  private static final long MONITOR_BURST_MS = 50;
+
+  private static final long BUSY_MONITOR_MS = 3_000;
+
+  /** Longer than it takes to send on any client that follows at all, a slow monitor included. */
+  static final long PATIENCE_MS = 90_000;
+
+  /** Longer than kafkajs takes by default to refresh its metadata. */
+  private static final long UNKNOWN_PRODUCER_PATIENCE_MS = 360_000;
+
+  private SheddingPolicy() {}
+
+  /** The throttle time for an answer to a misdirected producer. */
+  static int throttleMs(Snapshot client) {
+    if (producerOverdueMs(client) < 0) {
+      return 0;
+    }
+    return switch (client.profile().library().redirection()) {
+      case THROTTLE, CLOSE -> THROTTLE_MS;
+      case LONG_THROTTLE -> LONG_THROTTLE_MS;
+      case REFUSE, NONE -> 0;
+    };
+  }
+
+  /** For a misdirected producer that a short throttle has not removed. */
+  static Action forProducer(Snapshot client) {
+    Redirection redirection = client.profile().library().redirection();
+    long overdueMs = producerOverdueMs(client);
+    if (overdueMs < 0 || redirection == Redirection.NONE) {
+      return Action.KEEP;
+    }
+    // Only a producer that takes no answers is misdirected where a refusal would do.
+    boolean needsNoPause = redirection == Redirection.CLOSE || redirection == Redirection.REFUSE;
+    if (needsNoPause && overdueMs >= BUSY_MS) {
+      return Action.CLOSE_AFTER_ANSWERS;
+    }
+    return client.quietMs() > LONG_QUIET_MS ? Action.CLOSE_IF_QUIET : Action.KEEP;
+  }
+
+  /** Whether the client would suffer if this node went away now. */
+  static boolean dependsOnNode(ClientProfile profile, long nowMs) {
+    return (profile.isPastHandshake() && !profile.knowsSuccessor())
+        || nowMs - profile.servedAtMs() < ACTIVE_MS
+        || isLagMonitor(profile);
+  }
+
+  /**
+   * For a dependent client of a leaving node that still leads something, but not the partition that
+   * this connection last wrote to. It goes now if it is idle, and a close will tell it.
+   */
+  static Action whileLeading(Snapshot client) {
+    ClientProfile profile = client.profile();
+    return profile.has(REFRESHES_ON_CLOSE)
+            && !profile.usesGroups()
+            && client.quietMs() >= STAY_MS + client.jitterMs()
+        ? Action.CLOSE_IF_QUIET
+        : Action.KEEP;
+  }
+
+  /**
+   * For a dependent client of a node that has led nothing for {@code vacantMs}. Some never fall
+   * idle, yet get no answer that sends them on: a polling admin client is one.
+   */
+  static Action onceVacant(Snapshot client, long vacantMs) {
+    ClientProfile profile = client.profile();
+    long idleMs = (profile.usesGroups() ? GROUP_STAY_MS : STAY_MS) + client.jitterMs();
+    long stayMs = profile.isClassicMember() ? CLASSIC_MEMBER_STAY_MS + client.jitterMs() : idleMs;
+    long overdueMs = Math.min(vacantMs, client.ageMs()) - stayMs;
+    boolean survives = profile.has(SURVIVES_CLOSE);
+    if (isLagMonitor(profile) && isBadMomentForMonitor(client, overdueMs)) {
+      return Action.KEEP;
+    }
+    if (survives && overdueMs >= BUSY_MS) {
+      return Action.CLOSE_AFTER_ANSWERS;
+    }
+    return client.quietMs() >= idleMs || (survives && overdueMs >= 0)
+        ? Action.CLOSE_IF_QUIET
+        : Action.KEEP;
+  }
+
+  /**
+   * Whether a node that has led nothing for {@code vacantMs} still waits for a dependent client.
+   * One that never follows is left to reconnect through the signpost. Only kafkajs, which always
+   * follows in the end, can lose messages by that.
+   */
+  static boolean isWorthWaitingFor(ClientProfile profile, long vacantMs) {
+    if (profile.isMisdirected() && profile.library() == ClientLibrary.KAFKAJS) {
+      return true;
+    }
+    return vacantMs < (mayBeKafkajsProducer(profile) ? UNKNOWN_PRODUCER_PATIENCE_MS : PATIENCE_MS);
+  }
+
+  /** Why the node waits for a dependent client, and what helps. */
+  static String advice(ClientProfile profile) {
+    if (profile.isMisdirected() && profile.library() == ClientLibrary.KAFKAJS) {
+      return "is a busy kafkajs producer, which a close can make lose messages: restart it, or wait"
+          + " for its own metadata refresh, by default every 5 minutes";
+    }
+    if (mayBeKafkajsProducer(profile)) {
+      return "is a busy producer that does not name its library, so a close may be unsafe: restart"
+          + " it, or the node waits up to 6 minutes for it to follow";
+    }
+    return profile.knowsSuccessor() ? "is still at work here" : "has not asked for the new nodes";
+  }
+
+  /** For how long a dismissed client's new connections are refused. See {@link LagMonitors}. */
+  static long turnAwayMs(ClientProfile profile) {
+    return isLagMonitor(profile)
+        ? Math.min(profile.longestGroupReadGapMs() + TURN_AWAY_MARGIN_MS, LONGEST_TURN_AWAY_MS)
+        : 0;
+  }
+
+  private static boolean mayBeKafkajsProducer(ClientProfile profile) {
+    return profile.isMisdirected() && profile.library() == ClientLibrary.UNKNOWN;
+  }
+
+  private static boolean isLagMonitor(ClientProfile profile) {
+    return profile.onlyPollsGroups() && profile.has(KEEPS_COORDINATOR);
+  }
+
+  /**
+   * The monitor's next call must fall in the time for which it is turned away, and must not cross
+   * the close, since it would not be retried.
+   */
+  private static boolean isBadMomentForMonitor(Snapshot client, long overdueMs) {
+    long periodMs = client.profile().longestGroupReadGapMs();
+    long nextCallInMs = periodMs - client.quietMs();
+    boolean tooEarly =
+        periodMs <= SLOWEST_MONITOR_MS && nextCallInMs + TURN_AWAY_MARGIN_MS > LONGEST_TURN_AWAY_MS;
+    boolean mayCross = Math.min(client.quietMs(), Math.abs(nextCallInMs)) < MONITOR_BURST_MS;
+    return (tooEarly && overdueMs < SLOWEST_MONITOR_MS)
+        || (mayCross && overdueMs < BUSY_MONITOR_MS);
+  }
+
+  /** For how long a misdirected producer should have been gone. Negative if it may stay. */
+  private static long producerOverdueMs(Snapshot client) {
+    return Math.min(
+        client.nowMs() - client.profile().misdirectedAtMs(),
+        client.ageMs() - MIN_CONNECTION_AGE_MS);
+  }
+}

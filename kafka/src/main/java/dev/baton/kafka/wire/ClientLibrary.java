@@ -1,0 +1,166 @@
+package dev.baton.kafka.wire;
+
+import static dev.baton.kafka.wire.ClientLibrary.Trait.FRAGILE_COMMITS;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
+
+import java.nio.ByteBuffer;
+import java.util.Set;
+
+/** What Baton knows of each client library, and how it tells them apart. */
+public enum ClientLibrary {
+  JAVA(
+      Redirection.THROTTLE,
+      "",
+      SURVIVES_CLOSE,
+      REFRESHES_ON_CLOSE,
+      SKIPS_VALIDATION,
+      KEEPS_UNLISTED_BROKERS,
+      FRAGILE_COMMITS),
+  LIBRDKAFKA(
+      Redirection.CLOSE,
+      "",
+      SURVIVES_CLOSE,
+      REFRESHES_ON_CLOSE,
+      SKIPS_VALIDATION,
+      KEEPS_COORDINATOR),
+  KAFKA_PYTHON(Redirection.LONG_THROTTLE, "its writes pause for up to 1.4 s", SKIPS_VALIDATION),
+  KAFKAJS(
+      Redirection.NONE,
+      "it rejoins its group, and a busy producer holds up retire until its own metadata refresh"),
+  FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE),
+  SARAMA(Redirection.REFUSE, "it rejoins its group", SURVIVES_CLOSE),
+  KAFKA_GO(
+      Redirection.NONE,
+      "it rejoins its group, and needs its configured addresses for as long as it runs"),
+
+  /** Any other that names itself. Those are recent, and are taken to be as robust as librdkafka. */
+  NAMED(Redirection.CLOSE, "", SURVIVES_CLOSE, REFRESHES_ON_CLOSE, KEEPS_COORDINATOR),
+
+  /** Any other. It may be kafkajs, and is treated with the same care. */
+  UNKNOWN(Redirection.NONE, "it may rejoin its group, or not learn of new nodes while idle");
+
+  /**
+   * How a producer is sent to a new leader, unless it is idempotent and takes hints. Each way is
+   * the quickest in which that library neither loses, repeats nor reorders a batch.
+   */
+  public enum Redirection {
+    /** It retries a refused batch in order. */
+    REFUSE,
+
+    /** It requeues unanswered batches in reverse, so it is closed only while it is throttled. */
+    THROTTLE,
+
+    /** It also drops an answer that it reads together with the close, so that comes much later. */
+    LONG_THROTTLE,
+
+    /** It may ignore a throttle, and is then closed behind its last answer. */
+    CLOSE,
+
+    /** It is forwarded until it refreshes its metadata by itself. */
+    NONE
+  }
+
+  /** Ways in which libraries differ. */
+  public enum Trait {
+    /** It repeats a request that crosses a close, and loses nothing by it. */
+    SURVIVES_CLOSE,
+
+    /** The close of an idle connection makes it refresh its metadata. */
+    REFRESHES_ON_CLOSE,
+
+    /** Where OffsetForLeaderEpoch is not offered, it follows a new leader a round trip sooner. */
+    SKIPS_VALIDATION,
+
+    /**
+     * It keeps its connection to a broker that has left Metadata. Others drop what is in flight.
+     */
+    KEEPS_UNLISTED_BROKERS,
+
+    /** Its admin client looks a coordinator up again only when it fails to connect to it. */
+    KEEPS_COORDINATOR,
+
+    /** A classic member whose heartbeat is refused fails the commits that it has sent since. */
+    FRAGILE_COMMITS
+  }
+
+  /** kafkajs stops at v7. */
+  private static final short FIRST_PRODUCE_BEYOND_KAFKAJS = 8;
+
+  private static final int PRODUCER_ID_POSITION = 43;
+  private static final int PRODUCER_EPOCH_POSITION = 51;
+  private static final int SEQUENCE_POSITION = 53;
+
+  private final Redirection redirection;
+  private final String caveat;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of
+  private final Set<Trait> traits;
+
+  ClientLibrary(Redirection redirection, String caveat, Trait... traits) {
+    this.redirection = redirection;
+    this.caveat = caveat;
+    this.traits = Set.of(traits);
+  }
+
+  public Redirection redirection() {
+    return redirection;
+  }
+
+  /** What a planned move does to its applications, if anything. */
+  public String caveat() {
+    return caveat;
+  }
+
+  public boolean has(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  /** By the name that it gives in ApiVersions. */
+  static ClientLibrary named(String software) {
+    return switch (software) {
+      case "" -> UNKNOWN;
+      case "apache-kafka-java" -> JAVA;
+      case "librdkafka" -> LIBRDKAFKA;
+      case "kafka-python" -> KAFKA_PYTHON;
+      case "kgo" -> FRANZ_GO;
+      case "sarama" -> SARAMA;
+      default -> software.startsWith("confluent-kafka-") ? LIBRDKAFKA : NAMED;
+    };
+  }
+
+  /** By its default client id, for a library that gives no name. */
+  static ClientLibrary withClientId(String id) {
+    if (id.startsWith("kafka-python-")) {
+      return KAFKA_PYTHON;
+    }
+    if (id.endsWith("(github.com/segmentio/kafka-go)")) {
+      return KAFKA_GO;
+    }
+    return id.equals("sarama") ? SARAMA : id.equals("kafkajs") ? KAFKAJS : UNKNOWN;
+  }
+
+  /**
+   * By how it produces, for a library that has shown nothing else. A batch without a producer id
+   * should have -1 for both its epoch and its sequence, and two libraries leave zeros there.
+   *
+   * @param batch as it was sent, or empty
+   * @param apiVersionsVersion of the connection's ApiVersions, or -1 if it sent none
+   */
+  static ClientLibrary producing(ByteBuffer batch, short version, short apiVersionsVersion) {
+    int start = batch.position();
+    if (batch.remaining() >= SEQUENCE_POSITION + Integer.BYTES
+        && batch.getLong(start + PRODUCER_ID_POSITION) == -1
+        && batch.getInt(start + SEQUENCE_POSITION) == 0) {
+      return batch.getShort(start + PRODUCER_EPOCH_POSITION) == 0 ? KAFKAJS : SARAMA;
+    }
+    if (version < FIRST_PRODUCE_BEYOND_KAFKAJS) {
+      return UNKNOWN;
+    }
+    // kafka-python names itself on its first connection only, and asks nothing on the others.
+    return apiVersionsVersion == 0 ? KAFKA_GO : KAFKA_PYTHON;
+  }
+}

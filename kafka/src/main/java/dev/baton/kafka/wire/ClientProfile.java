@@ -1,0 +1,200 @@
+package dev.baton.kafka.wire;
+
+import dev.baton.core.model.PartitionId;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a connection has shown of its client. Handlers record it, and {@code SheddingPolicy} judges
+ * it. Recording a produce or a fetch only sets fields.
+ */
+public final class ClientProfile {
+  /** The time of something that has not happened. It is safe to subtract from the clock. */
+  public static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** From this version, a refusal can name the new leader. */
+  public static final short FIRST_PRODUCE_WITH_HINTS = 10;
+
+  private final CommitRhythm commits = new CommitRhythm();
+  private ClientLibrary library = ClientLibrary.UNKNOWN;
+  private String software = "";
+  private String softwareVersion = "";
+  private String clientId = "";
+  private short apiVersionsVersion = -1;
+  private boolean pastHandshake;
+
+  private long servedAtMs = NEVER;
+  private @Nullable PartitionId lastProducedTo;
+  private short produceVersion = -1;
+  private boolean producedWithoutIdempotence;
+  private long misdirectedAtMs = NEVER;
+  private boolean knowsSuccessor;
+
+  private boolean usesGroups;
+  private boolean changesGroups;
+  private boolean classicMember;
+  private long readGroupAtMs = NEVER;
+  private long longestGroupReadGapMs = -1;
+
+  /** It has sent ApiVersions. */
+  public void introduced(String name, String version, @Nullable String id, short requestVersion) {
+    software = ClientKinds.printable(name);
+    softwareVersion = ClientKinds.printable(version);
+    apiVersionsVersion = requestVersion;
+    library = ClientLibrary.named(name);
+    identify(id);
+  }
+
+  /** It has sent a request other than ApiVersions. */
+  void passedHandshake(@Nullable String id) {
+    if (!pastHandshake) {
+      pastHandshake = true;
+      identify(id);
+    }
+  }
+
+  /** It has produced, fetched or run a group through this node. */
+  public void served(long nowMs) {
+    servedAtMs = nowMs;
+  }
+
+  public void produced(PartitionId partition, short version, boolean idempotent) {
+    lastProducedTo = partition;
+    produceVersion = version;
+    producedWithoutIdempotence |= !idempotent;
+  }
+
+  /** Takes a batch as evidence of the library, if there is no better. */
+  public void recognize(ByteBuffer batch) {
+    if (library == ClientLibrary.UNKNOWN) {
+      library = ClientLibrary.producing(batch, produceVersion, apiVersionsVersion);
+    }
+  }
+
+  /** It is due to produce elsewhere, and cannot be told so in a response. */
+  public void misdirected(long nowMs) {
+    misdirectedAtMs = nowMs;
+  }
+
+  /** It has been given, or sent to, a broker that will outlast this one. */
+  public void toldOfSuccessor() {
+    knowsSuccessor = true;
+  }
+
+  public void forgetSuccessor() {
+    knowsSuccessor = false;
+  }
+
+  public void sentGroupRequest(ApiKeys key, long nowMs) {
+    switch (key) {
+      case FIND_COORDINATOR -> {
+        return;
+      }
+      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE -> {
+        if (readGroupAtMs != NEVER) {
+          longestGroupReadGapMs = Math.max(longestGroupReadGapMs, nowMs - readGroupAtMs);
+        }
+        readGroupAtMs = nowMs;
+      }
+      case OFFSET_COMMIT -> {
+        commits.committed(nowMs);
+        changesGroups = true;
+      }
+      case JOIN_GROUP, SYNC_GROUP, HEARTBEAT -> {
+        classicMember = true;
+        changesGroups = true;
+      }
+      case CONSUMER_GROUP_HEARTBEAT -> changesGroups = true;
+      default -> {}
+    }
+    usesGroups = true;
+    servedAtMs = nowMs;
+  }
+
+  public ClientLibrary library() {
+    return library;
+  }
+
+  public boolean has(ClientLibrary.Trait trait) {
+    return library.has(trait);
+  }
+
+  /** As given in ApiVersions, cut short and printable. So are the version and the client id. */
+  public String software() {
+    return software;
+  }
+
+  public String softwareVersion() {
+    return softwareVersion;
+  }
+
+  public String clientId() {
+    return clientId;
+  }
+
+  public boolean isPastHandshake() {
+    return pastHandshake;
+  }
+
+  public long servedAtMs() {
+    return servedAtMs;
+  }
+
+  public @Nullable PartitionId lastProducedTo() {
+    return lastProducedTo;
+  }
+
+  /** -1 until it has produced. */
+  public short produceVersion() {
+    return produceVersion;
+  }
+
+  public boolean hasProducedWithoutHints() {
+    return produceVersion >= 0 && produceVersion < FIRST_PRODUCE_WITH_HINTS;
+  }
+
+  public boolean hasProducedWithoutIdempotence() {
+    return producedWithoutIdempotence;
+  }
+
+  public boolean isMisdirected() {
+    return misdirectedAtMs != NEVER;
+  }
+
+  public long misdirectedAtMs() {
+    return misdirectedAtMs;
+  }
+
+  public boolean knowsSuccessor() {
+    return knowsSuccessor;
+  }
+
+  public boolean usesGroups() {
+    return usesGroups;
+  }
+
+  public boolean isClassicMember() {
+    return classicMember;
+  }
+
+  /** It has asked twice about groups, and has neither joined one nor committed. */
+  public boolean onlyPollsGroups() {
+    return longestGroupReadGapMs >= 0 && !changesGroups;
+  }
+
+  public long longestGroupReadGapMs() {
+    return longestGroupReadGapMs;
+  }
+
+  public CommitRhythm commits() {
+    return commits;
+  }
+
+  private void identify(@Nullable String id) {
+    clientId = id == null ? "" : ClientKinds.printable(id);
+    if (library == ClientLibrary.UNKNOWN && id != null) {
+      library = ClientLibrary.withClientId(id);
+    }
+  }
+}

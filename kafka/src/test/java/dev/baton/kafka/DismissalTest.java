@@ -1,0 +1,148 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.hello;
+import static dev.baton.kafka.Samples.idempotentBatch;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.produce;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Vitals;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a leaving node closes connections, and for how long it waits. Only tests move its clock. */
+class DismissalTest extends OnFakeRealm {
+  @BeforeEach
+  void stopClock() {
+    realm.stopClock();
+  }
+
+  @Test
+  void dismissesAHundredASecondHoweverManyAreDue() throws Exception {
+    var closed = new AtomicInteger();
+    List<Thread> waiting = new ArrayList<>();
+    for (int n = 0; n < 300; n++) {
+      var idle = new RawClient(realm.old);
+      idle.call(metadata(TOPIC), 13, MetadataResponseData.class);
+      waiting.add(Thread.startVirtualThread(() -> countClose(idle, closed)));
+    }
+    vacate();
+    realm.await(() -> realm.old.dependentClients == 300);
+
+    realm.skipMs(10_000);
+    realm.await(() -> closed.get() > 0);
+    Thread.sleep(300);
+    assertThat(closed).as("one long tick's worth").hasValueLessThanOrEqualTo(25);
+
+    while (closed.get() < 300) {
+      realm.skipMs(250);
+      Thread.sleep(60);
+    }
+    for (Thread each : waiting) {
+      each.join();
+    }
+  }
+
+  @Test
+  void dismissesAnIdleProducerOnceItsOwnPartitionHasLeft() throws Exception {
+    try (var staying = new RawClient(realm.old)) {
+      client.call(hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+      staying.call(hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+      write(staying, 1, batch(1));
+      write(client, 0, batch(1));
+      realm.run(() -> realm.old.vacating = true);
+      realm.await(() -> realm.old.dependentClients == 2);
+      realm.move(TOPIC, 0);
+
+      while (realm.get(() -> realm.connections(realm.old)) == 2) {
+        realm.skipMs(500);
+        Thread.sleep(60);
+      }
+
+      assertThat(client.isClosedByBroker()).isTrue();
+      assertThat(write(staying, 1, batch(1)).errorCode()).isZero();
+    }
+  }
+
+  @Test
+  void stopsWaitingForAClientThatKeepsComingBackUntold() throws Exception {
+    vacate();
+    realm.skipMs(80_000);
+    try (var again = new RawClient(realm.old)) {
+      again.call(hello("lib"), 3, ApiVersionsResponseData.class);
+      realm.skipMs(1_000);
+      write(again, 0, batch(1));
+      assertThat(vitals().getDependentClients()).isOne();
+    }
+
+    realm.skipMs(10_000);
+    try (var again = new RawClient(realm.old)) {
+      again.call(hello("lib"), 3, ApiVersionsResponseData.class);
+      write(again, 0, batch(1));
+      assertThat(vitals().getDependentClients()).isZero();
+      realm.await(() -> realm.old.dependentClients == 0);
+    }
+  }
+
+  @Test
+  void waitsSixMinutesForAProducerThatMayBeKafkajs() throws Exception {
+    vacate();
+    sendAfter(350_000, idempotentBatch(0));
+    assertThat(vitals().getDependentExamplesList())
+        .singleElement()
+        .asString()
+        .contains("up to 6 minutes");
+
+    sendAfter(10_000, idempotentBatch(1));
+    assertThat(vitals().getDependentClients()).isZero();
+  }
+
+  @Test
+  void waitsForKafkajsUntilItFollows() throws Exception {
+    vacate();
+    sendAfter(3_600_000, LibrariesTest.withZeroSequence((short) 0));
+
+    assertThat(vitals().getDependentExamplesList())
+        .singleElement()
+        .asString()
+        .contains("is a busy kafkajs producer");
+  }
+
+  private void vacate() {
+    realm.move(TOPIC, 0);
+    realm.move(TOPIC, 1);
+    realm.run(() -> realm.old.vacating = true);
+    vitals();
+  }
+
+  /** On a new connection, as the last would have been idle meanwhile. */
+  private void sendAfter(long ms, MemoryRecords records) throws IOException {
+    client.close();
+    realm.skipMs(ms);
+    client = new RawClient(realm.old);
+    client.call(produce(0, records), 7, ProduceResponseData.class);
+  }
+
+  private Vitals vitals() {
+    return realm.get(() -> realm.vitals(realm.old));
+  }
+
+  private void countClose(RawClient idle, AtomicInteger closed) {
+    try (idle) {
+      closed.addAndGet(idle.isClosedByBroker() ? 1 : 0);
+    } catch (IOException e) {
+      realm.failures.add(e);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.epochEnd;
+import static dev.baton.kafka.Samples.hello;
+import static dev.baton.kafka.Samples.idempotentBatch;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.produce;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Status;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.internals.Crc32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What single libraries need, spelled out in their requests. */
+class LibrariesTest extends OnFakeRealm {
+  @ParameterizedTest
+  @CsvSource({"kgo, true", "renamed-franz, true", "apache-kafka-java, false", "librdkafka, false"})
+  void offersEpochValidationUnlessTheLibraryFollowsHintsWithoutIt(String software, boolean offered)
+      throws IOException {
+    var versions = client.call(hello(software), 3, ApiVersionsResponseData.class);
+
+    assertThat(versions.apiKeys().find(ApiKeys.OFFSET_FOR_LEADER_EPOCH.id) != null)
+        .isEqualTo(offered);
+  }
+
+  /** The consumer has read offset 1, which the old leader showed it under epoch 0. */
+  @Test
+  void aConsumerThatHasReadPastTheSealIsNotToldOfTruncation() throws IOException {
+    write(client, 0, batch(1));
+    realm.move(TOPIC, 0);
+    try (var franz = new RawClient(realm.fresh)) {
+      write(franz, 0, batch(1));
+      realm.run(() -> realm.fresh.hasReplicas = false);
+
+      assertThat(validate(franz, 0))
+          .isEqualTo(new EpochEndOffset().setLeaderEpoch(0).setEndOffset(2));
+    }
+  }
+
+  @Test
+  void validationGivesNoOffsetThatItIsNotSureOf() throws IOException {
+    assertThat(validate(client, 2).errorCode()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+    realm.run(() -> realm.old.callStatus = Status.NO_LEADER);
+    assertThat(validate(client, 0).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Sarama 1.50, sarama, app, 8, idempotent, 6",
+    "Sarama 1.45, '', sarama, 7, idempotent, 6",
+    "Sarama 1.45 with its own id, '', app, 7, -1, 6",
+    "franz-go, kgo, app, 12, -1, 6",
+    "kafkajs, '', app, 7, 0, 0",
+    "either, '', app, 7, idempotent, 0",
+  })
+  void refusesOnlyProducersThatRetryInOrder(
+      String library, String software, String id, int version, String epoch, short code)
+      throws IOException {
+    realm.stopClock();
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    realm.move(TOPIC, 0);
+    try (var producer = new RawClient(realm.old, id)) {
+      if (!software.isEmpty()) {
+        producer.call(hello(software), 3, ApiVersionsResponseData.class);
+      }
+      realm.skipMs(2_100);
+      var records =
+          epoch.equals("idempotent")
+              ? idempotentBatch(0)
+              : withZeroSequence(Short.parseShort(epoch));
+
+      var response = producer.call(produce(0, records), version, ProduceResponseData.class);
+
+      assertThat(only(response).errorCode()).as(library).isEqualTo(code);
+      assertThat(response.throttleTimeMs()).isZero();
+      assertThat(endOffset(0)).isEqualTo(code == 0 ? 1 : 0);
+    }
+  }
+
+  @Test
+  void servesAClientThatExpectsARetiredNodeOfThisRealm() throws IOException {
+    var response = client.call(expecting(clusterId(), 1001), 5, ApiVersionsResponseData.class);
+
+    assertThat(response.errorCode()).isZero();
+    assertThat(response.apiKeys()).isNotEmpty();
+  }
+
+  @Test
+  void servesAndThenClosesAClientThatHasALiveNodesAddressWrong() throws IOException {
+    var response = client.call(expecting(clusterId(), 2), 5, ApiVersionsResponseData.class);
+
+    assertThat(response.errorCode()).isZero();
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void sendsAClientOfAnotherRealmAwayAndCloses() throws IOException {
+    var response = client.call(expecting("elsewhere", 1), 5, ApiVersionsResponseData.class);
+
+    assertThat(response.errorCode()).isEqualTo(Errors.REBOOTSTRAP_REQUIRED.code());
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  private String clusterId() throws IOException {
+    return client.call(metadata(), 13, MetadataResponseData.class).clusterId();
+  }
+
+  private static ApiVersionsRequestData expecting(String cluster, int node) {
+    return hello("apache-kafka-java").setClusterId(cluster).setNodeId(node);
+  }
+
+  private static EpochEndOffset validate(RawClient consumer, int partition) throws IOException {
+    var response = consumer.call(epochEnd(partition, 0), 4, OffsetForLeaderEpochResponseData.class);
+    return response.topics().find(TOPIC).partitions().getFirst();
+  }
+
+  /** As Sarama, with epoch -1, and kafkajs, with epoch 0, write a batch without a producer id. */
+  static MemoryRecords withZeroSequence(short epoch) {
+    ByteBuffer bytes = batch(1).buffer().putShort(51, epoch).putInt(53, 0);
+    bytes.putInt(17, (int) Crc32C.compute(bytes, 21, bytes.limit() - 21));
+    return MemoryRecords.readableRecords(bytes);
+  }
+}
