@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.cli.ScriptedNode.Answer;
+import dev.baton.core.api.Audit;
+import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
-import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.server.admin.Route;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ class OperatingTest {
   @BeforeEach
   void startNode() throws IOException {
     node = new ScriptedNode();
+    node.on(Route.AUDIT, trail());
     Files.writeString(dir.resolve("secret"), "0123456789abcdef".repeat(4));
   }
 
@@ -69,8 +71,12 @@ class OperatingTest {
 
     assertThat(start.exitCode()).isZero();
     assertThat(starts).hasSize(2);
-    assertThat(JSON.readValue(starts.getLast(), MoveRequest.class))
-        .isEqualTo(new MoveRequest("old", "new", List.of("orders-*", "audit"), 7, 5_000_000));
+    assertThat(starts.getLast())
+        .isEqualTo(
+            """
+            {"from":"old","to":"new","topics":["orders-*","audit"],\
+            "handoffsPerSecond":7,"copyBytesPerSecond":5000000}\
+            """);
   }
 
   @Test
@@ -85,10 +91,27 @@ class OperatingTest {
   }
 
   @Test
-  void backIsRepeatedUntilItIsTaken() {
+  void aWaitAfterARefusedStartIsNotAboutTheOlderMove() {
+    node.on(Route.MOVE_STATUS, move("running", true, 0, 0, 9));
+    node.on(
+        Route.AUDIT,
+        trail(action("start", "done"), action("start", "denied"), action("pause", "denied")));
+
+    run("move", "wait").assertFailsWith("did not start: the reason");
+    assertThat(run("move", "wait", "--move", "1").exitCode()).isZero();
+    run("move", "wait", "--move", "2").assertFailsWith("no longer move 2");
+  }
+
+  @Test
+  void backSaysWhatItWillCopyAndIsRepeatedUntilItIsTaken() {
+    var plan =
+        new MovePlan("new", "old", 9, 1_000, 3_000, 1, 1, List.of(), List.of(), false, null, null);
+    node.on(Route.PLAN_MOVE_BACK, new Answer(200, plan));
     List<String> requests = node.on(Route.MOVE_BACK, Answer.notYet("no leader"), Answer.DONE);
     node.on(Route.MOVE_STATUS, move("running", true, 9, 0, 0));
-    assertThat(run("move", "back").exitCode()).isZero();
+    assertThat(run("move", "back", "--dry-run").out()).contains("3.0 kB to copy");
+    assertThat(requests).isEmpty();
+    assertThat(run("move", "back").out()).containsSubsequence("3.0 kB to copy", "9 sealed");
     assertThat(requests).hasSize(2);
   }
 
@@ -123,6 +146,15 @@ class OperatingTest {
     run("status").assertFailsWith("secret does not exist");
   }
 
+  private static Answer trail(Audit.Action... actions) {
+    return new Answer(200, new Audit.Trail(true, List.of(actions)));
+  }
+
+  private static Audit.Action action(String verb, String outcome) {
+    return new Audit.Action(
+        0, "ann", "host", 1, "/v1/move/" + verb, "", outcome, "the reason", 1, 0);
+  }
+
   private static Answer move(
       String state, boolean confirmed, int sealed, int draining, int released) {
     return new Answer(
@@ -138,13 +170,16 @@ class OperatingTest {
             0,
             sealed,
             draining,
+            0,
             released,
             List.of(),
             sealed,
             "",
-            new MoveStatus.Terms(List.of(), 0, false, 0, 1),
+            new MoveStatus.Terms(List.of(), List.of(), 0, false, false, false, 0, 1),
             new MoveStatus.Progress(0, 0, 0, 0, 0),
-            List.of()));
+            List.of(),
+            null,
+            null));
   }
 
   private Invocation startMove(String... options) {

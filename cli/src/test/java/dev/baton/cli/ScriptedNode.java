@@ -9,7 +9,9 @@ import dev.baton.server.admin.Route;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** An admin port that gives a list of answers in turn, and then repeats the last. */
@@ -29,6 +31,8 @@ final class ScriptedNode implements AutoCloseable {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
 
+  private final Set<Route> scripted = EnumSet.noneOf(Route.class);
+
   ScriptedNode() throws IOException {
     server.start();
     on(Route.READY, Answer.DONE);
@@ -38,9 +42,12 @@ final class ScriptedNode implements AutoCloseable {
     return "127.0.0.1:" + server.getAddress().getPort();
   }
 
-  /** Returns a list that fills with the bodies of the requests. */
+  /** Replaces any earlier script. Returns a list that fills with the bodies of the requests. */
   List<String> on(Route route, Answer... answers) {
     List<String> requests = new CopyOnWriteArrayList<>();
+    if (!scripted.add(route)) {
+      server.removeContext(route.path);
+    }
     server.createContext(
         route.path,
         exchange -> {

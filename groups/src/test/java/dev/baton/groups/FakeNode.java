@@ -261,6 +261,11 @@ final class FakeNode implements Broker {
     throw unused();
   }
 
+  @Override
+  public void setLeaseLapsed(boolean lapsed) {
+    throw unused();
+  }
+
   private static AssertionError unused() {
     return new AssertionError("Groups have no use for this");
   }

@@ -88,6 +88,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public void setLeaseLapsed(boolean lapsed) {
+    guard(() -> core.setLeaseLapsed(lapsed));
+  }
+
+  @Override
   public Topics topics() {
     return this;
   }

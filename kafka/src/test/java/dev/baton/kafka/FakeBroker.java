@@ -34,6 +34,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean cutOff;
   boolean hasReplicas = true;
   int dependentClients = -1;
+  boolean leaseLapsed;
 
   /** How many creations will find the catalog without a leader. */
   final AtomicInteger leaderlessCreations = new AtomicInteger();
@@ -213,6 +214,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public void setDependentClients(int connections) {
     dependentClients = connections;
+  }
+
+  @Override
+  public void setLeaseLapsed(boolean lapsed) {
+    leaseLapsed = lapsed;
   }
 
   @Override

@@ -101,7 +101,7 @@ class RevocationTest extends OnSecuredRealm {
   }
 
   @Test
-  void aNodeThatCannotReachTheCatalogServesUntilItsLeaseEnds() throws IOException {
+  void aNodeThatCannotReachTheCatalogServesUntilItsLeaseEnds() throws Exception {
     realm.run(() -> realm.old.confirmation = done -> done.accept(Replies.of(Status.NO_LEADER)));
     try (var late = logIn("ann")) {
       assertThat(write(late, 0, batch(1)).errorCode()).isZero();
@@ -116,8 +116,10 @@ class RevocationTest extends OnSecuredRealm {
       tooLate.send(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
       assertThat(tooLate.isClosedByBroker()).isTrue();
     }
+    realm.await(() -> realm.old.leaseLapsed);
     realm.run(() -> realm.old.confirmation = done -> done.accept(Replies.OK));
     logIn("ann").close();
+    realm.await(() -> !realm.old.leaseLapsed);
   }
 
   @Test

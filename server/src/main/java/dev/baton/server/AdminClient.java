@@ -1,6 +1,7 @@
 package dev.baton.server;
 
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
@@ -12,6 +13,7 @@ import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.server.AdminException.Kind;
@@ -97,7 +99,7 @@ public final class AdminClient {
   }
 
   public MovePlan planMove(MoveRequest request) throws AdminException {
-    return ask(Route.PLAN_MOVE, Bodies.write(request), MovePlan.class);
+    return ask(Route.PLAN_MOVE, Bodies.writeSetFields(request), MovePlan.class);
   }
 
   public void limitMove(Operator.MoveLimits limits) throws AdminException {
@@ -105,7 +107,7 @@ public final class AdminClient {
   }
 
   public void startMove(MoveRequest request) throws AdminException {
-    call(Route.START_MOVE, Bodies.write(request));
+    call(Route.START_MOVE, Bodies.writeSetFields(request));
   }
 
   public void pauseMove() throws AdminException {
@@ -120,8 +122,16 @@ public final class AdminClient {
     call(Route.CANCEL_MOVE, NO_BODY);
   }
 
-  public void moveBack() throws AdminException {
-    call(Route.MOVE_BACK, NO_BODY);
+  public MovePlan planMoveBack(List<Risk> accept) throws AdminException {
+    return ask(Route.PLAN_MOVE_BACK, Bodies.write(new Bodies.Acceptance(accept)), MovePlan.class);
+  }
+
+  public void moveBack(List<Risk> accept) throws AdminException {
+    call(Route.MOVE_BACK, Bodies.write(new Bodies.Acceptance(accept)));
+  }
+
+  public void releaseMove(List<Risk> accept) throws AdminException {
+    call(Route.RELEASE_MOVE, Bodies.write(new Bodies.Acceptance(accept)));
   }
 
   public Optional<MoveStatus> moveStatus() throws AdminException {
@@ -148,8 +158,8 @@ public final class AdminClient {
     return ask(Route.ABANDON, Bodies.write(request), Losses.class);
   }
 
-  public void retire(String cluster) throws AdminException {
-    call(Route.RETIRE, Bodies.write(new Bodies.Retire(cluster)));
+  public void retire(String cluster, List<Risk> accept) throws AdminException {
+    call(Route.RETIRE, Bodies.writeSetFields(new Bodies.Retire(cluster, accept)));
   }
 
   <T extends Record> T ask(Route route, byte[] body, Class<T> answer) throws AdminException {
@@ -175,6 +185,10 @@ public final class AdminClient {
       }
       if (answer.code() == HTTP_OK || answer.code() == HTTP_NO_CONTENT) {
         return answer;
+      }
+      if (answer.code() == HTTP_NOT_FOUND && route == Route.PLAN_MOVE_BACK) {
+        search.failed(node, new IOException("its build is too old to plan the way back"));
+        continue;
       }
       AdminException latest = failure(node, answer);
       if (!isWorthAnotherNode(route, answer.code())) {

@@ -4,8 +4,10 @@ import static dev.baton.server.Loopback.SECRET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Status;
 import dev.baton.server.AdminException.Kind;
@@ -36,11 +38,13 @@ class AdminClientTest {
     client.pauseMove();
     client.resumeMove();
     client.cancelMove();
-    client.moveBack();
-    client.retire("o/l d");
+    client.moveBack(List.of(Risk.DISK));
+    client.releaseMove(List.of());
+    client.retire("o/l d", List.of());
 
     assertThat(first.asked)
-        .containsExactly("init", move, "pause", "resume", "cancel", "back", "retire o/l d");
+        .containsExactly(
+            "init", move, "pause", "resume", "cancel", "back [DISK]", "release []", "retire o/l d");
   }
 
   @Test
@@ -62,13 +66,16 @@ class AdminClientTest {
                 3,
                 4,
                 5,
+                10,
                 6,
                 List.of(7),
                 8,
                 "a gate",
-                new MoveStatus.Terms(List.of(), 0, false, 0, 1),
+                new MoveStatus.Terms(List.of(), List.of("b"), 0, false, true, false, 0, 1),
                 new MoveStatus.Progress(0, 0, 0, 0, 0),
-                List.of(new MoveStatus.Stuck("sealed", "why", "help", 9, 1, List.of("a-0")))));
+                List.of(new MoveStatus.Stuck("sealed", "why", "help", 9, 1, List.of("a-0"))),
+                new MoveCounts(1, 2, 3),
+                new MoveStatus.WayBack(1, 2, 3, 4)));
     assertThat(client.moveStatus()).isEqualTo(first.move);
   }
 
@@ -91,7 +98,7 @@ class AdminClientTest {
   void aFailureKeepsItsKindAndReason(Status status, Kind kind) {
     first.reply = Replies.of(status, "because");
 
-    var failure = failureOf(() -> client(first.port).retire("old"));
+    var failure = failureOf(() -> client(first.port).retire("old", List.of()));
 
     assertThat(failure).hasMessage("because");
     assertThat(failure.kind()).isEqualTo(kind);
@@ -160,10 +167,10 @@ class AdminClientTest {
     var client = client(first.port, second.port);
 
     client.pauseMove();
-    client.moveBack();
+    client.moveBack(List.of());
 
-    assertThat(first.asked).containsExactly("pause", "back");
-    assertThat(second.asked).containsExactly("pause", "back");
+    assertThat(first.asked).containsExactly("pause", "back []");
+    assertThat(second.asked).containsExactly("pause", "back []");
   }
 
   /** It waits for a serving node that is slow, so a stall cannot change whom it asks. */

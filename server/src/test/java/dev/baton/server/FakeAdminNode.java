@@ -131,12 +131,22 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   }
 
   @Override
-  public void moveBack(Consumer<Reply> done) {
-    answer("back", done);
+  public void planMoveBack(List<Risk> accept, Consumer<MovePlan> done, Consumer<Reply> failed) {
+    answer("plan back " + accept, failed);
   }
 
   @Override
-  public void retire(String cluster, Consumer<Reply> done) {
+  public void moveBack(List<Risk> accept, Consumer<Reply> done) {
+    answer("back " + accept, done);
+  }
+
+  @Override
+  public void releaseMove(List<Risk> accept, Consumer<Reply> done) {
+    answer("release " + accept, done);
+  }
+
+  @Override
+  public void retire(String cluster, List<Risk> accept, Consumer<Reply> done) {
     answer("retire " + cluster, done);
   }
 

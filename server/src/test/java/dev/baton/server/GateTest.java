@@ -28,7 +28,8 @@ class GateTest {
   @AutoClose private final FakeAdminNode node = new FakeAdminNode();
 
   static Stream<Route> changes() {
-    Set<Route> questionsWithABody = Set.of(Route.PLAN_MOVE, Route.INSPECT, Route.CHECK_STOP);
+    Set<Route> questionsWithABody =
+        Set.of(Route.PLAN_MOVE, Route.PLAN_MOVE_BACK, Route.INSPECT, Route.CHECK_STOP);
     return Arrays.stream(Route.values())
         .filter(route -> route.method.equals("POST") && !questionsWithABody.contains(route));
   }

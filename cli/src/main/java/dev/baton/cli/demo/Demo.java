@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Moves a loaded cluster to one with another store format, destroys the first, and checks. */
 public final class Demo {
@@ -112,14 +113,18 @@ public final class Demo {
         client -> client.startMove(new MoveRequest("old", "new", List.of(), handoffsPerSecond, 0)));
     try (ProgressDisplay display = new ProgressDisplay(out)) {
       admin.awaitPhase(
-          Phase.RELEASED, deadline(), phases -> display.show("  " + phases, traffic(bench)));
+          Phase.RELEASED,
+          OptionalLong.empty(),
+          deadline(),
+          phases -> display.show("  " + phases, traffic(bench)));
     }
   }
 
   private void destroy(List<LocalNode> source, Admin admin, Bench bench)
       throws IOException, AdminException, InterruptedException {
     try (ProgressDisplay display = new ProgressDisplay(out)) {
-      admin.awaitRetired("old", deadline(), reason -> display.show("  " + reason, traffic(bench)));
+      admin.awaitRetired(
+          "old", List.of(), deadline(), reason -> display.show("  " + reason, traffic(bench)));
     }
     realm.stop(source);
     for (LocalNode node : source) {

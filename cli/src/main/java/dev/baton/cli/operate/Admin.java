@@ -2,19 +2,26 @@ package dev.baton.cli.operate;
 
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
+import dev.baton.core.api.Audit;
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.server.AdminAccess;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import dev.baton.server.AdminException.Kind;
+import dev.baton.server.admin.Route;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Admin requests that take more than one try. A refusal ends any of them at once. */
 public record Admin(AdminClient client) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final List<String> STARTS = List.of(Route.START_MOVE.path, Route.MOVE_BACK.path);
 
   /** A request that is safe to repeat. */
   public interface Request {
@@ -54,14 +61,25 @@ public record Admin(AdminClient client) {
         });
   }
 
-  /** Returns once every partition of the latest move has reached the phase. */
-  public MoveStatus awaitPhase(Phase phase, Deadline deadline, Consumer<String> onProgress)
+  /**
+   * Returns once every partition of a move has reached the phase, and fails if another move takes
+   * its place. With no id it is the latest move.
+   */
+  public MoveStatus awaitPhase(
+      Phase phase, OptionalLong id, Deadline deadline, Consumer<String> onProgress)
       throws AdminException, InterruptedException {
     while (true) {
       String obstacle;
       try {
         MoveStatus move =
             client.moveStatus().orElseThrow(() -> new Failure("there has been no move"));
+        if (move.confirmed() && id.isEmpty()) {
+          id = OptionalLong.of(move.id());
+        } else if (move.confirmed() && id.getAsLong() != move.id()) {
+          throw new Failure(
+              "the latest is no longer move %d, but move %s"
+                  .formatted(id.getAsLong(), MoveText.name(move)));
+        }
         onProgress.accept(MoveText.progress(move));
         if (phase.isReachedBy(move)) {
           return move;
@@ -73,6 +91,33 @@ public record Admin(AdminClient client) {
       }
       deadline.pauseOrFail(obstacle);
     }
+  }
+
+  /** The last thing asked of moves, if it was a start or a way back that did not take place. */
+  public Optional<Audit.Action> failedStart() throws AdminException {
+    return client.audit().actions().reversed().stream()
+        .filter(action -> action.request().startsWith("/v1/move/"))
+        .filter(action -> action.outcome().equals("done") || STARTS.contains(action.request()))
+        .findFirst()
+        .filter(
+            action -> action.outcome().equals("denied") || action.outcome().equals("postponed"));
+  }
+
+  /** Returns once no partition has standbys, after a release. */
+  public void awaitNoneHeld(Deadline deadline) throws AdminException, InterruptedException {
+    Polling.await(
+        () -> {
+          MoveStatus move = client.moveStatus().orElseThrow();
+          if (move.confirmed() && move.terms().hold()) {
+            throw new Failure("someone has held the move again");
+          }
+          MoveStatus.WayBack back = move.wayBack();
+          return move.confirmed() && back != null && back.heldPartitions() == 0
+              ? ""
+              : "the release is recorded, but some partitions are still held; see baton move status";
+        },
+        deadline,
+        _ -> {});
   }
 
   /** Returns once a pause or a cancel has reached every partition, so that none is left sealed. */
@@ -96,11 +141,12 @@ public record Admin(AdminClient client) {
   }
 
   /** Retires the cluster as soon as nothing depends on it. */
-  public void awaitRetired(String cluster, Deadline deadline, Consumer<String> onProgress)
+  public void awaitRetired(
+      String cluster, List<Risk> accept, Deadline deadline, Consumer<String> onProgress)
       throws AdminException, InterruptedException {
     Polling.await(
         () -> {
-          client.retire(cluster);
+          client.retire(cluster, accept);
           return "";
         },
         deadline,

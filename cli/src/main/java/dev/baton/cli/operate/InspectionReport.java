@@ -1,7 +1,8 @@
 package dev.baton.cli.operate;
 
-import dev.baton.cli.console.Failure;
+import dev.baton.core.api.Audit;
 import dev.baton.core.api.Inspection;
+import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
  * @param verdict the worst of any partition
  * @param totals for each way that partitions last went
  * @param unmoved for each cluster, the partitions that have always been there
+ * @param actions what operators have asked of moves, as far back as the record of changes goes
  */
 public record InspectionReport(
     String madeAt,
@@ -27,6 +29,7 @@ public record InspectionReport(
     long bytesRead,
     List<Total> totals,
     Map<String, Integer> unmoved,
+    List<Audit.Action> actions,
     List<Inspection.Partition> partitions) {
 
   /** If nothing was lost, {@code target} and {@code expired} add up to {@code source}. */
@@ -36,7 +39,9 @@ public record InspectionReport(
       int partitions,
       Inspection.Contents source,
       Inspection.Contents target,
-      Inspection.Contents expired) {
+      Inspection.Contents expired,
+      long scheduledAtSeals,
+      long scheduledNow) {
 
     Total plus(Total other) {
       return new Total(
@@ -45,7 +50,9 @@ public record InspectionReport(
           partitions + other.partitions,
           sum(source, other.source),
           sum(target, other.target),
-          sum(expired, other.expired));
+          sum(expired, other.expired),
+          scheduledAtSeals + other.scheduledAtSeals,
+          scheduledNow + other.scheduledNow);
     }
   }
 
@@ -68,10 +75,9 @@ public record InspectionReport(
       onProgress.accept("%,d partitions are left to read".formatted(page.remaining()));
       after = page.next();
     }
-    if (partitions.isEmpty() && !topics.isEmpty()) {
-      throw new Failure("no topic matches " + topics);
-    }
-    return of(depth, partitions);
+    List<Audit.Action> actions =
+        depth == Inspection.Depth.ALL ? List.of() : admin.obtain(AdminClient::audit).actions();
+    return of(depth, partitions, actions.stream().filter(InspectionReport::concernsMoves).toList());
   }
 
   static Inspection.Contents sum(Inspection.Contents a, Inspection.Contents b) {
@@ -80,8 +86,12 @@ public record InspectionReport(
         a.records() + b.records(), a.bytes() + b.bytes(), "%016x".formatted(digest));
   }
 
+  private static boolean concernsMoves(Audit.Action action) {
+    return action.request().matches("/v1/(move/.*|retire|abandon)");
+  }
+
   private static InspectionReport of(
-      Inspection.Depth depth, List<Inspection.Partition> partitions) {
+      Inspection.Depth depth, List<Inspection.Partition> partitions, List<Audit.Action> actions) {
     var totals = new TreeMap<String, Total>();
     var unmoved = new TreeMap<String, Integer>();
     for (Inspection.Partition each : partitions) {
@@ -89,7 +99,15 @@ public record InspectionReport(
         Inspection.Handover last = each.handovers().getLast();
         totals.merge(
             last.from() + " " + last.to(),
-            new Total(last.from(), last.to(), 1, last.source(), each.target(), each.expired()),
+            new Total(
+                last.from(),
+                last.to(),
+                1,
+                last.source(),
+                each.target(),
+                each.expired(),
+                last.scheduled(),
+                each.scheduled()),
             Total::plus);
       } else if (each.verdict() != Inspection.Verdict.UNANSWERED) {
         unmoved.merge(each.cluster(), 1, Integer::sum);
@@ -105,6 +123,7 @@ public record InspectionReport(
         partitions.stream().mapToLong(Inspection.Partition::bytesRead).sum(),
         List.copyOf(totals.values()),
         unmoved,
+        actions,
         partitions);
   }
 }

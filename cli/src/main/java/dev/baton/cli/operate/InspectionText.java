@@ -18,7 +18,13 @@ public final class InspectionText {
 
   public static String report(InspectionReport report, boolean withTables) {
     var text = new StringJoiner("\n\n");
-    text.add("Move report, made at %s: %s.".formatted(report.madeAt(), verdicts(report)));
+    int unmoved = report.unmoved().values().stream().mapToInt(Integer::intValue).sum();
+    text.add(
+        "Move report, made at %s: %s%s."
+            .formatted(
+                report.madeAt(),
+                verdicts(report),
+                unmoved == 0 ? "" : ", but %,d have not moved".formatted(unmoved)));
     report.totals().forEach(total -> text.add(of(total)));
     report
         .unmoved()
@@ -26,12 +32,14 @@ public final class InspectionText {
             (cluster, count) ->
                 text.add("%,d partitions have always been on %s.".formatted(count, cluster)));
     text.add(
-        "The source's figures were written into each partition's log at its seal. "
+        "Internal partitions, which a plan and the status count too, have no records to list.\n"
+            + "The source's figures were written into each partition's log at its seal. "
             + (report.depth() == Inspection.Depth.QUICK
                 ? "The target's are\nof what its leaders hold, and no record was read again."
                 : "The target's were\ncomputed now, by reading %s from its leaders' disks."
                     .formatted(Sizes.text(report.bytesRead()))));
     addFlaws(text, report);
+    text.add("Who did what\n" + AuditText.of(report.actions()));
     if (withTables) {
       text.add(partitions(report.partitions())).add(groups(report.partitions()));
     }
@@ -90,8 +98,14 @@ public final class InspectionText {
         found.digest().equals(total.source().digest())
             ? "the digests agree"
             : "the digests DIFFER");
-    return "%,d partitions moved from %s to %s.\n%s"
-        .formatted(total.partitions(), total.from(), total.to(), table);
+    return "%,d partitions moved from %s to %s.\n%s\nScheduled messages: %,d were pending at the seals, and %,d are now."
+        .formatted(
+            total.partitions(),
+            total.from(),
+            total.to(),
+            table,
+            total.scheduledAtSeals(),
+            total.scheduledNow());
   }
 
   private static void add(Table table, String what, Inspection.Contents contents) {
@@ -112,6 +126,7 @@ public final class InspectionText {
             "SOURCE",
             "TARGET",
             "EXPIRED",
+            "SCHEDULED",
             "SOURCE DIGEST",
             "TARGET DIGEST",
             "VERDICT");
@@ -125,6 +140,7 @@ public final class InspectionText {
           last == null ? "-" : last.source().records(),
           last == null ? "-" : each.target().records(),
           last == null ? "-" : each.expired().records(),
+          (last == null ? "" : last.scheduled() + ">") + each.scheduled(),
           last == null ? "-" : last.source().digest(),
           last == null ? "-" : InspectionReport.sum(each.target(), each.expired()).digest(),
           label(each.verdict()));

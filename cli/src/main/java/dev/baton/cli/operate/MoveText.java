@@ -1,11 +1,13 @@
 package dev.baton.cli.operate;
 
 import dev.baton.cli.console.Table;
+import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.model.Sizes;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -14,6 +16,7 @@ import java.util.StringJoiner;
 public final class MoveText {
   private static final int BAR_WIDTH = 20;
   private static final int NAMES_SHOWN = 8;
+  private static final int TOPICS_SHOWN = 40;
 
   private MoveText() {}
 
@@ -21,17 +24,24 @@ public final class MoveText {
     var text = new StringJoiner("\n\n");
     text.add(
         """
-        Move from %s to %s: %,d partitions with %s of history, which is %s with its replicas
-        Writes have moved after about %s, and the source is released after about %s\
+        Move from %s to %s: %,d partitions%s
+        History: %s to copy, counting every replica
+        Writes have moved after about %s, and the source is %s after about %s\
         """
             .formatted(
                 plan.from(),
                 plan.to(),
                 plan.partitions(),
-                Sizes.text(plan.bytes()),
-                Sizes.text(plan.replicaBytes()),
+                plan.counts() == null
+                    ? ""
+                    : " (" + of(plan.counts(), "; %,d more are there already") + ")",
+                plan.replicaBytes() == 0 ? "nothing" : Sizes.text(plan.replicaBytes()),
                 time(plan.handoffSeconds()),
+                plan.hold() ? "held" : "released",
                 time(plan.seconds())));
+    if (plan.topics() != null && !plan.topics().isEmpty()) {
+      text.add(of(plan.topics()));
+    }
     var checks = new Table("CHECK", "RESULT", "DETAIL");
     for (MovePlan.Check check : plan.checks()) {
       checks.add(check.name(), check.result().name().toLowerCase(Locale.ROOT), check.detail());
@@ -53,11 +63,11 @@ public final class MoveText {
     MoveStatus.Terms terms = move.terms();
     MoveStatus.Progress progress = move.progress();
     var text = new StringJoiner("\n");
-    text.add(
-        "Move of %s from %s to %s: %s, started %s"
-            .formatted(
-                selection(terms), move.from(), move.to(), state(move), at(move.startedMs())));
+    text.add("Move %s: %s, started %s".formatted(name(move), state(move), at(move.startedMs())));
     text.add(phases(move));
+    if (move.counts() != null) {
+      text.add("Partitions: " + of(move.counts(), "; %,d more were there already"));
+    }
     text.add(
         "Handoffs: %d a second%s"
             .formatted(
@@ -74,11 +84,25 @@ public final class MoveText {
     if (progress.secondsLeft() > 0) {
       text.add("Time left: about " + time(progress.secondsLeft()));
     }
+    if (move.wayBack() != null) {
+      addWayBack(text, move, move.wayBack());
+    }
     if (!move.gate().isEmpty()) {
       text.add("Paused until this passes: " + move.gate());
     }
     move.stuck().forEach(stuck -> text.add("\n" + of(stuck)));
     return text.toString();
+  }
+
+  /** What follows the word "move". */
+  public static String name(MoveStatus move) {
+    return "%d, %s %s from %s to %s"
+        .formatted(
+            move.id(),
+            move.terms().back() ? "undoing the wave of" : "of",
+            selection(move.terms()),
+            move.from(),
+            move.to());
   }
 
   /** One line, for a command that waits. */
@@ -97,17 +121,69 @@ public final class MoveText {
     return seconds > 0 ? line + ", about " + time(seconds) + " left" : line;
   }
 
-  /** In the bar, # is released and = is draining. */
+  private static void addWayBack(StringJoiner text, MoveStatus move, MoveStatus.WayBack back) {
+    if (!move.terms().back() && back.partitions() > 0) {
+      text.add("Going back: " + cost(move, back));
+    }
+    if (back.heldPartitions() > 0) {
+      text.add(
+          "Hold: standbys keep %s of %,d partitions, and take all their writes, until %s"
+              .formatted(
+                  Sizes.text(back.heldBytes()),
+                  back.heldPartitions(),
+                  move.terms().hold() ? "baton move release" : "the release reaches them"));
+    }
+  }
+
+  private static String cost(MoveStatus move, MoveStatus.WayBack back) {
+    if (back.bytesToCopy() < 0) {
+      return "not known, as some leaders have not counted";
+    }
+    if (back.bytesToCopy() > 0) {
+      return "copies " + Sizes.text(back.bytesToCopy()) + " of history";
+    }
+    return move.nodesDown().isEmpty()
+        ? "instant, with no history to copy"
+        : "no history to copy, but it may wait for the nodes that are down";
+  }
+
+  private static String of(MoveCounts counts, String alreadyThere) {
+    return "%,d of topics and %,d internal".formatted(counts.users(), counts.internal())
+        + (counts.alreadyThere() == 0 ? "" : alreadyThere.formatted(counts.alreadyThere()));
+  }
+
+  private static String of(List<MovePlan.TopicShare> topics) {
+    var table = new Table("TOPIC", "PARTITIONS", "HISTORY", "WHICH");
+    topics.stream()
+        .sorted(Comparator.comparingLong(MovePlan.TopicShare::bytes).reversed())
+        .limit(TOPICS_SHOWN)
+        .forEach(
+            topic -> {
+              List<String> indexes = topic.partitions().stream().map(String::valueOf).toList();
+              table.add(
+                  topic.name(),
+                  indexes.size() + " of " + topic.of(),
+                  Sizes.text(topic.bytes()),
+                  indexes.size() == topic.of() ? "all" : some(indexes, indexes.size()));
+            });
+    int unshown = topics.size() - TOPICS_SHOWN;
+    return table
+        + (unshown > 0 ? "\nand %,d smaller topics, which --json lists".formatted(unshown) : "");
+  }
+
+  /** In the bar, # is held or released, and = is draining. */
   private static String phases(MoveStatus move) {
-    int released = BAR_WIDTH * move.released() / Math.max(1, move.total());
-    int opened = BAR_WIDTH * (move.released() + move.draining()) / Math.max(1, move.total());
-    return "[%s] %d planned, %d shadowing, %d sealed, %d draining, %d released%s%s"
+    int complete = move.held() + move.released();
+    int released = BAR_WIDTH * complete / Math.max(1, move.total());
+    int opened = BAR_WIDTH * (complete + move.draining()) / Math.max(1, move.total());
+    return "[%s] %d planned, %d shadowing, %d sealed, %d draining, %s%d released%s%s"
         .formatted(
             "#".repeat(released) + "=".repeat(opened - released) + ".".repeat(BAR_WIDTH - opened),
             move.planned(),
             move.shadowing(),
             move.sealed(),
             move.draining(),
+            move.terms().hold() || move.held() > 0 ? move.held() + " held, " : "",
             move.released(),
             move.confirmed() ? "" : " (unconfirmed)",
             move.nodesDown().isEmpty() ? "" : " (nodes " + move.nodesDown() + " are down)");
@@ -122,15 +198,24 @@ public final class MoveText {
     if (!move.gate().isEmpty()) {
       return "paused by itself";
     }
-    return move.confirmed() && move.released() == move.total() ? "done" : "running";
+    if (!move.confirmed() || move.held() + move.released() < move.total()) {
+      return "running";
+    }
+    return move.held() > 0 ? "held" : "done";
   }
 
   private static String selection(MoveStatus.Terms terms) {
+    List<String> exclude = terms.exclude();
+    return included(terms)
+        + (exclude == null || exclude.isEmpty() ? "" : " except " + some(exclude, exclude.size()));
+  }
+
+  private static String included(MoveStatus.Terms terms) {
     if (terms.topics().isEmpty()) {
       return "everything";
     }
-    if (terms.topics().equals(List.of("*")) && terms.percent() > 0) {
-      return terms.percent() + "% of the partitions";
+    if (terms.topics().equals(List.of("*"))) {
+      return terms.percent() == 0 ? "all topics" : terms.percent() + "% of the partitions";
     }
     return (terms.percent() == 0 ? "" : terms.percent() + "% of ")
         + "topics "

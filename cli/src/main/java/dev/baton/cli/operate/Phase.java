@@ -8,7 +8,9 @@ import java.util.Locale;
 public enum Phase {
   /** Every write goes to the target. */
   DRAINING,
-  /** The target holds all history too. */
+  /** The target holds all history too, and the source is released unless the move holds it. */
+  DONE,
+  /** The source has been let go. */
   RELEASED;
 
   /** A cancelled move fails, since what it left on the source will never arrive. */
@@ -29,7 +31,11 @@ public enum Phase {
 
   private int behind(MoveStatus move) {
     int unopened = move.planned() + move.shadowing() + move.sealed();
-    return this == DRAINING ? unopened : unopened + move.draining();
+    return switch (this) {
+      case DRAINING -> unopened;
+      case DONE -> unopened + move.draining() + (move.terms().hold() ? 0 : move.held());
+      case RELEASED -> unopened + move.draining() + move.held();
+    };
   }
 
   @Override

@@ -52,10 +52,21 @@ public final class MoveOptions {
     @Nullable List<String> globs;
 
     public List<String> get() {
-      if (globs != null && (globs.isEmpty() || globs.stream().anyMatch(String::isBlank))) {
-        throw new Failure("--topics has an empty name; leave it out to take everything");
-      }
-      return globs == null ? List.of() : globs;
+      return names("--topics", globs);
+    }
+  }
+
+  /** The option that overrides checks. */
+  public static final class Accept {
+    @Option(
+        names = "--accept",
+        split = ",",
+        paramLabel = "RISK",
+        description = "Go ahead in spite of these checks: replication, disk or health.")
+    @Nullable List<Risk> risks;
+
+    public List<Risk> get() {
+      return risks == null ? List.of() : risks;
     }
   }
 
@@ -66,6 +77,13 @@ public final class MoveOptions {
   String to = "";
 
   @Mixin final Topics topics = new Topics();
+
+  @Option(
+      names = "--exclude",
+      split = ",",
+      paramLabel = "GLOB",
+      description = "Leave these topics where they are.")
+  @Nullable List<String> exclude;
 
   @Option(
       names = "--share",
@@ -82,11 +100,11 @@ public final class MoveOptions {
   boolean copyFirst;
 
   @Option(
-      names = "--accept",
-      split = ",",
-      paramLabel = "RISK",
-      description = "Move in spite of these checks: replication, disk or health.")
-  @Nullable List<Risk> accept;
+      names = "--hold",
+      description = "Keep the source's copies up to date until move release, to go back at once.")
+  boolean hold;
+
+  @Mixin final Accept accept = new Accept();
 
   public MoveRequest request() {
     if (share != null && !share.matches("([1-9][0-9]?|100)%?")) {
@@ -97,10 +115,19 @@ public final class MoveOptions {
         from,
         to,
         topics.get(),
+        names("--exclude", exclude),
         pace.handoffsPerSecond(),
         pace.copyBytesPerSecond(),
         share == null ? 0 : Integer.parseInt(share.replace("%", "")),
         copyFirst,
-        accept == null ? List.of() : accept);
+        hold,
+        accept.get());
+  }
+
+  private static List<String> names(String option, @Nullable List<String> globs) {
+    if (globs != null && (globs.isEmpty() || globs.stream().anyMatch(String::isBlank))) {
+      throw new Failure(option + " has an empty name; leave it out to take everything");
+    }
+    return globs == null ? List.of() : globs;
   }
 }

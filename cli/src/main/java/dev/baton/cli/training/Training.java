@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Records the classes, lambdas and method profiles that a node and the command line use.
@@ -106,7 +107,7 @@ public final class Training {
       throws AdminException, InterruptedException {
     var request = new MoveRequest(from, to, List.of(), HANDOFFS_PER_SECOND, 0);
     admin.insist(client -> client.startMove(request));
-    admin.awaitPhase(Phase.RELEASED, deadline(), _ -> {});
+    admin.awaitPhase(Phase.RELEASED, OptionalLong.empty(), deadline(), _ -> {});
   }
 
   /** What a rolling upgrade does to each node. */

@@ -123,8 +123,10 @@ public final class Controller {
     private final MoveScope scope = new MoveScope(catalog.content().move());
     private final Placer placer = new Placer(host.cluster(), host.directory());
     private final Mover.Backlog backlog = mover.new Backlog(scope);
+    private final Standbys standbys = new Standbys(host, steering, scope.move());
     private final List<Survey.Item> ours = new ArrayList<>();
     private int copies;
+    private boolean someStay;
     private boolean anotherIsDue;
     private boolean woken;
     private boolean restsForUpgrade;
@@ -140,6 +142,7 @@ public final class Controller {
       backlog.add(item);
       if (isOursToSteer(item)) {
         ours.add(item);
+        someStay |= item.id().isData() && !item.topic().getDeleting() && !scope.selects(item);
         copies += Balancer.isCopying(item.route()) ? 1 : 0;
       }
     }
@@ -147,7 +150,7 @@ public final class Controller {
     private void tendAll() {
       repairer.begin(intervalMs());
       standIns.begin(intervalMs());
-      forOurs(item -> tend(item, scope, placer), this::reseatAll);
+      forOurs(item -> tend(item, scope, placer, standbys), this::reseatAll);
     }
 
     private void reseatAll() {
@@ -176,7 +179,8 @@ public final class Controller {
       restsForUpgrade = upgrade.isAboutToDrain();
       return restsForUpgrade
           || (MoveScope.takesEverythingFrom(move, host.cluster())
-              && move.getState() != Move.State.PAUSED);
+              && move.getState() != Move.State.PAUSED
+              && !someStay);
     }
 
     private void forOurs(Consumer<Survey.Item> work, Runnable next) {
@@ -203,7 +207,7 @@ public final class Controller {
         && host.directory().isUp(route.getLeader());
   }
 
-  private void tend(Survey.Item item, MoveScope scope, Placer placer) {
+  private void tend(Survey.Item item, MoveScope scope, Placer placer, Standbys standbys) {
     Route route = item.route();
     Move move = scope.move();
     boolean plannedHere = Routes.isPlannedOn(route, host.cluster());
@@ -221,6 +225,7 @@ public final class Controller {
       steering.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else if (!standIns.consider(item, placer)) {
       repairer.repair(item, placer);
+      standbys.tend(item);
     }
   }
 

@@ -14,7 +14,13 @@ public final class MoveScope {
     SHADOWING,
     SEALED,
     DRAINING,
-    RELEASED
+    HELD,
+    RELEASED;
+
+    /** Whether the target needs nothing more of the source. */
+    public boolean isComplete() {
+      return this == HELD || this == RELEASED;
+    }
   }
 
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 100_000_000;
@@ -24,11 +30,17 @@ public final class MoveScope {
 
   public MoveScope(Move move) {
     this.move = move;
-    this.selection = new Selection(move.getTopicsList(), move.getPercent());
+    this.selection = new Selection(move.getTopicsList(), move.getExcludedList(), move.getPercent());
   }
 
   public Move move() {
     return move;
+  }
+
+  /** The move that undoes this one's wave. Going back twice does not turn it round again. */
+  public static Move.Builder wayBack(Move move) {
+    Move.Builder back = move.toBuilder().setState(Move.State.RUNNING).clearCopyFirst();
+    return move.getBack() ? back : back.setBack(true).setFrom(move.getTo()).setTo(move.getFrom());
   }
 
   public static boolean takesEverythingFrom(Move move, String cluster) {
@@ -58,7 +70,24 @@ public final class MoveScope {
     if (move.getId() == 0 || item.id().isControl() || item.topic().getDeleting()) {
       return false;
     }
+    if (move.getBack() && isOnSource(item) && isOfAnotherWave(item.route())) {
+      return false;
+    }
     return Selection.isEverything(move) || selection.includes(item.topic().getName(), item.id());
+  }
+
+  /** Whether the move has yet to take the partition from its source. */
+  public boolean isToTake(Survey.Item item) {
+    return selects(item) && isOnSource(item);
+  }
+
+  /** Of the partitions that it selects, whether this one was off the source before the wave. */
+  public boolean wasGoneBefore(Survey.Item item) {
+    return !isOnSource(item) && isOfAnotherWave(item.route());
+  }
+
+  private boolean isOfAnotherWave(Route route) {
+    return move.getWave() != 0 && route.getWave() != move.getWave();
   }
 
   public boolean isOnSource(Survey.Item item) {
@@ -73,7 +102,7 @@ public final class MoveScope {
     return switch (phase(route)) {
       case PLANNED -> move.getState() != Move.State.RUNNING && route.getMoveId() >= move.getId();
       case SHADOWING, SEALED -> false;
-      case DRAINING, RELEASED -> true;
+      case DRAINING, HELD, RELEASED -> true;
     };
   }
 
@@ -92,6 +121,6 @@ public final class MoveScope {
     if (Routes.hasHistoryOn(route, move.getFrom())) {
       return route.getOpen() ? Phase.DRAINING : Phase.SEALED;
     }
-    return Phase.RELEASED;
+    return route.getStandbys().getCluster().equals(move.getFrom()) ? Phase.HELD : Phase.RELEASED;
   }
 }

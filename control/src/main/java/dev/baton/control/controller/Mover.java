@@ -181,14 +181,18 @@ final class Mover {
         placer.choose(
             count,
             List.of(),
-            Routes.formerNodes(item.route()),
+            Routes.otherHolders(item.route()),
             node -> host.directory().participant(node, item.id()) != null);
     if (nodes.size() < count) {
       return false;
     }
     steering.plan(
         item,
-        Plan.newBuilder().setMoveId(move.getId()).setCopyFirst(copyFirst),
+        Plan.newBuilder()
+            .setMoveId(move.getId())
+            .setCopyFirst(copyFirst)
+            .setWave(move.getWave())
+            .setHold(move.getHold()),
         placer.seat(nodes));
     return true;
   }

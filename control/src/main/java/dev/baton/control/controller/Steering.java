@@ -67,7 +67,7 @@ final class Steering {
 
   void plan(Survey.Item item, Plan.Builder plan, @Nullable Seats target) {
     plan.setPlacementVersion(item.route().getPlacementVersion());
-    send(item, target, Entry.newBuilder().setPlan(target == null ? plan : plan.setTarget(target)));
+    send(item, target, Requests.plan(target == null ? plan : plan.setTarget(target)));
   }
 
   /** A deletion cannot go out of date, so it waits here for room, and not for another round. */

@@ -137,7 +137,7 @@ public final class TopicAdmin implements Broker.Topics {
         done.accept(Replies.of(Status.NOT_YET, "too few nodes of cluster " + home + " are up"));
         return;
       }
-      legs.add(leg);
+      legs.add(leg.toBuilder().setWave(catalog.content().move().getWave()).build());
     }
     creating++;
     catalog.change(

@@ -44,8 +44,8 @@ public final class Inquiries {
 
   /** Gives the counts of those nodes of the move's clusters that answer in time, by node. */
   public void count(
-      Move move, boolean withClients, long patienceMs, Consumer<Map<Integer, NodeCount>> done) {
-    var count = Inquiry.Count.newBuilder().setMove(move).setWithClients(withClients);
+      Move move, boolean forPlan, long patienceMs, Consumer<Map<Integer, NodeCount>> done) {
+    var count = Inquiry.Count.newBuilder().setMove(move).setForPlan(forPlan);
     poll(
         nodesOf(host, move),
         Inquiry.newBuilder().setCount(count),

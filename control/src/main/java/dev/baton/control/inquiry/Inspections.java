@@ -66,8 +66,13 @@ public final class Inspections {
         reply -> {
           long nowMs = host.scheduler().nowMs();
           runs.values().removeIf(run -> nowMs - run.askedAtMs > ABANDONED_AFTER_MS);
-          if (!Replies.isOk(reply)) {
-            failed.accept(reply);
+          // A topic that is deleted between pages is no mistake of the caller's.
+          Reply verdict =
+              Replies.isOk(reply) && request.after() == 0
+                  ? Selection.checkMatched(request.topics(), catalog.topics())
+                  : reply;
+          if (!Replies.isOk(verdict)) {
+            failed.accept(verdict);
           } else if (runs.size() >= MAX_RUNS && !runs.containsKey(request.run())) {
             failed.accept(Replies.of(Status.OVERLOADED, MAX_RUNS + " inspections are under way"));
           } else {
@@ -77,7 +82,7 @@ public final class Inspections {
   }
 
   private void begin(Inspection.Request request, long nowMs, Consumer<Inspection> done) {
-    var selection = new Selection(request.topics(), 0);
+    var selection = new Selection(request.topics(), List.of(), 0);
     List<Survey.Item> left =
         Survey.of(catalog.content(), host.routes()).stream()
             .filter(item -> item.id().packed() > request.after() && !item.topic().getDeleting())

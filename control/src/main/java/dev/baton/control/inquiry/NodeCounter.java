@@ -73,7 +73,7 @@ public final class NodeCounter {
         NodeCount.newBuilder()
             .setDiskFreeBytes(diskFreeBytes)
             .setDiskBytes(diskBytes)
-            .addAllClients(asked.getWithClients() ? clients.get() : List.of());
+            .addAllClients(asked.getForPlan() ? clients.get() : List.of());
     // After a move back, the source may still be copying for the move before.
     if (host.cluster().equals(move.getTo())) {
       count
@@ -83,37 +83,85 @@ public final class NodeCounter {
     Inquiries.nodesOf(host, move).stream()
         .filter(node -> !host.directory().isUp(node))
         .forEach(count::addUnreachable);
-    var scope = new MoveScope(move);
-    var target = new Placer(move.getTo(), host.directory());
+    var out = new Way(move);
+    var back = new Way(MoveScope.wayBack(move).build());
+    count.setWayBackBytes(0);
     Slices.run(
         host.scheduler(),
         replicas.all().iterator(),
-        replica -> addBytes(replica, scope, target, count),
+        replica -> addBytes(replica, out, back, asked.getForPlan(), count),
         () -> done.accept(count));
   }
 
-  private void addBytes(Replica replica, MoveScope scope, Placer target, NodeCount.Builder count) {
-    Move move = scope.move();
+  private void addBytes(
+      Replica replica, Way out, Way back, boolean byTopic, NodeCount.Builder count) {
     Topic topic = catalog.topic(replica.id().topic());
-    Route route = replica.route();
-    if (replica.isDropped()
-        || topic == null
-        || !scope.selects(new Survey.Item(replica.id(), topic, route))) {
+    if (replica.isDropped() || topic == null) {
       return;
     }
-    List<History> histories = replica.state().content().histories();
-    if (host.cluster().equals(move.getTo())) {
-      if (route.getUnreleased() || route.getCopyFirst()) {
-        count.setMissingBytes(count.getMissingBytes() + missingBytes(host, replica));
-      }
-    } else if (replica.leadership() != null
-        && !route.getCopyFirst()
-        && !Routes.hasHistoryOn(route, move.getTo())) {
-      long bytes = histories.stream().mapToLong(History::bytes).sum();
-      int members = target.replicas(replica.id(), topic.getReplicas());
-      count.setUnsentBytes(count.getUnsentBytes() + bytes);
-      count.setUnsentReplicaBytes(count.getUnsentReplicaBytes() + bytes * members);
+    Route route = replica.route();
+    var item = new Survey.Item(replica.id(), topic, route);
+    if (Routes.isStandby(route, host.node())) {
+      count.setStandbyBytes(count.getStandbyBytes() + bytes(replica) - missingBytes(host, replica));
     }
+    count.setWayBackBytes(count.getWayBackBytes() + back.unsentReplicaBytes(replica, item));
+    count.setUnsentReplicaBytes(
+        count.getUnsentReplicaBytes() + out.unsentReplicaBytes(replica, item));
+    if (out.isCopyingHere(item)) {
+      count.setMissingBytes(count.getMissingBytes() + missingBytes(host, replica));
+    } else if (replica.leadership() != null && out.scope.isToTake(item)) {
+      boolean begun = route.getCopyFirst() || out.copiesOnTarget(route) > 0;
+      count.setUnsentBytes(count.getUnsentBytes() + (begun ? 0 : bytes(replica)));
+      if (byTopic) {
+        long others = count.getTopicBytesOrDefault(topic.getNumber(), 0);
+        count.putTopicBytes(topic.getNumber(), others + bytes(replica));
+      }
+    }
+  }
+
+  /** One direction between the move's clusters. */
+  private final class Way {
+    final MoveScope scope;
+    final String to;
+    final Placer target;
+
+    Way(Move move) {
+      scope = new MoveScope(move);
+      to = move.getTo();
+      target = new Placer(to, host.directory());
+    }
+
+    boolean isCopyingHere(Survey.Item item) {
+      return host.cluster().equals(to)
+          && scope.selects(item)
+          && (scope.isOnSource(item) ? item.route().getCopyFirst() : item.route().getUnreleased());
+    }
+
+    /** The leader counts the copies that do not exist, and each holder the holes in its own. */
+    long unsentReplicaBytes(Replica replica, Survey.Item item) {
+      if (!scope.isToTake(item) || item.route().getCopyFirst()) {
+        return 0;
+      }
+      if (replica.leadership() != null) {
+        int members = target.replicas(item.id(), item.topic().getReplicas());
+        return bytes(replica) * Math.max(0, members - copiesOnTarget(item.route()));
+      }
+      return host.cluster().equals(to) && Routes.otherHolders(item.route()).contains(host.node())
+          ? missingBytes(host, replica)
+          : 0;
+    }
+
+    long copiesOnTarget(Route route) {
+      return Routes.otherHolders(route).stream()
+          .filter(host.directory()::isUp)
+          .map(host.directory()::info)
+          .filter(node -> node != null && node.getCluster().equals(to))
+          .count();
+    }
+  }
+
+  private static long bytes(Replica replica) {
+    return replica.state().content().histories().stream().mapToLong(History::bytes).sum();
   }
 
   static long missingBytes(Host host, Replica replica) {

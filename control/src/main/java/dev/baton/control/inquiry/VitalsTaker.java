@@ -53,6 +53,7 @@ public final class VitalsTaker {
       vitals.setMissingBytes(vitals.getMissingBytes() + NodeCounter.missingBytes(host, replica));
     }
     if (replica.leadership() != null) {
+      vitals.setLagPartitions(vitals.getLagPartitions() + 1);
       data.commits().all().forEach(commit -> addLag(replica, data, commit, vitals));
     }
   }

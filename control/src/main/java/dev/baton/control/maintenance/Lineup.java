@@ -23,7 +23,8 @@ record Lineup(Survey.Item example, int partitions, long weight) {
       boolean open,
       boolean unreleased,
       Seats planned,
-      List<Seats> former) {}
+      List<Seats> former,
+      Seats standbys) {}
 
   static Lineup of(Survey.Item item) {
     return new Lineup(item, 1, Routes.weight(item.route()));
@@ -39,7 +40,8 @@ record Lineup(Survey.Item example, int partitions, long weight) {
         route.getOpen(),
         route.getUnreleased(),
         route.getPlanned(),
-        route.getFormerList());
+        route.getFormerList(),
+        route.getStandbys());
   }
 
   Lineup plus(Lineup other) {

@@ -51,7 +51,7 @@ final class Upgrades {
             ? Survey.lazily(catalog.content(), host.routes())
             : Collections.emptyIterator(),
         item -> {
-          if (scope.selects(item) && scope.phase(item.route()) != MoveScope.Phase.RELEASED) {
+          if (scope.selects(item) && !scope.phase(item.route()).isComplete()) {
             unreleased.add(item);
           }
         },

@@ -151,6 +151,14 @@ record NodeBroker(
         .setStanding(host.directory().standing().toBuilder().setDependentClients(connections));
   }
 
+  @Override
+  public void setLeaseLapsed(boolean lapsed) {
+    if (lapsed != host.directory().standing().getLeaseLapsed()) {
+      host.directory().setStanding(host.directory().standing().toBuilder().setLeaseLapsed(lapsed));
+      host.peers().announceStanding();
+    }
+  }
+
   private boolean serves(NodeInfo node, Set<Standing.Drain> drains) {
     Standing standing = host.directory().standing(node.getId());
     return standing != null

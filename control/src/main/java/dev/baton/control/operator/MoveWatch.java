@@ -6,6 +6,7 @@ import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.MoveScope.Phase;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -19,12 +20,13 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -49,7 +51,7 @@ final class MoveWatch {
   private final PartitionMap<Change> changes = new PartitionMap<>();
   private final Meter handoffs = new Meter();
   private final Meter handoffCost = new Meter();
-  private Collection<NodeCount> counts = List.of();
+  private Map<Integer, NodeCount> counts = Map.of();
   private long countedMoveId;
   private long countedAtMs;
   private long termsNonce;
@@ -80,7 +82,7 @@ final class MoveWatch {
                 false,
                 COUNT_PATIENCE_MS,
                 fresh -> {
-                  counts = fresh.values();
+                  counts = fresh;
                   answer.run();
                 });
           }
@@ -149,18 +151,36 @@ final class MoveWatch {
         shadowing,
         tally.inPhase.getOrDefault(Phase.SEALED, 0),
         draining,
+        tally.inPhase.getOrDefault(Phase.HELD, 0),
         tally.inPhase.getOrDefault(Phase.RELEASED, 0),
         Inquiries.nodesOf(host, move).stream().filter(this::isMissed).toList(),
         tally.unsettled,
         gate.map(closure -> closure.cause() + "; " + closure.remedy()).orElse(""),
         new MoveStatus.Terms(
             move.getTopicsList(),
+            move.getExcludedList(),
             move.getPercent(),
             move.getCopyFirst(),
+            move.getHold(),
+            move.getBack(),
             move.getHandoffsPerSecond(),
             MoveScope.copyBytesPerSecond(move)),
         progress(move, tally.unsealedCost, draining, running && gate.isEmpty() && stuck.isEmpty()),
-        stuck);
+        stuck,
+        tally.makeup,
+        wayBack(tally));
+  }
+
+  private MoveStatus.WayBack wayBack(Tally tally) {
+    boolean counted =
+        tally.returningLeaders.stream()
+            .map(node -> counts.getOrDefault(node, NodeCount.getDefaultInstance()))
+            .allMatch(NodeCount::hasWayBackBytes);
+    return new MoveStatus.WayBack(
+        tally.returning,
+        counted ? sum(NodeCount::getWayBackBytes) : -1,
+        tally.withStandbys,
+        tally.withStandbys == 0 ? 0 : sum(NodeCount::getStandbyBytes));
   }
 
   private boolean isMissed(int node) {
@@ -201,19 +221,25 @@ final class MoveWatch {
   }
 
   private long sum(ToLongFunction<NodeCount> figure) {
-    return counts.stream().mapToLong(figure).sum();
+    return counts.values().stream().mapToLong(figure).sum();
   }
 
   private final class Tally {
     final MoveScope scope;
+    final MoveScope back;
     final Obstacles obstacles;
     final Map<Phase, Integer> inPhase = new EnumMap<>(Phase.class);
     final List<Survey.Item> withoutQuorum = new ArrayList<>();
+    final Set<Integer> returningLeaders = new HashSet<>();
+    MoveCounts makeup = MoveCounts.NONE;
+    int returning;
+    int withStandbys;
     int unsettled;
     long unsealedCost;
 
     Tally(Move move) {
       scope = new MoveScope(move);
+      back = new MoveScope(MoveScope.wayBack(move).build());
       obstacles = new Obstacles(host, scope);
     }
 
@@ -221,7 +247,13 @@ final class MoveWatch {
       if (HealthGate.lacksQuorumOn(scope.move().getTo(), item.route(), host.directory())) {
         withoutQuorum.add(item);
       }
+      withStandbys += item.route().hasStandbys() ? 1 : 0;
+      if (back.isToTake(item)) {
+        returning++;
+        returningLeaders.add(item.route().getLeader());
+      }
       if (scope.selects(item)) {
+        makeup = makeup.plus(item.id(), scope.wasGoneBefore(item));
         Phase phase = scope.phase(item.route());
         inPhase.merge(phase, 1, Integer::sum);
         unsealedCost += phase == Phase.PLANNED || phase == Phase.SHADOWING ? costOf(item.id()) : 0;

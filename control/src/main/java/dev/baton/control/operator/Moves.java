@@ -4,11 +4,13 @@ import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.MovePlan;
-import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Operator.Risk;
+import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Selection;
 import dev.baton.core.proto.CatalogChange;
@@ -16,6 +18,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.MoveOrBuilder;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -38,34 +41,52 @@ final class Moves {
   }
 
   void plan(MoveRequest request, Consumer<MovePlan> done, Consumer<Reply> failed) {
-    propose(request, failed, (current, next) -> check(request, current, next, done));
+    propose(request, failed, (current, next) -> check(current, next, request.accept(), done));
   }
 
   void start(MoveRequest request, Consumer<Reply> done) {
-    propose(
-        request,
-        done,
-        (current, next) -> {
-          if (isSame(current, next)) {
-            write(current, next, done);
-          } else {
-            check(request, current, next, plan -> startUnlessBlocked(plan, current, next, done));
-          }
-        });
+    propose(request, done, (current, next) -> begin(current, next, request.accept(), done));
   }
 
-  /** Going back needs no checks, since it is what an operator does when something is wrong. */
-  void back(Consumer<Reply> done) {
+  void planBack(List<Risk> accept, Consumer<MovePlan> done, Consumer<Reply> failed) {
+    proposeBack(accept, failed, (current, next) -> check(current, next, accept, done));
+  }
+
+  void back(List<Risk> accept, Consumer<Reply> done) {
+    proposeBack(accept, done, (current, next) -> begin(current, next, accept, done));
+  }
+
+  /** A standby may be the copy that a weak partition is about to need. */
+  void release(List<Risk> accept, Consumer<Reply> done) {
     withMove(
         done,
         current -> {
-          Move.Builder next = current.toBuilder().setState(Move.State.RUNNING).clearCopyFirst();
-          // Repeating the command must not turn the move round again.
-          if (!current.getBack()) {
-            next.setBack(true).setFrom(current.getTo()).setTo(current.getFrom());
+          if (!current.getHold()) {
+            done.accept(Replies.OK);
+            return;
           }
-          write(current, numbered(current, next), done);
+          new StatusReport(host, catalog)
+              .build(
+                  item -> item.route().hasStandbys(),
+                  status -> {
+                    if (status.problems().isEmpty() || accept.contains(Risk.HEALTH)) {
+                      write(
+                          current,
+                          current.toBuilder().clearHold().setId(current.getId() + 1),
+                          done);
+                    } else {
+                      done.accept(tooWeakToRelease(status.problems().getFirst()));
+                    }
+                  });
         });
+  }
+
+  /** A problem with no remedy passes by itself. */
+  private static Reply tooWeakToRelease(RealmStatus.Problem problem) {
+    return Replies.of(
+        problem.remedy().isEmpty() ? Status.NOT_YET : Status.REFUSED,
+        "%s is below full strength: %s; to release anyway, add --accept health"
+            .formatted(problem.partition(), problem.cause()));
   }
 
   void limit(MoveLimits limits, Consumer<Reply> done) {
@@ -103,25 +124,54 @@ final class Moves {
     confirmed(
         failed,
         current -> {
-          List<String> topics = request.topics();
           int percent = request.percent() == 100 ? 0 : request.percent();
+          boolean partial = percent > 0 || !request.exclude().isEmpty();
           Move.Builder next =
               Move.newBuilder()
                   .setFrom(request.from())
                   .setTo(request.to())
-                  .addAllTopics(percent > 0 && topics.isEmpty() ? List.of("*") : topics)
+                  .addAllTopics(
+                      partial && request.topics().isEmpty() ? List.of("*") : request.topics())
+                  .addAllExcluded(request.exclude())
                   .setPercent(percent)
                   .setCopyFirst(request.copyFirst())
-                  .setIgnoresHealth(request.accept().contains(Operator.Risk.HEALTH))
+                  .setHold(request.hold() || current.getHold())
+                  .setIgnoresHealth(request.accept().contains(Risk.HEALTH))
                   .setHandoffsPerSecond(request.handoffsPerSecond())
                   .setCopyBytesPerSecond(request.copyBytesPerSecond());
-          Reply verdict = validate(numbered(current, next).build());
+          numbered(current, next)
+              .setWave(isSame(current, next) ? current.getWave() : hasWaves() ? next.getId() : 0);
+          Reply verdict = validate(next.build());
+          if (Replies.isOk(verdict) && !isSame(current, next)) {
+            verdict = checkSelection(next.build());
+          }
           if (Replies.isOk(verdict)) {
             action.accept(current, next);
           } else {
             failed.accept(verdict);
           }
         });
+  }
+
+  /** What was accepted for the way out was accepted of the other cluster. */
+  private void proposeBack(
+      List<Risk> accept, Consumer<Reply> failed, BiConsumer<Move, Move.Builder> action) {
+    withMove(
+        failed,
+        current -> {
+          Move.Builder next =
+              MoveScope.wayBack(current).setIgnoresHealth(accept.contains(Risk.HEALTH));
+          Reply ends = catalog.content().checkEnds(next.build());
+          if (Replies.isOk(ends)) {
+            action.accept(current, numbered(current, next));
+          } else {
+            failed.accept(ends);
+          }
+        });
+  }
+
+  private boolean hasWaves() {
+    return catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
   }
 
   private Reply validate(Move move) {
@@ -134,21 +184,46 @@ final class Moves {
     if (move.getPercent() < 0 || move.getPercent() > 100) {
       return Replies.refused("a share is from 1 to 100 percent");
     }
-    if (move.getTopicsCount() > MAX_TOPIC_PATTERNS) {
+    if (move.getTopicsCount() + move.getExcludedCount() > MAX_TOPIC_PATTERNS) {
       return Replies.refused(
           "a move selects by at most " + MAX_TOPIC_PATTERNS + " names or patterns");
     }
-    if (!Selection.isEverything(move) && routes(new MoveScope(move)).findAny().isEmpty()) {
+    if ((move.getHold() || move.getExcludedCount() > 0) && !hasWaves()) {
       return Replies.refused(
-          move.getPercent() == 0
-              ? "no topic matches " + move.getTopicsList()
-              : "no partition is in that share of those topics");
+          "to hold a move or exclude topics, first raise the feature level to "
+              + FeatureLevel.FENCES);
     }
     return catalog.content().checkEnds(move);
   }
 
-  private void check(
-      MoveRequest request, Move current, Move.Builder next, Consumer<MovePlan> done) {
+  private Reply checkSelection(Move move) {
+    List<String> globs =
+        Stream.concat(move.getTopicsList().stream(), move.getExcludedList().stream()).toList();
+    Reply matched = Selection.checkMatched(globs, catalog.topics());
+    return Replies.isOk(matched)
+            && !globs.isEmpty()
+            && routes(new MoveScope(move)).findAny().isEmpty()
+        ? Replies.refused("that selection has no partition")
+        : matched;
+  }
+
+  private void begin(Move current, Move.Builder next, List<Risk> accept, Consumer<Reply> done) {
+    if (isSame(current, next)) {
+      write(current, next, done);
+      return;
+    }
+    check(
+        current,
+        next,
+        accept,
+        plan ->
+            plan.blocker()
+                .ifPresentOrElse(
+                    check -> done.accept(Replies.refused(check.detail())),
+                    () -> write(current, next, done)));
+  }
+
+  private void check(Move current, Move.Builder next, List<Risk> accept, Consumer<MovePlan> done) {
     Move move = next.build();
     inquiries.count(
         move,
@@ -159,18 +234,8 @@ final class Moves {
                 .build(
                     status ->
                         done.accept(
-                            new Preflight(host, catalog, move, request.accept(), counts)
+                            new Preflight(host, catalog, move, accept, counts)
                                 .plan(conflict(current, move), status))));
-  }
-
-  private void startUnlessBlocked(
-      MovePlan plan, Move current, Move.Builder next, Consumer<Reply> done) {
-    plan.checks().stream()
-        .filter(check -> check.result() == MovePlan.Result.BLOCKED)
-        .findFirst()
-        .ifPresentOrElse(
-            check -> done.accept(Replies.refused(check.detail())),
-            () -> write(current, next, done));
   }
 
   /** The same move again resumes it, and changes its terms. Any other starts afresh. */
@@ -179,9 +244,11 @@ final class Moves {
     if (!isSame(current, next)) {
       return next.setId(id).setFirstId(id).setStartedMs(host.scheduler().wallClockMs());
     }
-    boolean plansHold =
-        current.getState() == Move.State.RUNNING && current.getCopyFirst() == next.getCopyFirst();
-    return next.setId(plansHold ? current.getId() : id)
+    boolean plansStand =
+        current.getState() == Move.State.RUNNING
+            && current.getCopyFirst() == next.getCopyFirst()
+            && current.getHold() == next.getHold();
+    return next.setId(plansStand ? current.getId() : id)
         .setFirstId(current.getFirstId())
         .setStartedMs(current.getStartedMs());
   }
@@ -191,6 +258,8 @@ final class Moves {
         && current.getFrom().equals(next.getFrom())
         && current.getTo().equals(next.getTo())
         && current.getTopicsList().equals(next.getTopicsList())
+        && current.getBack() == next.getBack()
+        && current.getExcludedList().equals(next.getExcludedList())
         && current.getPercent() == next.getPercent();
   }
 
@@ -206,6 +275,13 @@ final class Moves {
     var scope = new MoveScope(current);
     boolean otherWay =
         current.getFrom().equals(next.getTo()) && current.getTo().equals(next.getFrom());
+    boolean sameWay =
+        current.getFrom().equals(next.getFrom()) && current.getTo().equals(next.getTo());
+    if (current.getHold() && !sameWay && !otherWay) {
+      return Optional.of(
+          "the move from %s to %s is held; first run baton move release"
+              .formatted(current.getFrom(), current.getTo()));
+    }
     boolean cuttingOver =
         isLive(current)
             && !catalog.content().isRetired(current.getFrom())

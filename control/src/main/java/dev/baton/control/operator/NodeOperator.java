@@ -15,6 +15,7 @@ import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -89,8 +90,18 @@ public final class NodeOperator implements Operator {
   }
 
   @Override
-  public void moveBack(Consumer<Reply> done) {
-    moves.back(done);
+  public void planMoveBack(List<Risk> accept, Consumer<MovePlan> done, Consumer<Reply> failed) {
+    moves.planBack(accept, done, failed);
+  }
+
+  @Override
+  public void moveBack(List<Risk> accept, Consumer<Reply> done) {
+    moves.back(accept, done);
+  }
+
+  @Override
+  public void releaseMove(List<Risk> accept, Consumer<Reply> done) {
+    moves.release(accept, done);
   }
 
   @Override
@@ -105,8 +116,8 @@ public final class NodeOperator implements Operator {
   }
 
   @Override
-  public void retire(String cluster, Consumer<Reply> done) {
-    retirement.retire(cluster, done);
+  public void retire(String cluster, List<Risk> accept, Consumer<Reply> done) {
+    retirement.retire(cluster, accept, done);
   }
 
   @Override

@@ -56,7 +56,7 @@ final class Obstacles {
   /** {@code stillMs} is the time for which the partition's route has not changed in this move. */
   void examine(Survey.Item item, Phase phase, long stillMs) {
     boolean resting = phase == Phase.PLANNED && scope.isSettled(item.route());
-    Block block = phase == Phase.RELEASED || resting ? null : blockOf(item.route(), phase, stillMs);
+    Block block = phase.isComplete() || resting ? null : blockOf(item.route(), phase, stillMs);
     if (block != null && Math.min(block.forMs(), stillMs) >= STUCK_AFTER_MS) {
       Group group =
           groups.computeIfAbsent(new Cause(phase, block.cause(), block.remedy()), _ -> new Group());
@@ -118,7 +118,7 @@ final class Obstacles {
       case SEALED ->
           ifLong(stillMs, "the target has not heard of its seal", "mend the link to the target");
       case DRAINING -> draining(route, members, stillMs);
-      case RELEASED -> null;
+      case HELD, RELEASED -> null;
     };
   }
 

@@ -58,7 +58,7 @@ record PartitionList(Host host, CatalogCopy catalog) {
         Routes.nodes(route.getLeg()),
         scope.selects(item) ? scope.phase(route).name().toLowerCase(Locale.ROOT) : "",
         route.getPlanned().getNodesList(),
-        Routes.formerNodes(route),
+        Routes.otherHolders(route),
         Routes.weight(route));
   }
 }

@@ -1,6 +1,8 @@
 package dev.baton.control.operator;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toList;
 
 import dev.baton.control.controller.HealthGate;
 import dev.baton.control.controller.MovePace;
@@ -8,6 +10,7 @@ import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
@@ -15,14 +18,17 @@ import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Topic;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Checks a move that has not started, and estimates it, from what its nodes have counted. */
@@ -33,6 +39,7 @@ final class Preflight {
 
   private final Host host;
   private final Move move;
+  private final MoveScope scope;
   private final List<Risk> accepted;
   private final Map<Integer, NodeCount> counts;
   private final List<Survey.Item> items;
@@ -50,9 +57,9 @@ final class Preflight {
     this.move = move;
     this.accepted = accepted;
     this.counts = counts;
-    var scope = new MoveScope(move);
+    scope = new MoveScope(move);
     items = Survey.of(catalog.content(), host.routes());
-    moving = items.stream().filter(item -> scope.selects(item) && scope.isOnSource(item)).toList();
+    moving = items.stream().filter(scope::isToTake).toList();
     targets = host.directory().nodesOf(move.getTo());
     room = new TargetRoom(move.getTo(), targets, counts);
   }
@@ -78,14 +85,56 @@ final class Preflight {
         List.of(
             conflict
                 .map(work -> new Check("other work", Result.BLOCKED, work))
-                .orElse(new Check("other work", Result.OK, "none is in the way")),
+                .orElseGet(this::otherWork),
             reachability(),
             versions(),
             health(status),
             replication(),
             disk(),
             clients(clients)),
-        clients);
+        clients,
+        move.getHold(),
+        makeup(),
+        topics());
+  }
+
+  private MoveCounts makeup() {
+    MoveCounts sum = MoveCounts.NONE;
+    for (Survey.Item item : items) {
+      sum = scope.selects(item) ? sum.plus(item.id(), !scope.isOnSource(item)) : sum;
+    }
+    return sum;
+  }
+
+  private List<MovePlan.TopicShare> topics() {
+    return moving.stream()
+        .filter(item -> item.id().isData())
+        .collect(groupingBy(item -> item.topic().getName(), TreeMap::new, toList()))
+        .values()
+        .stream()
+        .map(this::share)
+        .toList();
+  }
+
+  private MovePlan.TopicShare share(List<Survey.Item> ofOneTopic) {
+    Topic topic = ofOneTopic.getFirst().topic();
+    return new MovePlan.TopicShare(
+        topic.getName(),
+        ofOneTopic.stream().map(item -> item.id().index()).toList(),
+        topic.getFirstLegsCount(),
+        counts.values().stream()
+            .mapToLong(count -> count.getTopicBytesOrDefault(topic.getNumber(), 0))
+            .sum());
+  }
+
+  private Check otherWork() {
+    return move.getBack() && move.getWave() == 0
+        ? new Check(
+            "other work",
+            Result.WARNING,
+            "the move began below feature level %s, so its selection goes back with any earlier waves in it"
+                .formatted(FeatureLevel.FENCES))
+        : new Check("other work", Result.OK, "none is in the way");
   }
 
   private Check reachability() {

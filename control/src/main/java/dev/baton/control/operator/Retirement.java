@@ -1,8 +1,10 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.controller.MoveScope;
+import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
@@ -14,9 +16,9 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.MutableInteger;
 
 /**
  * Decides whether a cluster may be switched off for good.
@@ -38,15 +40,15 @@ final class Retirement {
     this.catalog = catalog;
   }
 
-  void retire(String cluster, Consumer<Reply> done) {
+  void retire(String cluster, List<Risk> accept, Consumer<Reply> done) {
     if (catalog.content().isRetired(cluster)) {
       awaitNodes(cluster, POLLS, done);
     } else {
-      catalog.confirm(Replies.then(_ -> checkAndRecord(cluster, done), done));
+      catalog.confirm(Replies.then(_ -> checkAndRecord(cluster, accept, done), done));
     }
   }
 
-  private void checkAndRecord(String cluster, Consumer<Reply> done) {
+  private void checkAndRecord(String cluster, List<Risk> accept, Consumer<Reply> done) {
     Reply verdict = checkMove(cluster);
     if (!Replies.isOk(verdict)) {
       done.accept(verdict);
@@ -57,7 +59,7 @@ final class Retirement {
         CatalogChange.Retire.newBuilder().setCluster(cluster).setCheckedVersion(catalog.version());
     Consumer<Reply> recorded = Replies.then(_ -> awaitNodes(cluster, POLLS, done), done);
     Runnable record = () -> catalog.change(CatalogChange.newBuilder().setRetire(retire), recorded);
-    checkData(cluster, () -> checkClients(cluster, record, done), done);
+    checkData(cluster, accept, () -> checkClients(cluster, record, done), done);
   }
 
   private Reply checkMove(String cluster) {
@@ -66,35 +68,77 @@ final class Retirement {
       return Replies.refused("no cluster is named " + cluster);
     }
     if (!MoveScope.takesEverythingFrom(content.move(), cluster)) {
-      return Replies.refused(
-          "first move everything away: baton move start --from " + cluster + " --to OTHER");
+      return notEmptied(cluster);
     }
-    return Replies.OK;
+    return content.move().getHold()
+        ? Replies.refused("the move is held; once its report is clean, run baton move release")
+        : Replies.OK;
   }
 
-  private void checkData(String cluster, Runnable passed, Consumer<Reply> failed) {
-    var scope = new MoveScope(catalog.content().move());
-    var left = new MutableInteger();
+  private static Reply notEmptied(String cluster) {
+    return Replies.refused(
+        "first move everything away: baton move start --from " + cluster + " --to OTHER");
+  }
+
+  private void checkData(
+      String cluster, List<Risk> accept, Runnable passed, Consumer<Reply> failed) {
+    var remains = new Remains(cluster);
     Slices.run(
         host.scheduler(),
         Survey.lazily(catalog.content(), host.routes()),
-        item -> {
-          if (!item.route().getDeleted() && scope.phase(item.route()) != MoveScope.Phase.RELEASED) {
-            left.increment();
-          }
-        },
-        () -> {
-          if (left.get() == 0) {
-            passed.run();
-          } else if (scope.move().getState() == Move.State.PAUSED) {
-            failed.accept(
-                Replies.refused("the move is paused with " + left + " partitions not released"));
-          } else {
-            failed.accept(
-                Replies.of(
-                    Status.NOT_YET, left + " partitions are not yet released from " + cluster));
-          }
-        });
+        remains::add,
+        () -> Replies.then(_ -> passed.run(), failed).accept(remains.verdict(accept)));
+  }
+
+  /** What the partitions still have of the cluster, or had there and lack now. */
+  private final class Remains {
+    private final String cluster;
+    private final MoveScope scope = new MoveScope(catalog.content().move());
+    private final Placer placer;
+    private final List<Survey.Item> weakened = new ArrayList<>();
+    private int unreleased;
+    private boolean someStay;
+
+    Remains(String cluster) {
+      this.cluster = cluster;
+      this.placer = new Placer(cluster, host.directory());
+    }
+
+    void add(Survey.Item item) {
+      if (item.route().getDeleted()) {
+        return;
+      }
+      someStay |= !item.topic().getDeleting() && !scope.selects(item);
+      unreleased += scope.phase(item.route()) == MoveScope.Phase.RELEASED ? 0 : 1;
+      if (item.id().isData()
+          && Replication.members(item) < placer.replicas(item.id(), item.topic().getReplicas())) {
+        weakened.add(item);
+      }
+    }
+
+    Reply verdict(List<Risk> accept) {
+      if (someStay) {
+        return notEmptied(cluster);
+      }
+      if (unreleased > 0) {
+        return scope.move().getState() == Move.State.PAUSED
+            ? Replies.refused("the move is paused with " + unreleased + " partitions not released")
+            : Replies.of(
+                Status.NOT_YET, unreleased + " partitions are not yet released from " + cluster);
+      }
+      if (weakened.isEmpty() || accept.contains(Risk.REPLICATION)) {
+        return Replies.OK;
+      }
+      Survey.Item first = weakened.getFirst();
+      return Replies.refused(
+          "%s partitions have fewer replicas than %s can keep, such as %s, which has %s; add nodes to %s, or to retire anyway, add --accept replication"
+              .formatted(
+                  weakened.size(),
+                  cluster,
+                  first.name(),
+                  Replication.members(first),
+                  first.route().getLeg().getCluster()));
+    }
   }
 
   /** The nodes are asked now, since a quick move can end before their heartbeats count anyone. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Puts together a {@link RealmStatus} from one node's routes and links. */
@@ -36,6 +37,7 @@ public final class StatusReport {
   private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
   private final List<RealmStatus.Problem> lacking = new ArrayList<>();
   private final List<RealmStatus.Problem> degraded = new ArrayList<>();
+  private final List<RealmStatus.Problem> tooFew = new ArrayList<>();
   private int moving;
 
   public StatusReport(Host host, CatalogCopy catalog) {
@@ -44,7 +46,19 @@ public final class StatusReport {
   }
 
   void build(Consumer<RealmStatus> done) {
-    new PartitionList(host, catalog).forEach(this::examine, () -> done.accept(summary()));
+    build(_ -> true, done);
+  }
+
+  /** The same, of only some partitions. */
+  void build(Predicate<Survey.Item> counted, Consumer<RealmStatus> done) {
+    new PartitionList(host, catalog)
+        .forEach(
+            item -> {
+              if (counted.test(item)) {
+                examine(item);
+              }
+            },
+            () -> done.accept(summary()));
   }
 
   /** Of the partitions that have been examined so far. */
@@ -70,9 +84,9 @@ public final class StatusReport {
             .mapToLong(Standing::getScheduled)
             .sum(),
         unavailable.size(),
-        lacking.size() + degraded.size(),
+        lacking.size() + degraded.size() + tooFew.size(),
         moving,
-        Stream.of(unavailable, lacking, degraded)
+        Stream.of(unavailable, lacking, degraded, tooFew)
             .flatMap(List::stream)
             .limit(MAX_PROBLEMS)
             .toList());
@@ -102,6 +116,13 @@ public final class StatusReport {
         || host.directory().participant(route.getLeader(), item.id()) == null) {
       unavailable.add(new RealmStatus.Problem(name, "a leader is taking over", ""));
       return Health.UNAVAILABLE;
+    } else if (hasNoLease(route.getLeader()) && item.id().isData()) {
+      unavailable.add(
+          new RealmStatus.Problem(
+              name,
+              "its leader, node " + route.getLeader() + ", has no lease and turns clients away",
+              "mend that node's links to the catalog's members, or start them"));
+      return Health.UNAVAILABLE;
     } else if (lost != null) {
       lacking.add(new RealmStatus.Problem(name, lost.cause(), lost.remedy()));
       return Health.MEMBER_DOWN;
@@ -121,7 +142,25 @@ public final class StatusReport {
       degraded.add(new RealmStatus.Problem(name, "history is being copied or checked", ""));
       return Health.RECOVERING;
     }
+    if (Replication.isShort(item)) {
+      tooFew.add(
+          new RealmStatus.Problem(
+              name, Replication.shortfall(item), "add nodes to " + route.getLeg().getCluster()));
+      return Health.MEMBER_DOWN;
+    }
     return Health.WELL;
+  }
+
+  private boolean hasNoLease(int node) {
+    Standing standing = host.directory().standing(node);
+    return standing != null
+        && standing.getStage() == Standing.Stage.SERVING
+        && standing.getLeaseLapsed();
+  }
+
+  private boolean isLed(Route route) {
+    return host.directory().isUp(route.getLeader())
+        && Quorum.isReached(route.getLeg(), host.directory()::incarnation);
   }
 
   /** Requests are held across a seal, so clients notice only one that outlasts the hold. */
@@ -153,7 +192,7 @@ public final class StatusReport {
         name,
         store,
         retired,
-        control != null && host.directory().isUp(control.getLeader()) ? control.getLeader() : 0,
+        control != null && isLed(control) ? control.getLeader() : 0,
         host.directory().nodesOf(name).stream()
             .filter(node -> !retired || host.directory().isUp(node.getId()))
             .map(this::node)
@@ -186,6 +225,9 @@ public final class StatusReport {
 
   private String stage(int node) {
     Standing standing = host.directory().standing(node);
+    if (hasNoLease(node)) {
+      return "lapsed";
+    }
     return standing == null ? "down" : standing.getStage().name().toLowerCase(Locale.ROOT);
   }
 }

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Open;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
+import dev.baton.core.proto.Seats;
 import dev.baton.core.state.RouteFold;
 import dev.baton.core.testing.Samples;
 import java.util.List;
@@ -29,14 +30,16 @@ class MoveScopeTest {
                 .build());
     Leg green = Samples.leg(2, "green", List.of(4, 5, 6));
     Route first = Samples.emptyPartition().getRoute();
-    Plan plan = Plan.newBuilder().setMoveId(1).setTarget(Routes.seats(green)).build();
+    Plan plan = Plan.newBuilder().setMoveId(1).setHold(true).setTarget(Routes.seats(green)).build();
     Route shadowing = RouteFold.plan(first, plan).build();
     Route sealed = RouteFold.seal(shadowing, Seal.newBuilder().setNext(green).build()).build();
     Route draining =
         RouteFold.open(sealed, Open.newBuilder().setLeader(4).build(), Ballot.FIRST_TERM).build();
-    Route released = RouteFold.release(draining).build();
+    Route held = RouteFold.release(draining).build();
+    Plan letGo = Plan.newBuilder().setMoveId(1).setStandbys(Seats.getDefaultInstance()).build();
+    Route released = RouteFold.plan(held, letGo).build();
 
-    assertThat(Stream.of(first, shadowing, sealed, draining, released).map(scope::phase))
+    assertThat(Stream.of(first, shadowing, sealed, draining, held, released).map(scope::phase))
         .containsExactly(MoveScope.Phase.values());
   }
 }

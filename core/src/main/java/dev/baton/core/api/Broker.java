@@ -132,4 +132,7 @@ public interface Broker {
 
   /** Reports how many client connections would suffer if this node went away for good. */
   void setDependentClients(int connections);
+
+  /** Reports whether this node turns clients away because it cannot confirm its users and ACLs. */
+  void setLeaseLapsed(boolean lapsed);
 }

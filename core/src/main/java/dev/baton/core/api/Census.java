@@ -23,7 +23,9 @@ public record Census(
     WELL,
     /** It serves, and is on its way to full strength by itself. */
     RECOVERING,
-    /** It serves, but a member is down, or no node that is up has some of its history. */
+    /**
+     * It serves, but a member is down or missing, or no node that is up has some of its history.
+     */
     MEMBER_DOWN,
     UNAVAILABLE
   }

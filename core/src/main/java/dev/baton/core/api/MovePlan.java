@@ -1,16 +1,20 @@
 package dev.baton.core.api;
 
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a move would take, and what stands in its way.
  *
  * @param partitions those that would change cluster, internal ones included
- * @param bytes the history that would cross between the clusters
- * @param replicaBytes what the target would store of it, before compression
+ * @param bytes the history of which the target has no copy
+ * @param replicaBytes all that the target's nodes would copy, before compression
  * @param handoffSeconds until every write goes to the target
- * @param seconds until the source is released
+ * @param seconds until the target holds all history
  * @param clients the kinds of connected client that a move may disturb
+ * @param hold whether the source would keep its copies
+ * @param counts none from a node of release 0.1.0, and likewise the topics
  */
 public record MovePlan(
     String from,
@@ -21,7 +25,18 @@ public record MovePlan(
     long handoffSeconds,
     long seconds,
     List<Check> checks,
-    List<Client> clients) {
+    List<Client> clients,
+    boolean hold,
+    @Nullable MoveCounts counts,
+    @Nullable List<TopicShare> topics) {
+
+  /** The partitions that would move, by index, of all that the topic has; and their history. */
+  public record TopicShare(String name, List<Integer> partitions, int of, long bytes) {}
+
+  /** The first check that keeps the move from starting. */
+  public Optional<Check> blocker() {
+    return checks.stream().filter(check -> check.result() == Result.BLOCKED).findFirst();
+  }
 
   /** A move does not start while a check is {@code BLOCKED}. */
   public enum Result {

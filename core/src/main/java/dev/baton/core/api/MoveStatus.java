@@ -1,6 +1,7 @@
 package dev.baton.core.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A move's progress, as counts of partitions in each phase, internal ones included.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param nodesDown nodes of either cluster, for which the move may be waiting
  * @param unsettled partitions that may still change cluster; none once a pause or cancel holds
  * @param gate why a running move has paused by itself, and what helps, or else empty
+ * @param counts none from a node of release 0.1.0, and likewise the way back
  */
 public record MoveStatus(
     long id,
@@ -22,28 +24,34 @@ public record MoveStatus(
     int shadowing,
     int sealed,
     int draining,
+    int held,
     int released,
     List<Integer> nodesDown,
     int unsettled,
     String gate,
     Terms terms,
     Progress progress,
-    List<Stuck> stuck) {
+    List<Stuck> stuck,
+    @Nullable MoveCounts counts,
+    @Nullable WayBack wayBack) {
 
   /**
    * What the operator asked for. No topics, and zero percent or handoffs, mean no limit of theirs.
    */
   public record Terms(
       List<String> topics,
+      @Nullable List<String> exclude,
       int percent,
       boolean copyFirst,
+      boolean hold,
+      boolean back,
       int handoffsPerSecond,
       long copyBytesPerSecond) {}
 
   /**
    * Rates are of the last few seconds, and bytes are summed over the nodes.
    *
-   * @param secondsLeft until all is released, or -1 while something holds the move up
+   * @param secondsLeft until the target has everything, or -1 while something holds the move up
    */
   public record Progress(
       long handoffsPerSecond,
@@ -66,7 +74,17 @@ public record MoveStatus(
       int count,
       List<String> partitions) {}
 
+  /**
+   * What going back would take now, and what is kept for it.
+   *
+   * @param partitions those that {@code move back} would return
+   * @param bytesToCopy by all the nodes that they return to, or -1 if a leader has not said
+   * @param heldPartitions those that have standbys, from any wave
+   * @param heldBytes what the standbys that answered keep, before compression
+   */
+  public record WayBack(int partitions, long bytesToCopy, int heldPartitions, long heldBytes) {}
+
   public int total() {
-    return planned + shadowing + sealed + draining + released;
+    return planned + shadowing + sealed + draining + held + released;
   }
 }

@@ -17,17 +17,21 @@ public interface Operator {
   /**
    * Zero for a limit asks for its default. No topics and zero percent means everything.
    *
+   * @param exclude those of the topics that stay where they are
    * @param percent the share of the topics' partitions to move
    * @param copyFirst whether history is copied before each seal
+   * @param hold whether the source keeps its copies until {@link #releaseMove}
    */
   record MoveRequest(
       String from,
       String to,
       List<String> topics,
+      List<String> exclude,
       int handoffsPerSecond,
       long copyBytesPerSecond,
       int percent,
       boolean copyFirst,
+      boolean hold,
       List<Risk> accept) {
     public MoveRequest(
         String from,
@@ -35,7 +39,17 @@ public interface Operator {
         List<String> topics,
         int handoffsPerSecond,
         long copyBytesPerSecond) {
-      this(from, to, topics, handoffsPerSecond, copyBytesPerSecond, 0, false, List.of());
+      this(
+          from,
+          to,
+          topics,
+          List.of(),
+          handoffsPerSecond,
+          copyBytesPerSecond,
+          0,
+          false,
+          false,
+          List.of());
     }
   }
 
@@ -72,7 +86,14 @@ public interface Operator {
 
   void cancelMove(Consumer<Reply> done);
 
-  void moveBack(Consumer<Reply> done);
+  /** Checks and estimates {@link #moveBack}, and changes nothing. */
+  void planMoveBack(List<Risk> accept, Consumer<MovePlan> done, Consumer<Reply> failed);
+
+  /** Undoes the latest wave, with the checks of any move. Repeating it changes nothing. */
+  void moveBack(List<Risk> accept, Consumer<Reply> done);
+
+  /** Ends a hold, so that the standbys delete their copies. */
+  void releaseMove(List<Risk> accept, Consumer<Reply> done);
 
   /** The latest move, if there has been one. */
   void moveStatus(Consumer<Optional<MoveStatus>> done);
@@ -80,7 +101,7 @@ public interface Operator {
   void inspect(Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed);
 
   /** {@code OK} only when the cluster may be switched off for good. */
-  void retire(String cluster, Consumer<Reply> done);
+  void retire(String cluster, List<Risk> accept, Consumer<Reply> done);
 
   /** Gives up what only a lost cluster held. Repeat it until the answer says that it is done. */
   void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed);

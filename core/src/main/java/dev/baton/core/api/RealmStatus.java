@@ -6,11 +6,12 @@ import java.util.List;
  * The realm as one node sees it.
  *
  * @param node the node that answered
- * @param stage that node's stage: starting, admitted, serving or retired
+ * @param stage that node's stage: starting, admitted, serving, lapsed or retired
  * @param partitions the users' partitions; the other counts include internal ones
  * @param scheduled pending scheduled messages, as the live leaders last counted them
  * @param unavailable partitions with no live leader, or sealed for longer than requests are held
- * @param degraded partitions with a member that is down, not yet renewed, or short of history
+ * @param degraded partitions with a member that is down, not yet renewed, or short of history, or
+ *     with too few members
  * @param moving partitions that are sealed or draining at full strength, which is no problem
  * @param problems the first 100 unavailable and degraded partitions, the unavailable ones first
  */

@@ -4,7 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Entry;
+import dev.baton.core.model.Requests;
 import dev.baton.core.proto.HistoryCopied;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
@@ -63,7 +63,7 @@ public final class EarlyCopies {
               .setMoveId(route.getMoveId())
               .setPlacementVersion(route.getPlacementVersion())
               .setTarget(route.getPlanned());
-      tally.term().propose(Entry.newBuilder().setPlan(plan), _ -> {});
+      tally.term().propose(Requests.plan(plan.setHold(route.getHold())), _ -> {});
     }
   }
 }

@@ -129,10 +129,13 @@ public final class HistoryPeers {
     var holders = new LinkedHashSet<Integer>();
     if (EarlyCopies.isDue(host, replica)) {
       holders.add(route.getPlanned().getNodes(0));
+    } else if (Routes.isStandby(route, host.node())) {
+      holders.addAll(route.getStandbys().getNodesList());
     }
     holders.add(route.getLeader());
     holders.addAll(Routes.formerNodes(route));
     holders.addAll(Routes.nodes(route.getLeg()));
+    holders.addAll(route.getStandbys().getNodesList());
     holders.remove(host.node());
     return holders;
   }

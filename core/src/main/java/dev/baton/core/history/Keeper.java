@@ -5,6 +5,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.HistoryHeld;
@@ -20,8 +21,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Makes this node hold all retained history of each partition that it is a member of, and tells the
- * leader when it does. It does one thing at a time for each partition.
+ * Makes this node hold all retained history of each partition that it is a member or a standby of,
+ * and tells the leader when it does. It does one thing at a time for each partition.
  *
  * <pre>
  * a hole in the store       copy: a leader from anyone, a follower once its leader has it all
@@ -113,7 +114,9 @@ public final class Keeper {
             });
       }
     } else if (!replica.mayTakePart()) {
-      EarlyCopies.report(host, replica);
+      if (EarlyCopies.isDue(host, replica)) {
+        EarlyCopies.report(host, replica);
+      }
     } else if (route.getUnreleased() && route.getOpen()) {
       if (state.heldInLeg == leg) {
         report(replica);
@@ -125,7 +128,7 @@ public final class Keeper {
 
   /** Checks one chunk, unless the partition has more urgent work. */
   void scrub(Replica replica, Piece piece, Runnable done) {
-    if (!replica.mayTakePart() || progressOf(replica).busy) {
+    if (!keepsHistory(host, replica) || progressOf(replica).busy) {
       done.run();
       return;
     }
@@ -143,7 +146,9 @@ public final class Keeper {
   }
 
   static boolean keepsHistory(Host host, Replica replica) {
-    return replica.mayTakePart() || EarlyCopies.isDue(host, replica);
+    return replica.mayTakePart()
+        || EarlyCopies.isDue(host, replica)
+        || (!replica.isDropped() && Routes.isStandby(replica.route(), host.node()));
   }
 
   static Stream<Piece> pieces(Replica replica) {

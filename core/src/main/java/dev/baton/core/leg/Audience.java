@@ -74,7 +74,7 @@ final class Audience {
     Directory directory = replica.host().directory();
     var nodes = new LinkedHashSet<>(Routes.nodes(route.getLeg()));
     nodes.addAll(route.getPlanned().getNodesList());
-    nodes.addAll(Routes.formerNodes(route));
+    nodes.addAll(Routes.otherHolders(route));
     if (isEveryone(replica.id())) {
       (replica.id().isControl() ? directory.nodesOf(replica.host().cluster()) : directory.nodes())
           .forEach(node -> nodes.add(node.getId()));

@@ -12,6 +12,9 @@ final class Feed {
   /** A member gets a leader's whole log. A shadow gets only what has committed. */
   boolean toMember;
 
+  /** Nothing waits for a standby, so the log is kept for it only while there is room to spare. */
+  boolean toStandby;
+
   /** The shadows that the receiver feeds in turn. */
   List<Integer> relayTo = List.of();
 

@@ -31,6 +31,9 @@ final class Feeds {
   /** Each round travels down the whole tree. A crowd of more feeds rests a millisecond for each. */
   private static final int MIN_REST_MS = 25;
 
+  /** The rest of the room for committed entries is for members, which a standby must not cost. */
+  private static final double STANDBYS_SHARE = 0.25;
+
   private final Replica replica;
   private final Ledger ledger;
   private final Log log;
@@ -227,6 +230,9 @@ final class Feeds {
       replica.report(Observer.Event.RELAY_BRANCHED);
     }
     feed.toMember = leads(feed.node);
+    feed.toStandby =
+        Routes.isStandby(replica.route(), feed.node)
+            && !replica.route().getPlanned().getNodesList().contains(feed.node);
     feed.relayTo = relayTo;
   }
 
@@ -244,7 +250,9 @@ final class Feeds {
   private void settle() {
     long settled = term != 0 ? ledger.commitIndex() : replica.follower().settledIndex();
     for (int i = 0; i < feeds.size(); i++) {
-      settled = Math.min(settled, feeds.get(i).windowStart);
+      if (!feeds.get(i).toStandby || !replica.keepsOver(STANDBYS_SHARE)) {
+        settled = Math.min(settled, feeds.get(i).windowStart);
+      }
     }
     settledIndex = Math.min(settled, ledger.commitIndex());
   }

@@ -79,7 +79,8 @@ final class Follower {
       acknowledge(from, append, asMember(from, append, continues));
       return;
     }
-    if (replica.route().getCopyFirst() && !replica.mayTakePart()) {
+    if ((replica.route().getCopyFirst() || replica.route().hasStandbys())
+        && !replica.mayTakePart()) {
       learnOfHistory(append);
     }
     acknowledge(from, append, continues ? asShadow() : refusal(append));
@@ -127,9 +128,7 @@ final class Follower {
         .setIndex(append.getPreviousIndex() + append.getEntriesCount());
   }
 
-  /**
-   * A shadow that copies history before the seal waits for its relay as a member for its leader.
-   */
+  /** A shadow that keeps the history waits for its relay as a member for its leader. */
   private void learnOfHistory(Append append) {
     if (leaderHasHistory != append.getHistoryWhole()) {
       leaderHasHistory = append.getHistoryWhole();

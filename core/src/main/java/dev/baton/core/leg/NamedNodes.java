@@ -25,7 +25,7 @@ final class NamedNodes {
           Stream.of(
                   Routes.nodes(route.getLeg()),
                   route.getPlanned().getNodesList(),
-                  Routes.formerNodes(route))
+                  Routes.otherHolders(route))
               .flatMap(List::stream)
               .mapToLong(id -> 1L << id)
               .reduce(0, (a, b) -> a | b);

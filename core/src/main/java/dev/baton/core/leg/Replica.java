@@ -319,6 +319,13 @@ public final class Replica {
     return election;
   }
 
+  /** Whether the entries in memory take more than this share of the room for them. */
+  boolean keepsOver(double share) {
+    Log log = ledger.log();
+    return replicas.logUsage().bytes > share * MAX_KEPT_BYTES_ON_NODE
+        || log.bytes(log.baseIndex(), ledger.commitIndex()) > share * MAX_KEPT_BYTES;
+  }
+
   boolean isHistoryWhole() {
     return historyWhole;
   }
@@ -383,10 +390,7 @@ public final class Replica {
 
   private void forgetSettledEntries() {
     Log log = ledger.log();
-    boolean crowded =
-        replicas.logUsage().bytes > MAX_KEPT_BYTES_ON_NODE
-            || log.bytes(log.baseIndex(), ledger.commitIndex()) > MAX_KEPT_BYTES;
-    long unneeded = crowded ? ledger.commitIndex() : feeds.settledIndex();
+    long unneeded = keepsOver(1) ? ledger.commitIndex() : feeds.settledIndex();
     log.forgetThrough(
         Audience.isEveryone(id)
             ? relaying().beforeTail(log, unneeded, ledger.commitIndex())

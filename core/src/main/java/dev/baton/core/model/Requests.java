@@ -1,6 +1,7 @@
 package dev.baton.core.model;
 
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Request;
 
 /** The common kinds of {@link Request}. */
@@ -16,5 +17,11 @@ public final class Requests {
 
   public static Request write(Entry.Builder entry) {
     return Request.newBuilder().setWrite(entry).build();
+  }
+
+  /** The entry of a plan, with the feature level that it needs. */
+  public static Entry.Builder plan(Plan.Builder plan) {
+    boolean later = plan.getWave() != 0 || plan.getHold() || plan.hasStandbys();
+    return Entry.newBuilder().setPlan(plan).setFeatureLevel(later ? FeatureLevel.FENCES : 0);
   }
 }

@@ -6,6 +6,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about legs and routes. */
@@ -17,6 +18,7 @@ public final class Routes {
     return Route.newBuilder()
         .setPartition(partition.packed())
         .setLeg(leg)
+        .setWave(leg.getWave())
         .setLeader(leg.getMembers(0).getNode())
         .build();
   }
@@ -52,6 +54,17 @@ public final class Routes {
     return route.getFormerList().stream().flatMap(seats -> seats.getNodesList().stream()).toList();
   }
 
+  /** The nodes outside the leg that hold history: former members, and then standbys. */
+  public static List<Integer> otherHolders(Route route) {
+    return Stream.concat(formerNodes(route).stream(), route.getStandbys().getNodesList().stream())
+        .distinct()
+        .toList();
+  }
+
+  public static boolean isStandby(Route route, int node) {
+    return route.hasStandbys() && route.getStandbys().getNodesList().contains(node);
+  }
+
   /** Until a release, the history is at full strength only while its earlier holders are all up. */
   public static boolean formerHoldersAreUp(Route route, IntPredicate isUp) {
     return route.getFormerCount() > 0 && formerNodes(route).stream().allMatch(isUp::test);
@@ -62,6 +75,7 @@ public final class Routes {
     return !route.getDeleted()
         && (member(route.getLeg(), node) != null
             || route.getPlanned().getNodesList().contains(node)
+            || isStandby(route, node)
             || (route.getFormerCount() > 0 && formerNodes(route).contains(node)));
   }
 

@@ -23,6 +23,8 @@ import java.util.List;
  * shadowing  --Seal-->     sealed      the target is route.leg, and the source is route.former
  * sealed     --Open-->     draining    route.open
  * draining   --Release-->  released    route.former is empty
+ * draining   --Release-->  held        the same, but the plan made the source route.standbys
+ * held       --Plan-->     released    a plan lets the standbys go
  * </pre>
  */
 public final class RouteFold {
@@ -44,20 +46,33 @@ public final class RouteFold {
         route.toBuilder()
             .setMoveId(plan.getMoveId())
             .setCopyFirst(plan.getCopyFirst())
+            .setHold(plan.getHold())
+            .setWave(plan.getWave() == 0 ? route.getWave() : plan.getWave())
             .setPlacementVersion(route.getPlacementVersion() + 1);
+    if (plan.getStandbys().getNodesCount() > 0) {
+      next.setStandbys(plan.getStandbys());
+    } else if (plan.hasStandbys()) {
+      next.clearStandbys();
+    }
     return plan.hasTarget() ? next.setPlanned(plan.getTarget()) : next.clearPlanned();
   }
 
   public static Route.Builder seal(Route route, Seal seal) {
     Route.Builder next = route.toBuilder();
     if (!seal.hasNext()) {
-      return next.setDeleted(true).clearPlanned().clearCopyFirst().clearFormer();
+      return next.setDeleted(true).clearPlanned().clearCopyFirst().clearFormer().clearStandbys();
     }
     Leg leg = seal.getNext();
     check(leg.getNumber() == route.getLeg().getNumber() + 1, "legs are numbered in order", leg);
     // Anything else is a renewal, which leaves a plan waiting.
     if (Routes.seats(leg).equals(route.getPlanned())) {
       next.clearPlanned().setPlacementVersion(route.getPlacementVersion() + 1);
+    }
+    if (!leg.getCluster().equals(route.getLeg().getCluster())) {
+      next.clearHold().clearStandbys();
+      if (route.getHold()) {
+        next.setStandbys(Routes.seats(route.getLeg()));
+      }
     }
     return next.setLeg(leg)
         .setLeader(leg.getMembers(0).getNode())

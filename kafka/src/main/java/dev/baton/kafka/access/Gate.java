@@ -98,6 +98,7 @@ public final class Gate implements AutoCloseable {
 
   private void sweep() {
     sweeper = broker.scheduler().after(SWEEP_MS, this::sweep);
+    broker.setLeaseLapsed(!lease.isHeld());
     for (Client client : clients.all()) {
       if (client.login() != null || client.ageMs() >= Limits.LOGIN_MS) {
         check(client);

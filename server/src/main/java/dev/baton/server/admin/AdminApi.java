@@ -112,7 +112,19 @@ public final class AdminApi {
       case PAUSE_MOVE -> change(operator::pauseMove);
       case RESUME_MOVE -> change(operator::resumeMove);
       case CANCEL_MOVE -> change(operator::cancelMove);
-      case MOVE_BACK -> change(operator::moveBack);
+      case PLAN_MOVE_BACK -> {
+        var accept = MoveRequests.acceptance(body);
+        yield AdminApi.<MovePlan>question(
+            (done, failed) -> operator.planMoveBack(accept, done, failed));
+      }
+      case MOVE_BACK -> {
+        var accept = MoveRequests.acceptance(body);
+        yield change(done -> operator.moveBack(accept, done));
+      }
+      case RELEASE_MOVE -> {
+        var accept = MoveRequests.acceptance(body);
+        yield change(done -> operator.releaseMove(accept, done));
+      }
       case USERS -> users::list;
       case SET_USER -> users.set(body);
       case REMOVE_USER -> users.remove(body);
@@ -128,8 +140,8 @@ public final class AdminApi {
           RAISE_LEVEL ->
           MaintenanceApi.action(maintenance, route, body)::accept;
       case RETIRE -> {
-        String cluster = new RequestFields(body, "cluster").name("cluster");
-        yield change(done -> operator.retire(cluster, done));
+        Bodies.Retire request = MoveRequests.retirement(body);
+        yield change(done -> operator.retire(request.cluster(), request.accept(), done));
       }
       case METRICS, OVERVIEW, PAGE, PAGE_SCRIPT, PAGE_MAP_SCRIPT, PAGE_FIGURES_SCRIPT, PAGE_STYLE ->
           throw new IllegalStateException(route + " is not for the core");

@@ -1,8 +1,13 @@
 package dev.baton.server.admin;
 
 import com.fasterxml.jackson.jr.ob.JSON;
+import dev.baton.core.api.Operator.Risk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Records as JSON. Jackson's "jr" edition does it, because a fresh JVM loads it in under half the
@@ -13,7 +18,13 @@ public final class Bodies {
   public record Outcome(String status, String reason) {}
 
   /** A request to retire a cluster. */
-  public record Retire(String cluster) {}
+  public record Retire(String cluster, List<Risk> accept) {}
+
+  /** A request that has no terms but the checks that it overrides. */
+  public record Acceptance(List<Risk> accept) {}
+
+  /** A field that has one of these values means what it would if it were left out. */
+  static final Set<Object> UNSET = Set.of(0, false, "", List.of());
 
   private static final JSON RECORDS =
       JSON.builder().enable(JSON.Feature.WRITE_RECORD_FIELDS_IN_DECLARATION_ORDER).build();
@@ -23,6 +34,17 @@ public final class Bodies {
   public static byte[] write(Record body) {
     try {
       return RECORDS.asBytes(body);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Leaves out the fields that are not set, since an older node refuses any that it lacks. */
+  public static byte[] writeSetFields(Record request) {
+    try {
+      Map<String, Object> fields = new LinkedHashMap<>(RECORDS.mapFrom(write(request)));
+      fields.values().removeAll(UNSET);
+      return RECORDS.asBytes(fields);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

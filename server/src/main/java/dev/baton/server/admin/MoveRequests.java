@@ -19,16 +19,38 @@ final class MoveRequests {
   static MoveRequest move(byte[] body) {
     var fields =
         new RequestFields(
-            body, "from", "to", "topics", "percent", HANDOFFS, COPY_BYTES, "copyFirst", "accept");
+            body,
+            "from",
+            "to",
+            "topics",
+            "exclude",
+            "percent",
+            HANDOFFS,
+            COPY_BYTES,
+            "copyFirst",
+            "hold",
+            "accept");
     return new MoveRequest(
         fields.name("from"),
         fields.name("to"),
         fields.names("topics"),
+        fields.names("exclude"),
         (int) fields.count(HANDOFFS, Integer.MAX_VALUE),
         fields.count(COPY_BYTES, Long.MAX_VALUE),
         (int) fields.count("percent", 100),
         fields.flag("copyFirst"),
-        fields.names("accept").stream().map(name -> oneOf(Risk.values(), "accept", name)).toList());
+        fields.flag("hold"),
+        risks(fields));
+  }
+
+  /** The body may be left out. */
+  static List<Risk> acceptance(byte[] body) {
+    return body.length == 0 ? List.of() : risks(new RequestFields(body, "accept"));
+  }
+
+  static Bodies.Retire retirement(byte[] body) {
+    var fields = new RequestFields(body, "cluster", "accept");
+    return new Bodies.Retire(fields.name("cluster"), risks(fields));
   }
 
   static MoveLimits limits(byte[] body) {
@@ -50,6 +72,12 @@ final class MoveRequests {
         oneOf(Inspection.Depth.values(), "depth", fields.name("depth")),
         fields.names("topics"),
         fields.count("bytesPerSecond", Long.MAX_VALUE));
+  }
+
+  private static List<Risk> risks(RequestFields fields) {
+    return fields.names("accept").stream()
+        .map(name -> oneOf(Risk.values(), "accept", name))
+        .toList();
   }
 
   private static <T extends Enum<T>> T oneOf(T[] choices, String field, String name) {

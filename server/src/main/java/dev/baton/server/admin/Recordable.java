@@ -3,7 +3,6 @@ package dev.baton.server.admin;
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -23,8 +22,10 @@ final class Recordable {
           "copyBytesPerSecond",
           "copyFirst",
           "driver",
+          "exclude",
           "from",
           "handoffsPerSecond",
+          "hold",
           "level",
           "name",
           "nodes",
@@ -37,9 +38,6 @@ final class Recordable {
           "to",
           "topics");
 
-  /** Commands send every field, and these values mean that none was given. */
-  private static final Set<Object> UNSET = Set.of(0, false, "", List.of());
-
   private Recordable() {}
 
   static String body(byte[] json) {
@@ -51,7 +49,7 @@ final class Recordable {
         return MALFORMED;
       }
       Map<Object, Object> fields = new LinkedHashMap<>(given);
-      fields.values().removeIf(value -> value == null || UNSET.contains(value));
+      fields.values().removeIf(value -> value == null || Bodies.UNSET.contains(value));
       fields.replaceAll((name, value) -> PUBLIC_FIELDS.contains(name) ? value : "(hidden)");
       return line(JSON.std.asString(fields));
     } catch (IOException _) {

@@ -26,7 +26,9 @@ public enum Route {
   PAUSE_MOVE("POST", "/v1/move/pause"),
   RESUME_MOVE("POST", "/v1/move/resume"),
   CANCEL_MOVE("POST", "/v1/move/cancel"),
+  PLAN_MOVE_BACK("POST", "/v1/move/back/plan"),
   MOVE_BACK("POST", "/v1/move/back"),
+  RELEASE_MOVE("POST", "/v1/move/release"),
   USERS("GET", "/v1/users"),
   SET_USER("POST", "/v1/users/set"),
   REMOVE_USER("POST", "/v1/users/remove"),
@@ -59,7 +61,11 @@ public enum Route {
 
   /** The {@link Gate} lets only operators make a change, and records it. */
   boolean isChange() {
-    return hasBody() && this != PLAN_MOVE && this != INSPECT && this != CHECK_STOP;
+    return hasBody()
+        && this != PLAN_MOVE
+        && this != PLAN_MOVE_BACK
+        && this != INSPECT
+        && this != CHECK_STOP;
   }
 
   /** An upgrade's driver asks several times a second, and its start is on record. */

@@ -41,7 +41,7 @@ final class Metrics {
               DoubleStream.of(Double.POSITIVE_INFINITY))
           .toArray();
   private static final List<String> PHASES =
-      List.of("planned", "shadowing", "sealed", "draining", "released");
+      List.of("planned", "shadowing", "sealed", "draining", "held", "released");
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -154,13 +154,13 @@ final class Metrics {
         now -> now.census().move().getState() == Move.State.PAUSED ? 1 : 0);
     gauge(
         "move.running",
-        "Whether the latest move runs, and has partitions left to release",
+        "Whether the latest move runs, and has partitions left to hand over or copy",
         now -> now.census().move().getState() == Move.State.RUNNING && isUnfinished(now) ? 1 : 0);
   }
 
   private static boolean isUnfinished(Reading now) {
-    return now.census().phases().entrySet().stream()
-        .anyMatch(phase -> phase.getValue() > 0 && !phase.getKey().equals(PHASES.getLast()));
+    return PHASES.subList(0, PHASES.indexOf("held")).stream()
+        .anyMatch(phase -> now.census().phases().getOrDefault(phase, 0) > 0);
   }
 
   private static int own(Reading now, boolean led) {

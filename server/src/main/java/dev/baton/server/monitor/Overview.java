@@ -42,6 +42,7 @@ public record Overview(
       long copiedBytes,
       long missingBytes,
       long consumerLag,
+      int lagPartitions,
       Lag worstLag) {}
 
   /** How far a group is behind on a partition. */
@@ -78,6 +79,7 @@ public record Overview(
         vitals.getCopiedBytes(),
         vitals.getMissingBytes(),
         vitals.getConsumerLagRecords(),
+        vitals.getLagPartitions(),
         new Lag(worst.getGroup(), worst.getPartition(), worst.getRecords()));
   }
 }

@@ -82,9 +82,11 @@ final class Disaster {
             OLD,
             NEW,
             List.of(),
+            List.of(),
             dice.spread(5, 1_000),
             dice.spread(1_000, 1_000_000),
             0,
+            dice.chance(0.3),
             dice.chance(0.3),
             List.of(Operator.Risk.REPLICATION));
     scenario.order("start move", (operator, done) -> operator.startMove(request, done));

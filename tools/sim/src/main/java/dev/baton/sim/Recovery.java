@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The liveness half of a run: what a healed realm must achieve, each part in bounded time. */
 final class Recovery {
+  private static final int MOST_REPLICAS = 5;
+
   private final Scenario scenario;
   private final Realm realm;
   private final Clients clients;
@@ -155,7 +157,13 @@ final class Recovery {
       return move;
     }
     int unstarted = move.state().equals("cancelled") ? move.planned() : 0;
-    return move.confirmed() && move.unsettled() == 0 && move.released() + unstarted == move.total()
+    int held = move.terms().hold() ? move.held() : 0;
+    boolean releasing =
+        !move.terms().hold() && Objects.requireNonNull(move.wayBack()).heldPartitions() > 0;
+    return move.confirmed()
+            && move.unsettled() == 0
+            && !releasing
+            && move.released() + held + unstarted == move.total()
         ? null
         : move;
   }
@@ -175,7 +183,7 @@ final class Recovery {
   private @Nullable Object problem() {
     for (Incarnation server : realm.serving()) {
       RealmStatus status = server.status();
-      if (status.unavailable() > 0 || status.degraded() > 0) {
+      if (status.unavailable() > 0 || status.degraded() > onSmallClusters(status)) {
         return "%s has %d unavailable and %d degraded, such as %s"
             .formatted(server, status.unavailable(), status.degraded(), firstOf(status.problems()));
       }
@@ -194,6 +202,19 @@ final class Recovery {
       }
     }
     return null;
+  }
+
+  /** The partitions that are rightly called degraded, as their cluster has too few nodes. */
+  private static long onSmallClusters(RealmStatus status) {
+    List<String> remedies =
+        status.clusters().stream()
+            .filter(
+                cluster ->
+                    cluster.nodes().stream().filter(it -> it.duty().isEmpty()).count()
+                        < MOST_REPLICAS)
+            .map(cluster -> "add nodes to " + cluster.name())
+            .toList();
+    return status.problems().stream().filter(it -> remedies.contains(it.remedy())).count();
   }
 
   private List<PartitionId> realmPartitions() {

@@ -132,6 +132,9 @@ public final class Simulation {
                   admin.order(
                       via, "start move", (it, done) -> it.startMove(everything, done), next));
           scenario.runFor(dice.spread(10, 2_000));
+          scenario.<Reply>ask(
+              scenario.anyServer(),
+              (via, next) -> admin.order(via, "release move", MoveAdmin.RELEASE, next));
           var reply =
               scenario.<Reply>ask(
                   scenario.anyServer(), (via, next) -> admin.retire(via, OLD, next));

@@ -51,6 +51,23 @@ class AbandonStoriesTest extends Stories {
   }
 
   @Test
+  void aSourceThatIsHeldKeepsEverythingWhenTheTargetIsLost() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    var held = new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of());
+    scenario.order("start move", (operator, done) -> operator.startMove(held, done));
+    scenario.recover();
+    scenario.write(partition, 10);
+
+    List<Losses.Loss> losses = loseAndAbandon(NEW, OLD);
+
+    assertThat(losses).map(Losses.Loss::kind).containsOnly(Losses.Kind.LATEST_WRITES);
+    assertThat(scenario.readAll(partition)).hasSize(21);
+    realm.retired(NEW);
+    scenario.recover();
+  }
+
+  @Test
   void aLostClusterThatComesBackLearnsThatItIsRetired() {
     start(3, 3);
     scenario.write(partition, 10);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Broker.Reading;
-import dev.baton.core.api.Operator;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
@@ -14,6 +13,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.Committer;
+import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
@@ -100,7 +100,7 @@ class ConsumerStoriesTest extends Stories {
     }
     scenario.startMove(OLD, NEW);
     scenario.recover();
-    scenario.order("move back", Operator::moveBack);
+    scenario.order("move back", MoveAdmin.BACK);
     scenario.recover();
 
     awaitOpenOn(OLD);

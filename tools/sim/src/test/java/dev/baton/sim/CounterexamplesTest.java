@@ -4,7 +4,6 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -12,6 +11,7 @@ import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
+import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
@@ -182,7 +182,7 @@ class CounterexamplesTest extends Stories {
     changeLeader(Change.HANDOFF);
     awaitRelease();
     var earlierRelease = PeerMessage.newBuilder().setRoute(route()).build();
-    scenario.order("move back", Operator::moveBack);
+    scenario.order("move back", MoveAdmin.BACK);
     awaitOpenOn(OLD);
     awaitRelease();
     scenario.runFor(3_000);

@@ -18,18 +18,16 @@ import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
+import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What an operator asks of a move, and is told of it. */
-class MigrationStoriesTest extends Stories {
+class MigrationStoriesTest extends OperatorStories {
   private static final long GB = 1_000_000_000;
 
   @Test
@@ -148,7 +146,7 @@ class MigrationStoriesTest extends Stories {
     scenario.runFor(1_000);
     long copies = count(Event.HISTORY_COPIED);
 
-    scenario.order("move back", Operator::moveBack);
+    scenario.order("move back", MoveAdmin.BACK);
     awaitOpenOn(OLD);
     scenario.recover();
 
@@ -267,37 +265,11 @@ class MigrationStoriesTest extends Stories {
   }
 
   private static MoveRequest request(int percent, boolean copyFirst) {
-    return new MoveRequest(OLD, NEW, List.of(), 0, 0, percent, copyFirst, List.of());
+    return new MoveRequest(
+        OLD, NEW, List.of(), List.of(), 0, 0, percent, copyFirst, false, List.of());
   }
 
   private static MoveRequest slowly() {
     return new MoveRequest(OLD, NEW, List.of(), 5, 0);
-  }
-
-  private Reply start(MoveRequest request) {
-    return ask((operator, done) -> operator.startMove(request, done));
-  }
-
-  private MoveStatus status() {
-    return this.<Optional<MoveStatus>>ask(Operator::moveStatus).orElseThrow();
-  }
-
-  private Inspection.Partition report() {
-    return scenario.inspect(Depth.MOVED).orElseThrow().getFirst();
-  }
-
-  private List<String> moved() {
-    return scenario.inspect(Depth.QUICK).orElseThrow().stream()
-        .filter(it -> it.cluster().equals(NEW))
-        .map(Inspection.Partition::name)
-        .toList();
-  }
-
-  private <T> T ask(BiConsumer<Operator, Consumer<T>> question) {
-    var answers = new ArrayList<T>();
-    Incarnation server = realm.machine(1).process();
-    server.run(() -> question.accept(server.operator(), answers::add));
-    scenario.runUntil("an answer", () -> !answers.isEmpty());
-    return answers.getFirst();
   }
 }

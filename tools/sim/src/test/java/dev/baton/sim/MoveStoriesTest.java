@@ -14,6 +14,7 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
+import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
@@ -175,7 +176,7 @@ class MoveStoriesTest extends Stories {
     leader().wipe();
     scenario.write(partition, 20);
 
-    scenario.order("move back", Operator::moveBack);
+    scenario.order("move back", MoveAdmin.BACK);
     scenario.recover();
 
     assertThat(isOn(OLD)).isTrue();

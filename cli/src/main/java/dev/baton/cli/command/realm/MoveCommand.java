@@ -6,7 +6,9 @@ import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.operate.MoveText;
 import dev.baton.cli.operate.Phase;
+import dev.baton.cli.operate.Polling;
 import dev.baton.cli.option.MoveOptions;
+import dev.baton.core.api.Audit;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator.MoveLimits;
@@ -16,6 +18,7 @@ import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,10 +39,19 @@ import picocli.CommandLine.Option;
       MoveCommand.Resume.class,
       MoveCommand.Cancel.class,
       MoveCommand.Back.class,
+      MoveCommand.Release.class,
       InspectionCommand.Report.class
     })
 public final class MoveCommand {
   private MoveCommand() {}
+
+  private static void requireUnblocked(MovePlan plan) {
+    plan.blocker()
+        .ifPresent(
+            check -> {
+              throw new Failure("the move would not start: " + check.detail());
+            });
+  }
 
   /** Does something to the move, and then prints its status. */
   abstract static class Step extends RealmCommand {
@@ -82,11 +94,7 @@ public final class MoveCommand {
       MoveRequest request = options.request();
       MovePlan plan = target.connect().obtain(client -> client.planMove(request));
       output.print(plan, MoveText.of(plan));
-      for (MovePlan.Check check : plan.checks()) {
-        if (check.result() == MovePlan.Result.BLOCKED) {
-          throw new Failure("the move would not start: " + check.detail());
-        }
-      }
+      requireUnblocked(plan);
       return ExitCode.OK;
     }
   }
@@ -131,9 +139,16 @@ public final class MoveCommand {
         paramLabel = "PHASE",
         description = {
           "draining: every write goes to the target.",
-          "released: the target holds all history too (the default)."
+          "done: it holds all history too, and the source is released or held (the default).",
+          "released: the source has been let go."
         })
-    Phase phase = Phase.RELEASED;
+    Phase phase = Phase.DONE;
+
+    @Option(
+        names = "--move",
+        paramLabel = "ID",
+        description = "The move, by its number in the status. Default: the one last asked for.")
+    @Nullable Long id;
 
     @Option(
         names = "--timeout",
@@ -144,12 +159,37 @@ public final class MoveCommand {
     @Override
     public Integer call() throws IOException, InterruptedException, AdminException {
       Admin admin = target.connect();
+      Deadline deadline = Deadline.after(timeout);
       MoveStatus move;
       try (ProgressDisplay progress = new ProgressDisplay(output.commentary())) {
-        move = admin.awaitPhase(phase, Deadline.after(timeout), progress::show);
+        if (id == null) {
+          Polling.await(() -> requireLatestStarted(admin), deadline, progress::show);
+        }
+        OptionalLong asked = id == null ? OptionalLong.empty() : OptionalLong.of(id);
+        move = admin.awaitPhase(phase, asked, deadline, progress::show);
       }
-      output.print(move, "The move from %s to %s is %s.".formatted(move.from(), move.to(), phase));
+      Object reached = phase != Phase.DONE ? phase : move.held() > 0 ? "held" : Phase.RELEASED;
+      output.print(
+          move, "The move from %s to %s is %s.".formatted(move.from(), move.to(), reached));
       return ExitCode.OK;
+    }
+
+    /** Otherwise a script would take the end of an older move for that of the one it asked for. */
+    private static String requireLatestStarted(Admin admin) throws AdminException {
+      Optional<Audit.Action> failed = admin.failedStart();
+      if (failed.isEmpty()) {
+        return "";
+      }
+      String older =
+          admin
+              .client()
+              .moveStatus()
+              .map(
+                  move ->
+                      ". To wait for the older move %s, add --move %d"
+                          .formatted(MoveText.name(move), move.id()))
+              .orElse("");
+      throw new Failure("the move last asked for did not start: " + failed.get().reason() + older);
     }
   }
 
@@ -177,11 +217,52 @@ public final class MoveCommand {
     }
   }
 
-  @Command(name = "back", description = "Move back what the latest move selects, from any phase.")
+  @Command(name = "back", description = "Undo the latest wave, from any phase.")
   static final class Back extends Step {
+    @Mixin final MoveOptions.Accept accept = new MoveOptions.Accept();
+
+    @Option(names = "--dry-run", description = "Only check it, and say what it would copy.")
+    boolean dryRun;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, AdminException {
+      if (!dryRun) {
+        return super.call();
+      }
+      MovePlan plan = plan(target.connect());
+      output.print(plan, MoveText.of(plan));
+      requireUnblocked(plan);
+      return ExitCode.OK;
+    }
+
+    /** A blocked plan is asked for all the same, so that the refusal is on record. */
     @Override
     void apply(Admin admin) throws AdminException, InterruptedException {
-      admin.insist(AdminClient::moveBack);
+      output.commentary().println(MoveText.of(plan(admin)) + "\n");
+      admin.insist(client -> client.moveBack(accept.get()));
+    }
+
+    private MovePlan plan(Admin admin) throws AdminException, InterruptedException {
+      return admin.obtain(client -> client.planMoveBack(accept.get()));
+    }
+  }
+
+  @Command(
+      name = "release",
+      description = "End the hold. The source deletes its copies, so going back must copy again.")
+  static final class Release extends Step {
+    @Mixin final MoveOptions.Accept accept = new MoveOptions.Accept();
+
+    @Option(
+        names = "--timeout",
+        paramLabel = "TIME",
+        description = "How long to wait for every held partition to let go. Default: 2m.")
+    Duration timeout = Duration.ofMinutes(2);
+
+    @Override
+    void apply(Admin admin) throws AdminException, InterruptedException {
+      admin.insist(client -> client.releaseMove(accept.get()));
+      admin.awaitNoneHeld(Deadline.after(timeout));
     }
   }
 }

@@ -3,12 +3,14 @@ package dev.baton.cli.command.realm;
 import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
+import dev.baton.cli.option.MoveOptions;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,6 +30,8 @@ public final class RetireCommand extends RealmCommand {
       description = "With --wait, give up after this long, as in 90s or 2h. Default: never.")
   @Nullable Duration timeout;
 
+  @Mixin final MoveOptions.Accept accept = new MoveOptions.Accept();
+
   record Result(String cluster, boolean retired) {}
 
   @Override
@@ -35,10 +39,10 @@ public final class RetireCommand extends RealmCommand {
     Admin admin = target.connect();
     if (waits) {
       try (ProgressDisplay progress = new ProgressDisplay(output.commentary())) {
-        admin.awaitRetired(cluster, Deadline.after(timeout), progress::show);
+        admin.awaitRetired(cluster, accept.get(), Deadline.after(timeout), progress::show);
       }
     } else {
-      admin.client().retire(cluster);
+      admin.client().retire(cluster, accept.get());
     }
     output.print(
         new Result(cluster, true), "Cluster " + cluster + " is retired, and may be switched off.");

@@ -1,6 +1,6 @@
 // The map of all partitions: a block for each topic, and a square for each partition.
 
-export const PHASES = ['planned', 'shadowing', 'sealed', 'draining', 'released'];
+export const PHASES = ['planned', 'shadowing', 'sealed', 'draining', 'held', 'released'];
 const HEALTHS = ['', 'recovering by itself', 'a member is down', 'unavailable'];
 const SIZES_PX = [18, 14, 12, 10, 8, 7, 6, 5, 4, 3];
 const WANTED_HEIGHT_PX = 440;

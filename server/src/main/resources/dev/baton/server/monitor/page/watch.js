@@ -8,9 +8,10 @@ const POLL_MS = 1000;
 const MOVE_POLL_MS = 3000;
 const TIMEOUT_MS = 5000;
 const TREND_POINTS = 120;
+const TROUBLED = new Set(['down', 'lapsed']);
 const SHADE_NAMES = {
   outside: 'not moving',
-  'member-down': 'a member down',
+  'member-down': 'short of a member',
   unavailable: 'unavailable',
 };
 
@@ -45,12 +46,9 @@ function fill(parent, children) {
 
 function showHeader({status, move, phases}) {
   const total = sum(Object.values(phases));
-  const complete = move?.state === 'running' && phases.released === total;
-  const state = complete
-    ? 'complete'
-    : move?.state === 'running' && details?.gate
-      ? 'held'
-      : move?.state;
+  const complete = move?.state === 'running' && phases.held + phases.released === total;
+  let state = move?.state === 'running' && details?.gate ? 'waiting' : move?.state;
+  if (complete) state = phases.held > 0 ? 'held' : 'complete';
   const secondsLeft = details?.progress.secondsLeft ?? -1;
   moving = Boolean(move) && !complete;
   $('#headline').textContent = move ? `${move.from} → ${move.to}` : 'no move';
@@ -59,6 +57,7 @@ function showHeader({status, move, phases}) {
     ? ''
     : [
         `${count(phases.released)} of ${count(total)} released`,
+        phases.held > 0 && `${count(phases.held)} held until baton move release`,
         `started ${duration(Date.now() - move.startedMs)} ago`,
         state === 'running' && secondsLeft >= 0 && `about ${duration(secondsLeft * 1000)} left`,
       ]
@@ -95,7 +94,7 @@ function showTile(title, value, note, point) {
   context.stroke();
 }
 
-function showTiles({vitals, bucketsMs}) {
+function showTiles({status, vitals, bucketsMs}) {
   for (const [title, name] of [
     ['Write wait, p99', 'writeWaits'],
     ['Seal to open, p99', 'sealToOpen'],
@@ -129,12 +128,17 @@ function showTiles({vitals, bucketsMs}) {
     forwarded,
   );
   showTile('History copy', `${bytes(copied)}/s`, `${bytes(left)} left`, copied);
+  // Only a leader knows its partition's lag.
+  const unknown = status.partitions - sum(vitals, (node) => node.lagPartitions);
+  const notes = [
+    unknown > 0 && `unknown for ${count(unknown)} of ${count(status.partitions)} partitions`,
+    worst?.records && `${count(worst.records)} by ${worst.group} on ${worst.partition}`,
+  ];
+  const atLeast = lag > 0 ? `≥ ${count(lag)}` : '–';
   showTile(
     'Consumer lag, records',
-    count(lag),
-    worst?.records
-      ? `${count(worst.records)} by ${worst.group} on ${worst.partition}`
-      : 'no group is behind',
+    unknown > 0 ? atLeast : count(lag),
+    notes.filter(Boolean).join('; ') || 'no group is behind',
     lag,
   );
 }
@@ -170,7 +174,7 @@ function* blockers({status, move, vitals}) {
       .map((node) => node.id);
     if (down.length > 0) yield [`Nodes of ${cluster.name} that are down:`, down.join(', '), ''];
   }
-  if (details?.gate) yield ['The move is held', details.gate, ''];
+  if (details?.gate) yield ['The move waits', details.gate, ''];
   if (moving && move.state === 'paused') yield ['The move is paused', '', 'baton move resume'];
   for (const {count: stuck, phase, partitions, cause, remedy, sinceMs} of details?.stuck ?? []) {
     yield [
@@ -221,7 +225,7 @@ function nodeRow(node, vitals, bucketsMs) {
     '',
     cell(node.id),
     cell(node.zone),
-    cell([node.stage, node.duty].filter(Boolean).join(', '), node.stage === 'down' ? 'bad' : ''),
+    cell([node.stage, node.duty].filter(Boolean).join(', '), TROUBLED.has(node.stage) ? 'bad' : ''),
     cell(count(node.leads)),
     cell(count(node.seats)),
     cell(vitals ? count(vitals.connections) : '–'),

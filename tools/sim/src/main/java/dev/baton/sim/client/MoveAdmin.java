@@ -18,6 +18,13 @@ public final class MoveAdmin {
   /** One command to a node's {@link Operator}. */
   public interface Command extends BiConsumer<Operator, Consumer<Reply>> {}
 
+  /** A simulated cluster may be too small to keep every replica. */
+  private static final List<Operator.Risk> FEWER_REPLICAS = List.of(Operator.Risk.REPLICATION);
+
+  public static final Command BACK = (operator, done) -> operator.moveBack(FEWER_REPLICAS, done);
+  public static final Command RELEASE =
+      (operator, done) -> operator.releaseMove(List.of(Operator.Risk.HEALTH), done);
+
   private final Clients clients;
   private final Dice dice;
 
@@ -28,7 +35,7 @@ public final class MoveAdmin {
 
   /** A move of everything, even to a cluster that is too small to keep every replica. */
   public static MoveRequest everything(String from, String to) {
-    return new MoveRequest(from, to, List.of(), 0, 0, 0, false, List.of(Operator.Risk.REPLICATION));
+    return new MoveRequest(from, to, List.of(), List.of(), 0, 0, 0, false, false, FEWER_REPLICAS);
   }
 
   public void order(
@@ -52,6 +59,7 @@ public final class MoveAdmin {
         (operator, done) ->
             operator.retire(
                 cluster,
+                FEWER_REPLICAS,
                 reply -> {
                   if (Replies.isOk(reply)) {
                     clients.realm().retired(cluster);
@@ -62,7 +70,7 @@ public final class MoveAdmin {
   }
 
   void doSomething(Connection through, boolean mayRetire, Consumer<Optional<Reply>> next) {
-    switch (dice.nextInt(mayRetire ? 12 : 10)) {
+    switch (dice.nextInt(mayRetire ? 13 : 11)) {
       case 0 -> order(through, "pause move", Operator::pauseMove, next);
       case 1 -> order(through, "resume move", Operator::resumeMove, next);
       case 2 -> {
@@ -71,9 +79,10 @@ public final class MoveAdmin {
         order(through, "limit move", (operator, done) -> operator.limitMove(limits, done), next);
       }
       case 3 -> order(through, "cancel move", Operator::cancelMove, next);
-      case 4, 5 -> order(through, "move back", Operator::moveBack, next);
+      case 4, 5 -> order(through, "move back", BACK, next);
       case 6 -> start(through, NEW, OLD, next);
       case 7, 8, 9 -> start(through, OLD, NEW, next);
+      case 10 -> order(through, "release move", RELEASE, next);
       default -> retire(through, dice.chance(0.8) ? OLD : NEW, next);
     }
   }
@@ -84,11 +93,13 @@ public final class MoveAdmin {
             from,
             to,
             dice.chance(0.6) ? List.of() : List.of(dice.pick(List.of("a", "b", "*"))),
+            dice.chance(0.9) ? List.of() : List.of(dice.pick(List.of("a", "b"))),
             dice.nextBoolean() ? 0 : dice.spread(10, 1_000),
             dice.nextBoolean() ? 0 : dice.spread(100_000, 10_000_000),
             dice.chance(0.8) ? 0 : dice.between(20, 100),
             dice.chance(0.3),
-            dice.chance(0.8) ? List.of(Operator.Risk.REPLICATION) : List.of(Operator.Risk.HEALTH));
+            dice.chance(0.3),
+            dice.chance(0.8) ? FEWER_REPLICAS : List.of(Operator.Risk.HEALTH));
     clients.realm().trace().headline("ask " + through.server() + " for " + request);
     order(through, "start move", (operator, done) -> operator.startMove(request, done), next);
   }

@@ -1,0 +1,60 @@
+package dev.baton.control.controller;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Plan;
+import dev.baton.core.proto.Seats;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One round's care for the standbys of this cluster's partitions. It lets them go once the hold has
+ * ended, and replaces one that is being decommissioned. One that is only down keeps its place.
+ *
+ * <p>Its plans carry the id of the move that it has seen. So if a later move holds again, a
+ * controller that has yet to hear of it is refused by the partitions that have.
+ */
+final class Standbys {
+  private final Host host;
+  private final Steering steering;
+  private final Move move;
+  private final Map<String, Placer> placers = new HashMap<>();
+
+  Standbys(Host host, Steering steering, Move move) {
+    this.host = host;
+    this.steering = steering;
+    this.move = move;
+  }
+
+  void tend(Survey.Item item) {
+    if (!item.route().hasStandbys()
+        || item.route().hasPlanned()
+        || item.route().getMoveId() > move.getId()
+        || steering.awaits(item)) {
+      return;
+    }
+    Seats present = item.route().getStandbys();
+    Seats wanted = move.getHold() ? withoutLeavers(item, present) : Seats.getDefaultInstance();
+    if (!wanted.equals(present)) {
+      steering.plan(item, Plan.newBuilder().setMoveId(move.getId()).setStandbys(wanted), null);
+    }
+  }
+
+  private Seats withoutLeavers(Survey.Item item, Seats present) {
+    List<Integer> staying =
+        present.getNodesList().stream()
+            .filter(node -> !host.directory().duties().isLeaving(node))
+            .toList();
+    if (staying.size() == present.getNodesCount()) {
+      return present;
+    }
+    Placer placer =
+        placers.computeIfAbsent(
+            present.getCluster(), cluster -> new Placer(cluster, host.directory()));
+    List<Integer> chosen =
+        placer.choose(
+            placer.replicas(item.id(), item.topic().getReplicas()), staying, staying, _ -> true);
+    return chosen.isEmpty() ? Seats.getDefaultInstance() : placer.seat(chosen, chosen.getFirst());
+  }
+}

@@ -1,0 +1,123 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Reply;
+import dev.baton.sim.client.NodeAdmin;
+import dev.baton.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A move that holds its release, so that the source's nodes stay on as standbys. */
+class HoldStoriesTest extends OperatorStories {
+  @Test
+  void outAndBackAndOutAgainCopiesTheHistoryOnce() {
+    goOutHeld(5, 5);
+    scenario.write(partition, 20);
+    scenario.schedule(partition, List.of(3_600_000L));
+    scenario.runFor(20_000);
+    assertThat(status().held()).isEqualTo(status().total());
+    assertThat(status().wayBack().heldBytes()).isGreaterThan(3 * bytesOfOurPartition());
+    assertThat(status().wayBack().bytesToCopy()).isZero();
+    long copies = count(Event.HISTORY_COPIED);
+
+    finish(back());
+    assertThat(isOn(OLD)).isTrue();
+    scenario.write(partition, 20);
+    finish(start(new MoveRequest(OLD, NEW, List.of(), 0, 0)));
+
+    assertThat(count(Event.HISTORY_COPIED)).isEqualTo(copies);
+    assertThat(retire(OLD).getReason()).contains("baton move release");
+    finish(release());
+    assertThat(route().hasStandbys()).isFalse();
+    retireTheOldCluster();
+    assertThat(scenario.readAll(partition)).hasSize(60);
+  }
+
+  @Test
+  void aStandbyThatWasAwayOrWipedCatchesUpBeforeItIsNeeded() {
+    goOutHeld(3, 3);
+    realm.machine(2).kill();
+    scenario.write(partition, 20);
+    scenario.runFor(5_000);
+    assertThat(status().wayBack().bytesToCopy()).isEqualTo(bytesOfOurPartition());
+    realm.machine(3).wipe();
+    scenario.recover();
+    scenario.runUntil("it is instant", () -> status().wayBack().bytesToCopy() == 0);
+    long copies = count(Event.HISTORY_COPIED);
+
+    finish(back());
+
+    assertThat(count(Event.HISTORY_COPIED)).isEqualTo(copies);
+  }
+
+  @Test
+  void theTargetRepairsItselfAndIsWellWithTheWholeSourceDown() {
+    goOutHeld(3, 6);
+    realm.cluster(OLD).forEach(Machine::powerOff);
+    Machine dead = follower(0);
+    dead.kill();
+
+    scenario.runUntil("the repair", () -> !members().contains(dead) && !route().getUnreleased());
+    scenario.write(partition, 5);
+
+    assertThat(leader().process().status().problems())
+        .map(RealmStatus.Problem::partition)
+        .doesNotContain("orders-0");
+    assertThat(route().getStandbys().getNodesList()).containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void aLaterWaveNeitherReleasesAnEarlierOneNorForgetsToHold() {
+    start(3, 3, 20);
+    finish(start(held(25)));
+    finish(start(new MoveRequest(OLD, NEW, List.of("orders"), 0, 0)));
+
+    assertThat(status().held()).isEqualTo(20);
+  }
+
+  @Test
+  void aReleaseWaitsWhileAHeldPartitionIsWeak() {
+    goOutHeld(3, 3);
+    follower(0).kill();
+    scenario.runFor(2_000);
+
+    assertThat(release().getReason()).contains("below full strength", "--accept health");
+    assertThat(route().hasStandbys()).isTrue();
+  }
+
+  @Test
+  void aStandbyThatIsDecommissionedIsReplaced() {
+    goOutHeld(6, 3);
+    int leaver =
+        route().getStandbys().getNodesList().stream().filter(it -> it != 1).findAny().orElseThrow();
+    var admin = new NodeAdmin(scenario.clients());
+
+    scenario.<Reply>insist(
+        "decommission", (via, next) -> admin.decommission(via, leaver, next), Replies::isOk);
+
+    assertThat(route().getStandbys().getNodesList()).hasSize(3).doesNotContain(leaver);
+    scenario.runUntil("it is instant", () -> status().wayBack().bytesToCopy() == 0);
+  }
+
+  private void goOutHeld(int oldNodes, int newNodes) {
+    start(oldNodes, newNodes);
+    scenario.write(partition, 20);
+    finish(start(held(0)));
+    assertThat(route().getStandbys().getCluster()).isEqualTo(OLD);
+  }
+
+  private Reply release() {
+    return ask((operator, done) -> operator.releaseMove(List.of(), done));
+  }
+
+  private static MoveRequest held(int percent) {
+    return new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, percent, false, true, List.of());
+  }
+}
