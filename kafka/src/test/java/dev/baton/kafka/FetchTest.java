@@ -11,6 +11,7 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -187,5 +188,34 @@ class FetchTest extends OnFakeRealm {
     client.close();
 
     realm.await(() -> realm.log(TOPIC, 0).watchers.isEmpty());
+  }
+
+  /** The fake realm reads partition 0 at once, and partition 1 later, as if from a disk. */
+  @Test
+  void aBusyPartitionDoesNotStarveOneWhoseNextBatchIsLarge() throws IOException {
+    write(producer, 1, batch(20_000));
+    write(producer, 0, batch(1));
+    var first = ask(small(fetch(0, 0).setSessionEpoch(0)));
+    write(producer, 0, batch(1));
+
+    var second = ask(small(next(first.sessionId(), 1, 1)));
+
+    assertThat(records(first)).containsExactly("0@0");
+    assertThat(records(second)).contains("1@0");
+  }
+
+  @Test
+  void withoutASessionTheFirstPartitionAskedForMayExceedItsLimit() throws IOException {
+    write(producer, 1, batch(20_000));
+    write(producer, 0, batch(1));
+    FetchRequestData request = small(fetch(0, 0));
+    Collections.reverse(request.topics().getFirst().partitions());
+
+    assertThat(records(ask(request))).containsExactly("1@0", "0@0");
+  }
+
+  private static FetchRequestData small(FetchRequestData request) {
+    request.topics().getFirst().partitions().forEach(asked -> asked.setPartitionMaxBytes(10_000));
+    return request;
   }
 }

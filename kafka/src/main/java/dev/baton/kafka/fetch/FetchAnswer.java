@@ -5,10 +5,11 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
@@ -40,7 +41,7 @@ final class FetchAnswer {
 
   private static final short FIRST_VERSION_WITH_HINTS = 16;
 
-  private final Map<Cursor, Share> shares = new LinkedHashMap<>();
+  private final SequencedMap<Cursor, Share> shares = new LinkedHashMap<>();
   private int bytes;
 
   /** Puts the partition in the response, even if it has no records. */
@@ -52,8 +53,8 @@ final class FetchAnswer {
     return shares.get(cursor);
   }
 
-  Collection<Share> shares() {
-    return shares.values();
+  SequencedCollection<Share> shares() {
+    return shares.sequencedValues();
   }
 
   int bytes() {

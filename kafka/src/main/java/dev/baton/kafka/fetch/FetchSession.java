@@ -3,10 +3,10 @@ package dev.baton.kafka.fetch;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.requests.FetchMetadata;
@@ -23,7 +23,7 @@ final class FetchSession {
   private final boolean usesTopicIds;
   private final Map<Cursor.Key, Cursor> cursors = new LinkedHashMap<>();
   private final Map<Integer, Integer> cursorsByTopic = new HashMap<>();
-  private final Queue<Cursor> changed = new ArrayDeque<>();
+  private final Deque<Cursor> changed = new ArrayDeque<>();
   private int nextEpoch = 1;
   private @Nullable LongPoll poll;
 
@@ -112,6 +112,14 @@ final class FetchSession {
       cursor.queued = true;
       changed.add(cursor);
     }
+  }
+
+  void queueFirst(Cursor cursor) {
+    if (cursor.queued) {
+      changed.removeLastOccurrence(cursor);
+    }
+    cursor.queued = true;
+    changed.addFirst(cursor);
   }
 
   @Nullable Cursor nextChanged() {

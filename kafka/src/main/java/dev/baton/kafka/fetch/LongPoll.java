@@ -50,6 +50,13 @@ final class LongPoll {
   private long bytesBeingRead;
   private int largestBatchBytes;
 
+  /**
+   * The first partition in line that has records. Its first batch may break both limits, or a
+   * consumer could never get past it. The right goes by the order of asking, since reads from
+   * memory would always end before those from a disk.
+   */
+  private @Nullable Share first;
+
   /** The answer goes out as soon as no read is in progress. */
   private boolean due;
 
@@ -237,6 +244,9 @@ final class LongPoll {
     long room = Math.min((long) share.cursor.maxBytes - share.bytes, roomLeft() - bytesBeingRead);
     int limit = Math.clamp(room, 1, maxBytes);
     share.cursor.endOffset = Math.max(share.cursor.endOffset, endOffset);
+    if (first == null && share.nextOffset < endOffset) {
+      first = share;
+    }
     share.reading = true;
     readsInProgress++;
     bytesBeingRead += limit;
@@ -249,6 +259,9 @@ final class LongPoll {
           readsInProgress--;
           bytesBeingRead -= limit;
           take(share, partition, reading);
+          if (share == first && share.batches.isEmpty()) {
+            first = null;
+          }
           wake();
         });
   }
@@ -273,8 +286,8 @@ final class LongPoll {
     for (Batch batch : reading.batches()) {
       int size = batch.getPayload().size();
       largestBatchBytes = Math.max(largestBatchBytes, size);
-      // A response's first batch may break both limits, or a consumer could never get past it.
-      if (answer.bytes() > 0 && (size > roomLeft() || size > cursor.maxBytes - share.bytes)) {
+      boolean mayExceed = answer.bytes() == 0 || (share == first && share.batches.isEmpty());
+      if (!mayExceed && (size > roomLeft() || size > cursor.maxBytes - share.bytes)) {
         break;
       }
       answer.add(share, batch);
@@ -305,7 +318,7 @@ final class LongPoll {
     session.setPoll(null);
     // A consumer that asks for the same offset again does not say so, and must get the same answer.
     // Those that were crowded out go first, since only a first batch may be oversized.
-    for (Share share : answer.shares()) {
+    for (Share share : answer.shares().reversed()) {
       if (share.cursor.queued
           && share.cursor.endOffset < 0
           && share.error == Errors.NONE
@@ -313,7 +326,7 @@ final class LongPoll {
         noteEnd(share.cursor);
       }
       if (share.complete && share.batches.isEmpty()) {
-        session.queue(share.cursor);
+        session.queueFirst(share.cursor);
       }
     }
     for (Share share : answer.shares()) {
