@@ -1,28 +1,24 @@
 package dev.baton.groups;
 
-import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
-import dev.baton.core.proto.Status;
+import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.Ledger;
 import dev.baton.groups.offsets.Leftovers;
-import dev.baton.groups.offsets.OffsetStore;
-import dev.baton.groups.offsets.ReplayGuard;
 import dev.baton.groups.proto.LedgerEntry;
 import dev.baton.groups.request.Exchange;
 import dev.baton.groups.request.RequestContext;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -40,9 +36,8 @@ final class GroupAdmin {
   private final ShardLog log;
   private final KafkaShard kafka;
   private final Ledger ledger;
-  private final OffsetStore store;
   private final Leftovers leftovers;
-  private final ReplayGuard guard;
+  private final Committers committers;
   private Scheduler.Timer sweeper;
 
   GroupAdmin(
@@ -50,16 +45,14 @@ final class GroupAdmin {
       ShardLog log,
       KafkaShard kafka,
       Ledger ledger,
-      OffsetStore store,
       Leftovers leftovers,
-      ReplayGuard guard) {
+      Committers committers) {
     this.scheduler = scheduler;
     this.log = log;
     this.kafka = kafka;
     this.ledger = ledger;
-    this.store = store;
     this.leftovers = leftovers;
-    this.guard = guard;
+    this.committers = committers;
     sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
     restoreGroupsWithOnlyOffsets();
     leftovers.dropAll();
@@ -113,27 +106,24 @@ final class GroupAdmin {
     log.stepWithCurrentCatalog(
         exchange,
         () -> {
-          var gather = new Gather();
-          var outcomes = new HashSet<Status>();
+          var partitions = new LinkedHashMap<String, List<PartitionId>>();
           for (String group : request.groupsNames()) {
-            for (PartitionId partition : ledger.livePartitions(ledger.of(group))) {
-              store.read(partition, group, gather.part(reply -> outcomes.add(reply.getStatus())));
-            }
+            partitions.put(group, ledger.livePartitions(ledger.of(group)));
           }
-          gather.then(() -> log.step(exchange, () -> deleteFenced(exchange, request, outcomes)));
+          committers.learn(exchange, partitions, () -> deleteFenced(exchange, request));
         });
   }
 
-  private void deleteFenced(
-      Exchange exchange, DeleteGroupsRequestData request, Set<Status> fences) {
-    if (!Set.of(Status.OK).containsAll(fences)) {
-      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
-    }
+  private void deleteFenced(Exchange exchange, DeleteGroupsRequestData request) {
     var response = new DeleteGroupsResponseData();
     var deleted = new LinkedHashMap<String, LedgerEntry>();
     for (String group : request.groupsNames()) {
       LedgerEntry entry = ledger.of(group);
-      var result = deleteIfEmpty(exchange.context(), group);
+      Errors doubt = committers.judgeDeletion(exchange, group);
+      var result =
+          doubt == Errors.NONE
+              ? deleteIfEmpty(exchange.context(), group)
+              : new DeletableGroupResult().setGroupId(group).setErrorCode(doubt.code());
       response.results().add(result);
       if (result.errorCode() == Errors.NONE.code()) {
         deleted.put(group, entry);
@@ -152,15 +142,14 @@ final class GroupAdmin {
         });
   }
 
-  private DeleteGroupsResponseData.DeletableGroupResult deleteIfEmpty(
-      AuthorizableRequestContext context, String group) {
+  private DeletableGroupResult deleteIfEmpty(AuthorizableRequestContext context, String group) {
     var deletion = kafka.read(groups -> groups.deleteGroups(context, List.of(group)));
     var result = deletion.response().find(group).duplicate();
     if (result.errorCode() == Errors.NONE.code()) {
       var write = KeyedWrite.newBuilder();
       leftovers.note(group, write);
       ledger.remove(group, write);
-      guard.forget(group);
+      committers.forget(group);
       kafka.commit(deletion, write);
     }
     return result;

@@ -3,17 +3,14 @@ package dev.baton.groups;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
-import dev.baton.groups.proto.Origin;
-import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.routing.Directory;
-import dev.baton.groups.routing.Lanes;
+import dev.baton.groups.routing.GroupClient;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -42,6 +39,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka's group requests, on whichever node a client reached. Every node takes every request, and
@@ -50,27 +48,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 public final class GroupApi {
   public record Versions(short min, short max) {}
 
-  /**
-   * A client's connection.
-   *
-   * @param host its IP address
-   * @param user whom it has logged in as, or empty
-   * @param connectionId random, and unique in the realm
-   * @param connectedAtMs by the wall clock
-   * @param spared whether its heartbeats are forwarded for a while, as the caller has a better way
-   *     to shed it
-   */
-  public record Client(
-      String host,
-      String user,
-      long connectionId,
-      long connectedAtMs,
-      boolean isJava,
-      boolean spared) {
-    public Client(String host, long connectionId, long connectedAtMs) {
-      this(host, "", connectionId, connectedAtMs, false, false);
-    }
-  }
+  private record Sender(GroupClient client, RequestHeader header) {}
 
   /** Spelled out, so that a newer Kafka library cannot advertise what nobody has looked at. */
   private static final Map<ApiKeys, Versions> SUPPORTED =
@@ -93,12 +71,10 @@ public final class GroupApi {
 
   private final Broker broker;
   private final Directory directory;
-  private final Lanes lanes;
 
   public GroupApi(Broker broker) {
     this.broker = broker;
     this.directory = new Directory(broker);
-    this.lanes = new Lanes(broker, directory);
   }
 
   public static Map<ApiKeys, Versions> supported() {
@@ -110,26 +86,52 @@ public final class GroupApi {
     return directory.routeElsewhere(PartitionId.shardOf(group)) != null;
   }
 
-  /** Takes a request of a {@link #supported} key and version. A connection's come in order. */
+  /**
+   * Takes a request of a {@link #supported} key and version. A connection's come in order.
+   *
+   * @param spared whether the client's heartbeats are forwarded for a while, as the caller has a
+   *     better way to shed it
+   */
   public void handle(
-      Client client, RequestHeader header, ApiMessage request, Consumer<ApiMessage> done) {
-    short version = header.apiVersion();
-    var call = new ClientCall(origin(client, header), version, request);
-    switch (request) {
-      case FindCoordinatorRequestData find -> done.accept(directory.find(find, version));
-      case JoinGroupRequestData join -> send(join.groupId(), call, done);
-      case SyncGroupRequestData sync -> send(sync.groupId(), call, done);
-      case HeartbeatRequestData beat ->
-          lanes.send(PartitionId.shardOf(beat.groupId()), call, client.spared(), done);
-      case LeaveGroupRequestData leave -> send(leave.groupId(), call, done);
-      case ConsumerGroupHeartbeatRequestData beat -> send(beat.groupId(), call, done);
-      case OffsetCommitRequestData commit -> send(commit.groupId(), call, done);
-      case OffsetDeleteRequestData delete -> send(delete.groupId(), call, done);
+      GroupClient client,
+      boolean spared,
+      RequestHeader header,
+      ApiMessage request,
+      Consumer<ApiMessage> done) {
+    if (request instanceof FindCoordinatorRequestData find) {
+      done.accept(directory.find(find, header.apiVersion()));
+      return;
+    }
+    String group = soleGroup(request, header.apiVersion());
+    if (group == null) {
+      split(new Sender(client, header), request, done);
+    } else {
+      client
+          .lane(PartitionId.shardOf(group), broker, directory)
+          .send(header, request, spared && request instanceof HeartbeatRequestData, done);
+    }
+  }
+
+  private static @Nullable String soleGroup(ApiMessage request, short version) {
+    return switch (request) {
+      case OffsetCommitRequestData commit -> commit.groupId();
+      case HeartbeatRequestData beat -> beat.groupId();
+      case ConsumerGroupHeartbeatRequestData beat -> beat.groupId();
+      case JoinGroupRequestData join -> join.groupId();
+      case SyncGroupRequestData sync -> sync.groupId();
+      case LeaveGroupRequestData leave -> leave.groupId();
+      case OffsetDeleteRequestData delete -> delete.groupId();
       case OffsetFetchRequestData fetch when version < OffsetFetchRequest.BATCH_MIN_VERSION ->
-          send(fetch.groupId(), call, done);
+          fetch.groupId();
+      default -> null;
+    };
+  }
+
+  private void split(Sender sender, ApiMessage request, Consumer<ApiMessage> done) {
+    switch (request) {
       case OffsetFetchRequestData fetch ->
           scatter(
-              call,
+              sender,
               byShard(
                   fetch.groups(),
                   OffsetFetchRequestGroup::groupId,
@@ -139,7 +141,7 @@ public final class GroupApi {
               done);
       case DescribeGroupsRequestData describe ->
           scatter(
-              call,
+              sender,
               byShard(
                   describe.groups(),
                   id -> id,
@@ -149,7 +151,7 @@ public final class GroupApi {
               done);
       case ConsumerGroupDescribeRequestData describe ->
           scatter(
-              call,
+              sender,
               byShard(
                   describe.groupIds(),
                   id -> id,
@@ -160,7 +162,7 @@ public final class GroupApi {
               done);
       case DeleteGroupsRequestData delete ->
           scatter(
-              call,
+              sender,
               byShard(
                   delete.groupsNames(),
                   id -> id,
@@ -171,20 +173,17 @@ public final class GroupApi {
                       .results()
                       .forEach(result -> all.results().add(result.duplicate())),
               done);
-      case ListGroupsRequestData list -> list(call, list, done);
-      default -> throw new IllegalArgumentException("Not a group request: " + header.apiKey());
+      case ListGroupsRequestData list -> list(sender, list, done);
+      default ->
+          throw new IllegalArgumentException("Not a group request: " + sender.header().apiKey());
     }
   }
 
-  private void send(String group, ClientCall call, Consumer<ApiMessage> done) {
-    lanes.send(PartitionId.shardOf(group), call, /* spared= */ false, done);
-  }
-
-  private void list(ClientCall call, ListGroupsRequestData request, Consumer<ApiMessage> done) {
+  private void list(Sender sender, ListGroupsRequestData request, Consumer<ApiMessage> done) {
     var parts = new TreeMap<PartitionId, ApiMessage>();
     directory.shardsToList().forEach(shard -> parts.put(shard, request));
     scatter(
-        call,
+        sender,
         parts,
         new ListGroupsResponseData(),
         (all, response) -> {
@@ -198,7 +197,7 @@ public final class GroupApi {
   }
 
   private <R extends ApiMessage> void scatter(
-      ClientCall call,
+      Sender sender,
       Map<PartitionId, ApiMessage> parts,
       R response,
       BiConsumer<R, ApiMessage> merge,
@@ -206,11 +205,14 @@ public final class GroupApi {
     var gather = new Gather();
     parts.forEach(
         (shard, request) ->
-            lanes.send(
-                shard,
-                call.with(request),
-                /* spared= */ false,
-                gather.part(part -> merge.accept(response, part))));
+            sender
+                .client()
+                .lane(shard, broker, directory)
+                .send(
+                    sender.header(),
+                    request,
+                    /* spared= */ false,
+                    gather.part(part -> merge.accept(response, part))));
     gather.then(() -> done.accept(response));
   }
 
@@ -226,19 +228,6 @@ public final class GroupApi {
     var requests = new TreeMap<PartitionId, ApiMessage>();
     shards.forEach((shard, own) -> requests.put(shard, request.apply(own)));
     return requests;
-  }
-
-  private Origin origin(Client client, RequestHeader header) {
-    return Origin.newBuilder()
-        .setNode(broker.self().getId())
-        .setConnection(client.connectionId())
-        .setConnectedAtMs(client.connectedAtMs())
-        .setReceivedAtMs(broker.scheduler().nowMs())
-        .setClientId(Objects.requireNonNullElse(header.clientId(), ""))
-        .setClientHost(client.host())
-        .setUser(client.user())
-        .setJava(client.isJava())
-        .build();
   }
 
   private static Map.Entry<ApiKeys, Versions> versions(ApiKeys key, int min, int max) {

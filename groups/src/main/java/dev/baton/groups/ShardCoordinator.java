@@ -7,17 +7,19 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.Ledger;
 import dev.baton.groups.offsets.Leftovers;
 import dev.baton.groups.offsets.OffsetReader;
 import dev.baton.groups.offsets.OffsetStore;
 import dev.baton.groups.offsets.OffsetWriter;
-import dev.baton.groups.offsets.ReplayGuard;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.Term;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Membership;
+import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -34,16 +36,16 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /** One term of a shard's coordinator: it puts the parts together, and gives each its requests. */
-final class ShardCoordinator implements GroupShard.Coordinator {
+final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler {
   private final ShardLog log;
   private final KafkaShard kafka;
+  private final Sequencer sequencer;
   private final Membership membership;
   private final OffsetWriter writer;
   private final OffsetReader reader;
@@ -54,31 +56,44 @@ final class ShardCoordinator implements GroupShard.Coordinator {
     log = new ShardLog(shard);
     kafka = new KafkaShard(shard, log);
     var ledger = new Ledger(shard, log);
+    sequencer = new Sequencer(shard);
     var store = new OffsetStore(shard, log);
-    var guard = new ReplayGuard(broker);
-    membership = new Membership(shard, log, kafka);
-    writer = new OffsetWriter(broker, log, kafka, ledger, store, guard);
+    var committers = new Committers(log, ledger, store, sequencer);
+    membership = new Membership(shard, log, kafka, sequencer);
+    writer = new OffsetWriter(broker, log, kafka, ledger, store, sequencer, committers);
     reader = new OffsetReader(broker, log, kafka, ledger, store);
     var leftovers = new Leftovers(shard, log, ledger, store);
-    admin = new GroupAdmin(broker.scheduler(), log, kafka, ledger, store, leftovers, guard);
+    admin = new GroupAdmin(broker.scheduler(), log, kafka, ledger, leftovers, committers);
   }
 
   @Override
   public void handle(ByteString request, Consumer<Reply> done) {
-    if (log.isEnded()) {
-      done.accept(Replies.of(Status.NO_LEADER));
-      return;
-    }
     GroupCall call = readable(request);
     if (call == null) {
       done.accept(Replies.refused("The group request comes from a newer version of Baton."));
-      return;
-    }
-    var exchange = new Exchange(call, done);
-    if (log.isCatalogBehind()) {
-      log.stepWithCurrentCatalog(exchange, () -> dispatch(exchange));
     } else {
-      log.step(exchange, () -> dispatch(exchange));
+      handle(Exchange.forwarded(call, done));
+    }
+  }
+
+  @Override
+  public Term term() {
+    return sequencer.term();
+  }
+
+  @Override
+  public void handle(Exchange exchange) {
+    try {
+      if (log.isEnded()) {
+        exchange.fail(Status.NO_LEADER);
+      } else if (log.isCatalogBehind()) {
+        log.stepWithCurrentCatalog(exchange, () -> dispatch(exchange));
+      } else {
+        log.step(exchange, () -> dispatch(exchange));
+      }
+    } catch (RuntimeException e) {
+      // It may have left the term half changed, so it must cost more than the client's connection.
+      throw new IllegalStateException("A group coordinator failed: " + e, e);
     }
   }
 
@@ -91,21 +106,24 @@ final class ShardCoordinator implements GroupShard.Coordinator {
   }
 
   private void dispatch(Exchange exchange) {
-    AbstractRequest request = exchange.request();
-    switch (request.data()) {
+    switch (exchange.call().request()) {
       case OffsetCommitRequestData commit -> writer.commit(exchange, commit);
       case HeartbeatRequestData beat -> membership.heartbeat(exchange, beat);
       case ConsumerGroupHeartbeatRequestData beat -> membership.heartbeat(exchange, beat);
       case JoinGroupRequestData join -> membership.join(exchange, join);
-      case SyncGroupRequestData _ -> membership.sync(exchange, (SyncGroupRequest) request);
-      case LeaveGroupRequestData _ -> membership.leave(exchange, (LeaveGroupRequest) request);
-      case OffsetFetchRequestData _ -> reader.fetch(exchange, (OffsetFetchRequest) request);
+      case SyncGroupRequestData _ ->
+          membership.sync(exchange, (SyncGroupRequest) exchange.request());
+      case LeaveGroupRequestData _ ->
+          membership.leave(exchange, (LeaveGroupRequest) exchange.request());
+      case OffsetFetchRequestData _ ->
+          reader.fetch(exchange, (OffsetFetchRequest) exchange.request());
       case OffsetDeleteRequestData delete -> writer.delete(exchange, delete);
       case ListGroupsRequestData list -> admin.list(exchange, list);
       case DescribeGroupsRequestData describe -> admin.describe(exchange, describe);
       case ConsumerGroupDescribeRequestData describe -> admin.describe(exchange, describe);
       case DeleteGroupsRequestData delete -> admin.delete(exchange, delete);
-      default -> throw new InvalidRequestException("Not for a coordinator: " + request.apiKey());
+      default ->
+          throw new InvalidRequestException("Not for a coordinator: " + exchange.call().key());
     }
   }
 

@@ -5,8 +5,8 @@ import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.Connection.Member;
+import dev.baton.groups.offsets.Committer;
 import dev.baton.groups.offsets.OffsetWriter;
-import dev.baton.groups.offsets.ReplayGuard;
 import dev.baton.groups.request.TopicIds;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +71,7 @@ final class CommitTest extends RealmFixture {
     var outcomes = Stream.of(1, 3, 2).map(offset -> client.sendCommit(member, offset)).toList();
 
     assertThat(outcomes.stream().map(client::await))
-        .containsExactly(Errors.NONE, Errors.NONE, OffsetWriter.REWIND_REFUSED);
+        .containsExactly(Errors.NONE, Errors.NONE, OffsetWriter.REFUSED);
     assertThat(client.committed()).isEqualTo(3);
   }
 
@@ -111,26 +111,44 @@ final class CommitTest extends RealmFixture {
   @Test
   void aLowerCommitIsRefusedJustAfterAChangeOfCoordinatorAndAppliesLater() {
     Member member = client.join();
-    realm.clock.advance(ReplayGuard.GUARD_MS);
+    realm.clock.advance(Committer.GUARD_MS);
     client.commit(member, 50);
     assertThat(client.commit(member, 40)).isEqualTo(Errors.NONE);
     shard.handOff(realm.one);
-    assertThat(client.commit(member, 30)).isEqualTo(OffsetWriter.REWIND_REFUSED);
+    assertThat(client.commit(member, 30)).isEqualTo(OffsetWriter.REFUSED);
     assertThat(client.committed()).isEqualTo(40);
-    realm.clock.advance(ReplayGuard.GUARD_MS);
+    realm.clock.advance(Committer.GUARD_MS);
     assertThat(client.commit(member, 30)).isEqualTo(Errors.NONE);
     assertThat(client.committed()).isEqualTo(30);
   }
 
   @Test
+  void aJavaMembersSeekBackJustAfterAChangeOfCoordinatorOnlyHasToWait() {
+    var java = Connection.ofJava(realm.one);
+    Member member = java.join();
+    java.commit(member, 50);
+    shard.handOff(realm.one);
+    assertThat(java.commit(member, 30)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(java.committed()).isEqualTo(50);
+    realm.clock.advance(Committer.GUARD_MS);
+    assertThat(java.commit(member, 30)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void aCommitThatItsPartitionRefusesForGoodIsNotRetried() {
+    realm.partitionsFull = true;
+    assertThat(client.commit(Member.NONE, 1)).isEqualTo(Errors.INVALID_COMMIT_OFFSET_SIZE);
+  }
+
+  @Test
   void aCommitRepeatedAfterAnErrorDoesNotRewind() {
     Member member = client.join();
-    realm.clock.advance(ReplayGuard.GUARD_MS);
+    realm.clock.advance(Committer.GUARD_MS);
     realm.partitionsDown = true;
     assertThat(client.commit(member, 1)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     realm.partitionsDown = false;
     assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
-    assertThat(client.commit(member, 1)).isEqualTo(OffsetWriter.REWIND_REFUSED);
+    assertThat(client.commit(member, 1)).isEqualTo(OffsetWriter.REFUSED);
   }
 
   @Test
@@ -144,8 +162,10 @@ final class CommitTest extends RealmFixture {
 
   @Test
   void aJavaAdminsResetAppliesThoughItsLastOneWasForwarded() {
+    var admin = Connection.ofJava(realm.one);
+    admin.commit(Member.NONE, 30);
     shard.handOff(realm.two);
-    assertThat(Connection.ofJava(realm.one).commit(Member.NONE, 20)).isEqualTo(Errors.NONE);
+    assertThat(admin.commit(Member.NONE, 20)).isEqualTo(Errors.NONE);
     assertThat(Connection.ofJava(realm.two).commit(Member.NONE, 10)).isEqualTo(Errors.NONE);
     assertThat(client.committed()).isEqualTo(10);
   }
@@ -166,7 +186,7 @@ final class CommitTest extends RealmFixture {
     Member member = newer.join();
     shard.handOff(realm.one);
     assertThat(newer.commit(member, 5)).isEqualTo(Errors.NONE);
-    assertThat(client.commit(member, 6)).isEqualTo(Errors.NONE);
+    assertThat(client.commitPatiently(member, 6)).isEqualTo(Errors.NONE);
   }
 
   @Test

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.ClientCall;
+import dev.baton.groups.routing.GroupClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -48,7 +50,7 @@ final class Connection {
 
   private final FakeNode node;
   private final FakeClock clock;
-  private final GroupApi.Client client;
+  private final GroupClient client;
 
   Connection(FakeNode node) {
     this(node, false);
@@ -63,7 +65,8 @@ final class Connection {
     clock = (FakeClock) node.scheduler();
     clock.advance(1);
     client =
-        new GroupApi.Client("127.0.0.1", "", clock.nowMs(), clock.wallClockMs(), isJava, false);
+        new GroupClient(
+            clock.nowMs() << 16, "127.0.0.1", "", isJava, clock.nowMs(), clock.wallClockMs());
   }
 
   <R extends ApiMessage> CompletableFuture<R> send(ApiMessage request, int version, Class<R> type) {
@@ -72,6 +75,7 @@ final class Connection {
     var future = new CompletableFuture<R>();
     node.api.handle(
         client,
+        false,
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,
         response -> {
@@ -174,6 +178,12 @@ final class Connection {
 
   Errors commit(Member member, long offset) {
     return await(sendCommit(member, offset));
+  }
+
+  /** Commits as clients do that stay with their node, and so tries again once. */
+  Errors commitPatiently(Member member, long offset) {
+    Errors error = commit(member, offset);
+    return error.exception() instanceof RetriableException ? commit(member, offset) : error;
   }
 
   CompletableFuture<OffsetFetchResponseGroup> sendFetch(int partition) {

@@ -3,6 +3,7 @@ package dev.baton.groups;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
@@ -111,6 +112,13 @@ final class FakeNode implements Broker {
                 }
               });
     }
+  }
+
+  @Override
+  public GroupShard.Coordinator coordinator(PartitionId shard) {
+    FakeShard.Term term = term(shard);
+    boolean here = equals(term.broker()) && !term.closed && !realm.shardsDown && !cutOff;
+    return here && !losesNextReply ? term.coordinator : null;
   }
 
   private FakeShard.Term term(PartitionId shard) {

@@ -26,6 +26,7 @@ final class FakeRealm {
   long catalogVersion;
   boolean catalogDown;
   boolean partitionsDown;
+  boolean partitionsFull;
   boolean shardsDown;
 
   private final Map<PartitionId, FakePartition> partitions = new HashMap<>();
@@ -65,6 +66,9 @@ final class FakeRealm {
   }
 
   Reply apply(PartitionId partition, Request request) {
+    if (partitionsFull && request.hasWrite()) {
+      return Replies.refused("full");
+    }
     return partitionsDown
         ? Replies.of(Status.NO_LEADER)
         : partitions.computeIfAbsent(partition, _ -> new FakePartition()).apply(request);

@@ -61,7 +61,7 @@ final class GroupAdminTest extends RealmFixture {
     shard.handOff(realm.one);
     assertThat(client.deleteGroup()).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
 
-    client.await(client.sendCommit(Connection.commitRequest(Member.NONE, 1, 3)));
+    client.await(new Connection(realm.one).sendCommit(Connection.commitRequest(Member.NONE, 1, 3)));
     assertThat(client.committed(0)).isEqualTo(-1);
     assertThat(client.committed(1)).isEqualTo(3);
   }

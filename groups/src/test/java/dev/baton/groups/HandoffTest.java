@@ -55,6 +55,7 @@ final class HandoffTest extends RealmFixture {
 
   @Test
   void aClientThatOnlyCommitsIsShedFromAVacatedNodeAndLosesNothing() {
+    client.commit(Member.NONE, 0);
     shard.handOff(realm.three);
     assertThat(client.commit(Member.NONE, 1)).isEqualTo(Errors.NONE);
     realm.one.vacating = true;
@@ -63,7 +64,7 @@ final class HandoffTest extends RealmFixture {
 
     var moved = new Connection(realm.three);
     assertThat(moved.commit(Member.NONE, 3)).isEqualTo(Errors.NONE);
-    assertThat(moved.commit(Member.NONE, 2)).isEqualTo(OffsetWriter.REWIND_REFUSED);
+    assertThat(moved.commit(Member.NONE, 2)).isEqualTo(OffsetWriter.REFUSED);
   }
 
   @Test
@@ -80,9 +81,10 @@ final class HandoffTest extends RealmFixture {
 
   @Test
   void aCommitWhoseAnswerIsLostIsNotStampedAgain() {
+    client.commit(Member.NONE, 340);
     realm.one.losesNextReply = true;
     var lost = client.sendCommit(Member.NONE, 344);
-    var later = new Connection(realm.two);
+    var later = new Connection(realm.one);
     assertThat(later.committed()).isEqualTo(344);
     assertThat(later.commit(Member.NONE, 348)).isEqualTo(Errors.NONE);
     shard.handOff(realm.three);
@@ -95,7 +97,7 @@ final class HandoffTest extends RealmFixture {
   void aDeletionWhoseAnswerIsLostSparesTheNextGroupOfThatName() {
     client.commit(Member.NONE, 1);
     realm.one.losesNextReply = true;
-    var later = new Connection(realm.two);
+    var later = new Connection(realm.one);
     realm.clock.after(50, () -> assertThat(later.sendCommit(Member.NONE, 2)).isNotNull());
 
     assertThat(client.deleteGroup()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
@@ -106,6 +108,7 @@ final class HandoffTest extends RealmFixture {
   void onlyTheFencedPartOfACommitGoesToTheNextCoordinator() {
     realm.topic(TOPIC, 2);
     client.commit(Member.NONE, 1);
+    client.await(client.sendCommit(Connection.commitRequest(Member.NONE, 1, 1)));
     var both = Connection.commitRequest(Member.NONE, 0, 5);
     var topic = both.topics().getFirst();
     var first = topic.partitions().getFirst();
@@ -114,7 +117,7 @@ final class HandoffTest extends RealmFixture {
     var inFlight = client.send(both, 9, OffsetCommitResponseData.class);
     shard.handOff(realm.three);
     var later = new Connection(realm.three);
-    assertThat(later.committed(1)).isEqualTo(-1);
+    assertThat(later.committed(1)).isEqualTo(1);
     // Partition 0 stores the first try, and then a later commit, before the repeat is sent.
     realm.clock.after(102, () -> assertThat(later.sendCommit(Member.NONE, 9)).isNotNull());
 
@@ -129,7 +132,7 @@ final class HandoffTest extends RealmFixture {
     realm.clock.wallClockStartMs -= 480_000;
 
     assertThat(new Connection(realm.one).commit(Member.NONE, 2)).isEqualTo(Errors.NONE);
-    assertThat(new Connection(realm.two).commit(Member.NONE, 3)).isEqualTo(Errors.NONE);
+    assertThat(new Connection(realm.two).commitPatiently(Member.NONE, 3)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -174,7 +177,7 @@ final class HandoffTest extends RealmFixture {
     realm.shardsDown = false;
 
     assertThat(client.await(left).errorCode()).isZero();
-    assertThat(new Connection(realm.two).commit(Member.NONE, 1)).isEqualTo(Errors.NONE);
+    assertThat(new Connection(realm.one).commit(Member.NONE, 1)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -192,7 +195,7 @@ final class HandoffTest extends RealmFixture {
     assertThat(client.await(heartbeat)).isEqualTo(Errors.NONE);
     assertThat(client.await(fetch).topics().get(0).partitions().get(0).committedOffset())
         .isEqualTo(5);
-    assertThat(client.await(commit)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(client.await(commit)).isEqualTo(Errors.NOT_COORDINATOR);
   }
 
   @Test

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.groups.Connection.Member;
-import dev.baton.groups.routing.Lanes;
+import dev.baton.groups.routing.Lane;
 import dev.baton.groups.shard.ShardLog;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -57,7 +57,7 @@ final class MembershipTest extends RealmFixture {
     assertThat(joinError(Connection.joinRequest("").setSessionTimeoutMs(10)))
         .isEqualTo(Errors.INVALID_SESSION_TIMEOUT);
     var huge = Connection.joinRequest("");
-    huge.protocols().find("range").setMetadata(new byte[Lanes.MAX_REQUEST_BYTES]);
+    huge.protocols().find("range").setMetadata(new byte[Lane.MAX_REQUEST_BYTES]);
     assertThat(joinError(huge)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
     assertThat(joinError(Connection.joinRequest(client.newMemberId()).setGroupInstanceId("late")))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);

@@ -6,6 +6,7 @@ import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Credential;
 import dev.baton.groups.request.TopicIds;
+import dev.baton.groups.routing.GroupClient;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -48,7 +49,8 @@ class TopicVisibilityTest extends RealmFixture {
   private ConsumerGroupHeartbeatResponseData send(ConsumerGroupHeartbeatRequestData request) {
     var answers = new ArrayList<ConsumerGroupHeartbeatResponseData>();
     realm.one.api.handle(
-        new GroupApi.Client("127.0.0.1", "ann", 1, 0, false, false),
+        new GroupClient(1, "127.0.0.1", "ann", false, realm.clock.nowMs(), 0),
+        false,
         new RequestHeader(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1, "app", 0),
         request,
         answer -> answers.add((ConsumerGroupHeartbeatResponseData) answer));

@@ -2,6 +2,7 @@ package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
@@ -48,6 +49,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   @Override
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     guard(() -> core.call(partition, request, done));
+  }
+
+  @Override
+  public GroupShard.@Nullable Coordinator coordinator(PartitionId shard) {
+    return core.coordinator(shard);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.baton.control.node;
 import dev.baton.control.controller.Lifecycle;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.call.UnsequencedWrites;
@@ -20,6 +21,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
+import dev.baton.core.service.ShardService;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -114,6 +116,11 @@ record NodeBroker(
     } else {
       calls.call(partition, request, done);
     }
+  }
+
+  @Override
+  public GroupShard.@Nullable Coordinator coordinator(PartitionId shard) {
+    return calls.localService(shard) instanceof ShardService service ? service.coordinator() : null;
   }
 
   @Override

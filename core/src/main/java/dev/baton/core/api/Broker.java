@@ -106,6 +106,11 @@ public interface Broker {
    */
   void call(PartitionId partition, Request request, Consumer<Reply> done);
 
+  /** The group shard's coordinator, if it runs on this node and takes requests. */
+  default GroupShard.@Nullable Coordinator coordinator(PartitionId shard) {
+    return null;
+  }
+
   /** The end of the committed records in this node's replica, or -1 if it has no replica. */
   long endOffset(PartitionId partition);
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a request here, forwards it to the leader, or holds it until there is one.
@@ -96,6 +97,12 @@ public final class Calls {
     served.put(partition, new Served(term, service));
     term.whenEnded(() -> served.remove(partition));
     releaseSoon(partition);
+  }
+
+  /** The service that would take the partition's next request, if it is on this node. */
+  public @Nullable Service localService(PartitionId partition) {
+    Served local = served.get(partition);
+    return local != null && local.term().takesWrites() ? local.service() : null;
   }
 
   public void onCall(Member from, PartitionId partition, Call call) {

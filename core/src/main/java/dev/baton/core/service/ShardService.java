@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a group shard, by running a coordinator for the length of the term. */
-final class ShardService implements Service, GroupShard {
+public final class ShardService implements Service, GroupShard {
   private final Host host;
   private final Replica replica;
   private final Leadership term;
@@ -46,10 +46,14 @@ final class ShardService implements Service, GroupShard {
     term.whenEnded(coordinator::close);
   }
 
+  public Coordinator coordinator() {
+    return requireNonNull(coordinator);
+  }
+
   @Override
   public void handle(Request request, Consumer<Reply> done) {
     if (request.hasGroup()) {
-      requireNonNull(coordinator).handle(request.getGroup(), done);
+      coordinator().handle(request.getGroup(), done);
     } else {
       log.handle(request, done);
     }

@@ -68,15 +68,24 @@ public final class Ledger {
     return partitions;
   }
 
-  /** Logs those of the topics that are new to the group, and returns its creation id. */
-  long enter(String group, Set<Integer> topics) {
-    LedgerEntry old = of(group);
-    if (old.getTopicsList().containsAll(topics)) {
-      return old.getCreation();
+  static boolean has(LedgerEntry entry, int topic) {
+    for (int i = 0; i < entry.getTopicsCount(); i++) {
+      if (entry.getTopics(i) == topic) {
+        return true;
+      }
     }
+    return false;
+  }
+
+  void requireRoomFor(String group) {
     if (!entries.containsKey(group)) {
       log.requireRoom();
     }
+  }
+
+  /** Logs topics that are new to the group, and returns its creation id. */
+  long enter(String group, List<Integer> topics) {
+    LedgerEntry old = of(group);
     var all = new LinkedHashSet<Integer>();
     liveTopics(old).forEach(topic -> all.add(topic.getNumber()));
     all.addAll(topics);

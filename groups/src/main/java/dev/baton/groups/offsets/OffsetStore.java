@@ -1,7 +1,6 @@
 package dev.baton.groups.offsets;
 
 import dev.baton.core.api.GroupShard;
-import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
@@ -9,33 +8,52 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
-import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Token;
 import dev.baton.groups.request.Exchange;
 import dev.baton.groups.shard.ShardLog;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A term's dealings with the data partitions, which store the committed offsets. */
 public final class OffsetStore {
-  /** A commit that has yet to get its token, and who wants to know its outcome. */
-  record Write(PartitionId partition, Commit.Builder commit, Consumer<Status> done) {}
+  /** A stamped commit on its way to a partition, which takes the outcome. */
+  interface Write extends Consumer<Reply> {
+    PartitionId partition();
 
-  private record Reader(long afterCounter, Runnable action) {}
+    Commit.Builder commit();
+  }
 
-  /** A group's unanswered writes, by their counters in rising order. */
-  private record InFlight(SequencedSet<Long> counters, Queue<Reader> readers) {}
+  /** One request's writes, while some of them are unanswered. */
+  private static final class Flight {
+    private final String group;
+    private final Runnable done;
+    private int unanswered;
+    private @Nullable List<Runnable> readers;
+    private @Nullable Flight earlier;
+    private @Nullable Flight later;
+
+    Flight(String group, Runnable done) {
+      this.group = group;
+      this.done = done;
+    }
+
+    /** Who waits for this flight and all earlier ones. */
+    List<Runnable> readers() {
+      if (readers == null) {
+        readers = new ArrayList<>();
+      }
+      return readers;
+    }
+  }
 
   private final GroupShard shard;
   private final ShardLog log;
-  private final Map<String, InFlight> inFlight = new HashMap<>();
-  private long counter;
+
+  /** Each group's latest flight, which leads back to the others. */
+  private final Map<String, Flight> inFlight = new HashMap<>();
 
   public OffsetStore(GroupShard shard, ShardLog log) {
     this.shard = shard;
@@ -43,39 +61,11 @@ public final class OffsetStore {
   }
 
   /**
-   * Stamps the writes now, in the order of their validation, and sends them once the state that
-   * validated them is durable. If the term ends first, the request is handed back instead.
+   * Sends the writes once the state that validated them is durable. If the term ends first, the
+   * request is handed back instead.
    */
-  void write(Exchange exchange, String group, List<Write> writes, Runnable done) {
-    for (Write write : writes) {
-      write
-          .commit()
-          .setToken(
-              Token.newBuilder()
-                  .setShard(shard.index())
-                  .setShardEpoch(shard.epoch())
-                  .setCounter(++counter));
-    }
-    long last = ++counter;
-    log.afterWrites(
-        exchange,
-        () -> {
-          InFlight own =
-              inFlight.computeIfAbsent(
-                  group, _ -> new InFlight(new LinkedHashSet<>(), new ArrayDeque<>(0)));
-          own.counters().add(last);
-          var gather = new Gather();
-          for (Write write : writes) {
-            Request request = Requests.write(Entry.newBuilder().setCommit(write.commit()));
-            Consumer<Reply> outcome = reply -> write.done().accept(reply.getStatus());
-            shard.broker().call(write.partition(), request, gather.part(outcome));
-          }
-          gather.then(
-              () -> {
-                landed(group, own, last);
-                done.run();
-              });
-        });
+  void write(Exchange exchange, String group, List<? extends Write> writes, Runnable done) {
+    log.afterWrites(exchange, () -> send(new Flight(group, done), writes));
   }
 
   /**
@@ -83,11 +73,11 @@ public final class OffsetStore {
    * writes so far, since commits wait for those before they are sent.
    */
   void afterCommits(String group, Runnable action) {
-    InFlight own = inFlight.get(group);
-    if (own == null) {
+    Flight latest = inFlight.get(group);
+    if (latest == null) {
       action.run();
     } else {
-      own.readers().add(new Reader(own.counters().getLast(), action));
+      latest.readers().add(action);
     }
   }
 
@@ -104,14 +94,47 @@ public final class OffsetStore {
     shard.broker().call(partition, Requests.write(Entry.newBuilder().setCommit(drop)), done);
   }
 
-  private void landed(String group, InFlight own, long landed) {
-    own.counters().remove(landed);
-    if (own.counters().isEmpty()) {
-      inFlight.remove(group);
+  private void send(Flight flight, List<? extends Write> writes) {
+    flight.earlier = inFlight.put(flight.group, flight);
+    if (flight.earlier != null) {
+      flight.earlier.later = flight;
     }
-    long oldest = own.counters().isEmpty() ? Long.MAX_VALUE : own.counters().getFirst();
-    while (!own.readers().isEmpty() && own.readers().element().afterCounter() < oldest) {
-      own.readers().remove().action().run();
+    flight.unanswered = writes.size() + 1;
+    for (Write write : writes) {
+      Request request = Requests.write(Entry.newBuilder().setCommit(write.commit()));
+      shard
+          .broker()
+          .call(
+              write.partition(),
+              request,
+              reply -> {
+                write.accept(reply);
+                countDown(flight);
+              });
     }
+    countDown(flight);
+  }
+
+  private void countDown(Flight flight) {
+    if (--flight.unanswered > 0) {
+      return;
+    }
+    Flight earlier = flight.earlier;
+    if (earlier != null) {
+      earlier.later = flight.later;
+    }
+    if (flight.later != null) {
+      flight.later.earlier = earlier;
+    } else if (earlier != null) {
+      inFlight.put(flight.group, earlier);
+    } else {
+      inFlight.remove(flight.group);
+    }
+    if (flight.readers != null && earlier != null) {
+      earlier.readers().addAll(flight.readers);
+    } else if (flight.readers != null) {
+      flight.readers.forEach(Runnable::run);
+    }
+    flight.done.run();
   }
 }

@@ -1,44 +1,51 @@
 package dev.baton.groups.offsets;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.proto.LedgerEntry;
+import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.Exchange;
 import dev.baton.groups.request.FencedCommits;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.KafkaShard;
+import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.coordinator.group.CommitPartitionValidator;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetCommit and OffsetDelete. Kafka's classes validate them, and data partitions store them. */
 public final class OffsetWriter {
   private static final short TOPIC_IDS_VERSION = 10;
 
-  /** No client repeats a commit after this code, or rejoins. */
-  public static final Errors REWIND_REFUSED = Errors.INVALID_COMMIT_OFFSET_SIZE;
+  /** For a commit that is refused for good. No client repeats one after this code, or rejoins. */
+  public static final Errors REFUSED = Errors.INVALID_COMMIT_OFFSET_SIZE;
 
   private final Broker broker;
   private final ShardLog log;
   private final KafkaShard kafka;
   private final Ledger ledger;
   private final OffsetStore store;
-  private final ReplayGuard guard;
+  private final Sequencer sequencer;
+  private final Committers committers;
 
   public OffsetWriter(
       Broker broker,
@@ -46,74 +53,56 @@ public final class OffsetWriter {
       KafkaShard kafka,
       Ledger ledger,
       OffsetStore store,
-      ReplayGuard guard) {
+      Sequencer sequencer,
+      Committers committers) {
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
     this.ledger = ledger;
     this.store = store;
-    this.guard = guard;
+    this.sequencer = sequencer;
+    this.committers = committers;
   }
 
   public void commit(Exchange exchange, OffsetCommitRequestData request) {
-    for (var asked : request.topics()) {
-      Topic topic = find(exchange, asked);
-      for (var partition : asked.partitions()) {
-        if (topic == null || !TopicIds.has(topic, partition.partitionIndex())) {
-          log.stepWithCurrentCatalog(exchange, () -> commitKnown(exchange, request));
-          return;
-        }
-      }
-    }
-    commitKnown(exchange, request);
+    commit(exchange, request, /* catalogIsCurrent= */ false);
   }
 
-  private void commitKnown(Exchange exchange, OffsetCommitRequestData request) {
-    var found = new ArrayList<@Nullable Topic>();
-    boolean anyExists = false;
+  private void commit(
+      Exchange exchange, OffsetCommitRequestData request, boolean catalogIsCurrent) {
+    var response = new OffsetCommitResponseData();
+    var batch = new Batch(exchange, request.groupId(), request, response);
+    boolean allExist = true;
     for (var asked : request.topics()) {
       Topic topic = find(exchange, asked);
-      found.add(topic);
-      if (topic != null) {
-        asked.setName(topic.getName()).setTopicId(TopicIds.of(broker.catalog(), topic));
-        anyExists |=
-            asked.partitions().stream().anyMatch(p -> TopicIds.has(topic, p.partitionIndex()));
-      }
-    }
-    // The response has the request's shape, so the two are walked side by side.
-    OffsetCommitResponseData response;
-    boolean refused = false;
-    try {
-      // Validation creates a group that is missing, which a commit to no partition must not do.
-      response =
-          anyExists
-              ? kafka.read(groups -> groups.commitOffset(exchange.context(), request)).response()
-              : OffsetCommitRequest.getErrorResponse(request, Errors.NONE);
-    } catch (ApiException refusal) {
-      response = OffsetCommitRequest.getErrorResponse(request, Errors.forException(refusal));
-      refused = true;
-    }
-    var batch = new Batch(exchange, request.groupId());
-    var sender = ReplayGuard.Sender.of(request, exchange.origin());
-    for (int t = 0; t < found.size(); t++) {
-      Topic topic = found.get(t);
-      var offsets = request.topics().get(t).partitions();
-      for (int p = 0; p < offsets.size(); p++) {
-        var offset = offsets.get(p);
-        var result = response.topics().get(t).partitions().get(p);
-        if (topic == null && exchange.version() >= TOPIC_IDS_VERSION) {
-          result.setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
-        } else if (topic == null || !TopicIds.has(topic, offset.partitionIndex())) {
-          result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
-        } else if (result.errorCode() == Errors.NONE.code()) {
-          batch.commit(topic, offset, sender, result::setErrorCode);
+      var results =
+          new OffsetCommitResponseTopic().setName(asked.name()).setTopicId(asked.topicId());
+      response.topics().add(results);
+      for (var offset : asked.partitions()) {
+        var result = new OffsetCommitResponsePartition().setPartitionIndex(offset.partitionIndex());
+        results.partitions().add(result);
+        String metadata = Objects.requireNonNullElse(offset.committedMetadata(), "");
+        if (topic == null || !TopicIds.has(topic, offset.partitionIndex())) {
+          allExist = false;
+          result.setErrorCode(unknown(exchange, topic).code());
+        } else if (metadata.length() > KafkaShard.MAX_METADATA_CHARS) {
+          result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
+        } else {
+          batch
+              .add(topic, offset.partitionIndex(), result::setErrorCode)
+              .setOffset(offset.committedOffset())
+              .setLeaderEpoch(offset.committedLeaderEpoch())
+              .setMetadata(metadata);
         }
       }
     }
-    if (refused) {
-      log.answerProven(exchange, response);
+    if (!allExist && !catalogIsCurrent) {
+      log.stepWithCurrentCatalog(exchange, () -> commit(exchange, request, true));
+    } else if (batch.carriesOn()) {
+      batch.send();
     } else {
-      batch.send(response);
+      committers.learn(
+          exchange, Map.of(request.groupId(), batch.partitions()), batch::sendAfterLearning);
     }
   }
 
@@ -121,28 +110,32 @@ public final class OffsetWriter {
     if (request.groupId().isEmpty()) {
       throw Errors.INVALID_GROUP_ID.exception();
     }
-    log.stepWithCurrentCatalog(exchange, () -> deleteKnown(exchange, request));
+    log.stepWithCurrentCatalog(
+        exchange,
+        () ->
+            committers.learn(
+                exchange,
+                Map.of(request.groupId(), planDeletion(exchange, request).partitions()),
+                () -> planDeletion(exchange, request).sendAfterLearning()));
   }
 
-  private void deleteKnown(Exchange exchange, OffsetDeleteRequestData request) {
+  private Batch planDeletion(Exchange exchange, OffsetDeleteRequestData request) {
     var response =
         kafka.read(groups -> groups.deleteOffsets(exchange.context(), request)).response();
-    List<Integer> committedTopics = ledger.of(request.groupId()).getTopicsList();
-    var batch = new Batch(exchange, request.groupId());
-    batch.isDeletion = true;
+    LedgerEntry entry = ledger.of(request.groupId());
+    var batch = new Batch(exchange, request.groupId(), null, response);
     for (var asked : response.topics()) {
       Topic topic = broker.catalog().topic(asked.name());
       for (var result : asked.partitions()) {
         if (topic == null || !TopicIds.has(topic, result.partitionIndex())) {
           result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
         } else if (result.errorCode() == Errors.NONE.code()
-            && committedTopics.contains(topic.getNumber())) {
-          var partition = new PartitionId(topic.getNumber(), result.partitionIndex());
-          batch.add(partition, Commit.newBuilder(), result::setErrorCode);
+            && Ledger.has(entry, topic.getNumber())) {
+          batch.add(topic, result.partitionIndex(), result::setErrorCode);
         }
       }
     }
-    batch.send(response);
+    return batch;
   }
 
   private @Nullable Topic find(Exchange exchange, OffsetCommitRequestTopic asked) {
@@ -151,75 +144,161 @@ public final class OffsetWriter {
         : broker.catalog().topic(asked.name());
   }
 
+  private static Errors unknown(Exchange exchange, @Nullable Topic topic) {
+    return topic == null && exchange.version() >= TOPIC_IDS_VERSION
+        ? Errors.UNKNOWN_TOPIC_ID
+        : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  /** A partition's place in the response. */
+  private interface Result {
+    void setErrorCode(short code);
+  }
+
   /** One request's writes, and what their outcomes mean for its answer. */
   private final class Batch {
     private final Exchange exchange;
     private final String group;
-    private final List<OffsetStore.Write> writes = new ArrayList<>();
-    private final Set<Integer> topics = new LinkedHashSet<>();
+
+    /** Null for a deletion. */
+    private final @Nullable OffsetCommitRequestData request;
+
+    private final ApiMessage response;
+    private final List<Write> writes = new ArrayList<>();
     private boolean superseded;
     private boolean fenced;
-    private boolean isDeletion;
 
-    Batch(Exchange exchange, String group) {
+    Batch(
+        Exchange exchange,
+        String group,
+        @Nullable OffsetCommitRequestData request,
+        ApiMessage response) {
       this.exchange = exchange;
       this.group = group;
+      this.request = request;
+      this.response = response;
     }
 
-    void commit(
-        Topic topic,
-        OffsetCommitRequestPartition offset,
-        ReplayGuard.Sender sender,
-        Consumer<Short> error) {
-      var partition = new PartitionId(topic.getNumber(), offset.partitionIndex());
-      var verdict = guard.admit(group, partition, sender);
-      if (verdict == ReplayGuard.Verdict.ABANDONED_CONNECTION) {
-        error.accept(Errors.NOT_COORDINATOR.code());
-        return;
+    Commit.Builder add(Topic topic, int index, Result result) {
+      var write = new Write(topic, new PartitionId(topic.getNumber(), index), result);
+      writes.add(write);
+      return write.commit;
+    }
+
+    List<PartitionId> partitions() {
+      return writes.stream().map(Write::partition).toList();
+    }
+
+    /** Whether this connection made the last change to every one of the offsets. */
+    boolean carriesOn() {
+      Committers.Group known = committers.of(group);
+      for (Write write : writes) {
+        write.last = known.last(write.partition);
+        if (write.last == null || write.last.connection != exchange.origin().getConnection()) {
+          return false;
+        }
       }
-      var commit =
-          Commit.newBuilder()
-              .setOffset(offset.committedOffset())
-              .setLeaderEpoch(offset.committedLeaderEpoch())
-              .setMetadata(Objects.requireNonNullElse(offset.committedMetadata(), ""))
-              .setCommitter(sender.committer())
-              .setForbidRewind(verdict == ReplayGuard.Verdict.STORE_UNLESS_LOWER);
-      add(partition, commit, error);
+      return true;
     }
 
-    void add(PartitionId partition, Commit.Builder commit, Consumer<Short> error) {
-      topics.add(partition.topic());
-      writes.add(
-          new OffsetStore.Write(
-              partition,
-              commit.setGroup(group),
-              status -> {
-                switch (status) {
-                  case OK -> {}
-                  case FENCED -> {
-                    fenced = true;
-                    error.accept(FencedCommits.MARK.code());
-                  }
-                  case SUPERSEDED -> superseded = true;
-                  case REWIND -> error.accept(REWIND_REFUSED.code());
-                  default -> {
-                    guard.failed(group, partition);
-                    error.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-                  }
-                }
-              }));
+    void sendAfterLearning() {
+      Committers.Group known = committers.of(group);
+      long identity = identity();
+      for (Write write : writes) {
+        write.last = known.last(write.partition);
+        if (write.last == null) {
+          write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        } else if (!committers.mayReplace(write.last, exchange, generation(), identity)) {
+          write.refuse(sequencer.refuseAsLate(exchange));
+        }
+      }
+      writes.removeIf(write -> write.last == null);
+      if (validate()) {
+        writes.forEach(write -> known.keep(write.partition, requireNonNull(write.last)));
+        stampAndSend();
+      }
     }
 
-    void send(ApiMessage response) {
-      long creation = ledger.enter(group, topics);
-      writes.forEach(write -> write.commit().setGroupCreation(creation));
-      store.write(exchange, group, writes, () -> answer(response));
+    void send() {
+      if (validate()) {
+        stampAndSend();
+      }
     }
 
-    private void answer(ApiMessage response) {
+    /** If the member may not commit, says so and returns false. */
+    private boolean validate() {
+      // Validation creates a group that is missing, which a commit to no partition must not do.
+      if (request == null || writes.isEmpty()) {
+        return true;
+      }
+      try {
+        ledger.requireRoomFor(group);
+        CommitPartitionValidator validator = kafka.validateCommit(exchange, request);
+        for (Write write : writes) {
+          Uuid id = TopicIds.of(broker.catalog(), write.topic);
+          validator.validate(write.topic.getName(), id, write.partition.index());
+        }
+        return true;
+      } catch (ApiException refusal) {
+        writes.forEach(write -> write.refuse(Errors.forException(refusal)));
+        log.answerProven(exchange, response);
+        return false;
+      }
+    }
+
+    /** Tokens are given in the order of validation. */
+    private void stampAndSend() {
+      long creation = enterTopics();
+      long identity = identity();
+      long nowMs = broker.scheduler().nowMs();
+      Origin origin = exchange.origin();
+      for (Write write : writes) {
+        write
+            .commit
+            .setGroup(group)
+            .setGroupCreation(creation)
+            .setToken(sequencer.next(nowMs))
+            .setCommitter(identity)
+            .setConnection(origin.getConnection())
+            .setGeneration(generation());
+        write.commit.setForbidRewind(
+            requireNonNull(write.last)
+                .note(
+                    write.commit,
+                    origin,
+                    exchange.isLocal(),
+                    nowMs,
+                    sequencer.term().openedAtMs()));
+      }
+      store.write(exchange, group, writes, this::answer);
+    }
+
+    /** Returns the group's creation id. */
+    private long enterTopics() {
+      LedgerEntry entry = ledger.of(group);
+      for (Write write : writes) {
+        if (!Ledger.has(entry, write.partition.topic())) {
+          return ledger.enter(group, partitions().stream().map(PartitionId::topic).toList());
+        }
+      }
+      return entry.getCreation();
+    }
+
+    private int generation() {
+      return request == null ? 0 : Math.max(0, request.generationIdOrMemberEpoch());
+    }
+
+    private long identity() {
+      return request == null
+          ? 0
+          : Committer.identity(
+              request.generationIdOrMemberEpoch(), request.memberId(), exchange.origin());
+    }
+
+    private void answer() {
       if (superseded) {
-        answerSuperseded(response);
-      } else if (!isDeletion) {
+        answerSuperseded();
+      } else if (request != null) {
         exchange.answer(response);
       } else if (fenced) {
         exchange.handBack();
@@ -233,7 +312,7 @@ public final class OffsetWriter {
      * stored and then replaced. Otherwise the winner may be the older of the two, so success would
      * be a lie; or the newer, so a repeat with a new token would rewind. The client must decide.
      */
-    private void answerSuperseded(ApiMessage response) {
+    private void answerSuperseded() {
       log.prove(
           current -> {
             if (current && !fenced) {
@@ -242,6 +321,58 @@ public final class OffsetWriter {
               exchange.answer(exchange.failure(Errors.NOT_COORDINATOR.exception()));
             }
           });
+    }
+
+    private final class Write implements OffsetStore.Write {
+      final Topic topic;
+      final PartitionId partition;
+      final Result result;
+      final Commit.Builder commit = Commit.newBuilder();
+
+      /** Null once the write is refused. */
+      @Nullable Committer last;
+
+      Write(Topic topic, PartitionId partition, Result result) {
+        this.topic = topic;
+        this.partition = partition;
+        this.result = result;
+      }
+
+      @Override
+      public PartitionId partition() {
+        return partition;
+      }
+
+      @Override
+      public Commit.Builder commit() {
+        return commit;
+      }
+
+      @Override
+      public void accept(Reply reply) {
+        switch (reply.getStatus()) {
+          case OK -> {}
+          case SUPERSEDED -> superseded = true;
+          case FENCED -> {
+            fenced = true;
+            refuse(FencedCommits.MARK);
+          }
+          // Java repeats only what its caller waits for, and so only a real seek back.
+          case REWIND ->
+              refuse(exchange.origin().getJava() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : REFUSED);
+          case REFUSED -> refuse(REFUSED);
+          case NOT_FOUND -> refuse(unknown(exchange, null));
+          default -> {
+            requireNonNull(last).failed(broker.scheduler().nowMs());
+            refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+          }
+        }
+      }
+
+      void refuse(Errors error) {
+        result.setErrorCode(error.code());
+        last = null;
+      }
     }
   }
 }

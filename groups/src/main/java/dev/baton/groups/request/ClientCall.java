@@ -6,7 +6,9 @@ import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.Origin;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -14,9 +16,17 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 
-/** A client's request with its origin, and its form between nodes. */
-public record ClientCall(Origin origin, short version, ApiMessage request) {
+/**
+ * A client's request with its origin, and its form between nodes.
+ *
+ * @param receivedAtMs by the monotonic clock of the node that the client reached
+ */
+public record ClientCall(Origin origin, short version, ApiMessage request, long receivedAtMs) {
   public static final int FORMAT = 1;
+
+  public ClientCall(Origin origin, short version, ApiMessage request) {
+    this(origin, version, request, origin.getReceivedAtMs());
+  }
 
   /**
    * Whether the request leaves a group. No client sends one twice, and while a lost one's session
@@ -27,18 +37,43 @@ public record ClientCall(Origin origin, short version, ApiMessage request) {
         || (request instanceof ConsumerGroupHeartbeatRequestData beat && beat.memberEpoch() < 0);
   }
 
+  /** Named by its instance id alone, the member that leaves could be a later one. */
+  public static boolean mayNameLaterMember(LeaveGroupRequestData leave) {
+    return leave.members().stream().anyMatch(member -> member.memberId().isEmpty());
+  }
+
+  /**
+   * Whether this is a commit or a plain heartbeat, which members send all day. They need nothing of
+   * Kafka's wrapper, and their answers always fit the wire.
+   */
+  public boolean isRoutine() {
+    return request instanceof OffsetCommitRequestData
+        || request instanceof HeartbeatRequestData
+        || (request instanceof ConsumerGroupHeartbeatRequestData beat && changesNothing(beat));
+  }
+
+  private static boolean changesNothing(ConsumerGroupHeartbeatRequestData beat) {
+    return beat.memberEpoch() > 0
+        && beat.topicPartitions() == null
+        && beat.subscribedTopicNames() == null
+        && beat.subscribedTopicRegex() == null;
+  }
+
   public ApiKeys key() {
     return ApiKeys.forId(request.apiKey());
   }
 
   public ClientCall with(ApiMessage other) {
-    return new ClientCall(origin, version, other);
+    return new ClientCall(origin, version, other, receivedAtMs);
+  }
+
+  public ClientCall from(Origin other) {
+    return new ClientCall(other, version, request, receivedAtMs);
   }
 
   /** The call as it is repeated at that time, by the clock of the node that received it. */
   public ClientCall repeatedAt(long nowMs) {
-    Origin aged = origin.toBuilder().setWaitedMs(nowMs - origin.getReceivedAtMs()).build();
-    return new ClientCall(aged, version, request);
+    return from(origin.toBuilder().setWaitedMs(nowMs - receivedAtMs).build());
   }
 
   public ByteString encode() {
@@ -47,7 +82,7 @@ public record ClientCall(Origin origin, short version, ApiMessage request) {
         .setApiKey(request.apiKey())
         .setApiVersion(version)
         .setRequest(encode(request))
-        .setOrigin(origin)
+        .setOrigin(origin.toBuilder().setReceivedAtMs(receivedAtMs))
         .build()
         .toByteString();
   }
@@ -66,7 +101,11 @@ public record ClientCall(Origin origin, short version, ApiMessage request) {
 
   /** The response that gives this error for everything that was asked. */
   public ApiMessage failure(Errors error) {
-    return parse(key(), version, encode(request)).getErrorResponse(error.exception()).data();
+    return wrap().getErrorResponse(error.exception()).data();
+  }
+
+  AbstractRequest wrap() {
+    return parse(key(), version, encode(request));
   }
 
   /** Kafka's wrapper of a request, which evens out the differences between its versions. */

@@ -1,9 +1,12 @@
 package dev.baton.groups.request;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.Origin;
 import java.util.function.Consumer;
@@ -13,26 +16,92 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A request at its coordinator, and the way to answer it once. */
 public final class Exchange {
+  /** A coordinator, to the clients of its own node. */
+  public interface Handler {
+    Term term();
+
+    void handle(Exchange exchange);
+  }
+
+  /** Who waits for the answer on the coordinator's own node. */
+  public interface Caller {
+    /** Whether the connection has no other request behind this one. */
+    boolean isAlone();
+
+    /**
+     * @param refusedAsLate the moment of the refusal, if some of the request may have been old
+     */
+    void answered(ApiMessage response, @Nullable Token refusedAsLate);
+
+    void failed(Status status);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
-  private final AbstractRequest request;
   private final ClientCall call;
-  private final Consumer<Reply> done;
+  private final @Nullable Caller caller;
+  private final @Nullable Consumer<Reply> done;
+  private @Nullable AbstractRequest request;
+  private @Nullable Token refusedAsLate;
 
-  public Exchange(GroupCall wire, Consumer<Reply> done) {
-    short version = (short) wire.getApiVersion();
-    this.request = ClientCall.parse(ApiKeys.forId(wire.getApiKey()), version, wire.getRequest());
-    this.call = new ClientCall(wire.getOrigin(), version, request.data());
+  private Exchange(
+      ClientCall call,
+      @Nullable AbstractRequest request,
+      @Nullable Caller caller,
+      @Nullable Consumer<Reply> done) {
+    this.call = call;
+    this.request = request;
+    this.caller = caller;
     this.done = done;
   }
 
+  public static Exchange forwarded(GroupCall wire, Consumer<Reply> done) {
+    short version = (short) wire.getApiVersion();
+    var request = ClientCall.parse(ApiKeys.forId(wire.getApiKey()), version, wire.getRequest());
+    return new Exchange(
+        new ClientCall(wire.getOrigin(), version, request.data()), request, null, done);
+  }
+
+  public static Exchange local(ClientCall call, Caller caller) {
+    if (call.isRoutine()) {
+      return new Exchange(call, null, caller, null);
+    }
+    AbstractRequest request = call.wrap();
+    return new Exchange(call.with(request.data()), request, caller, null);
+  }
+
+  /** Whether it came straight from a client of this process, so that its origin's times hold. */
+  public boolean isLocal() {
+    return caller != null;
+  }
+
+  public ClientCall call() {
+    return call;
+  }
+
   public AbstractRequest request() {
+    if (request == null) {
+      request = call.wrap();
+    }
     return request;
+  }
+
+  /**
+   * Notes that the request, or some of it, may be an old one from an abandoned connection.
+   *
+   * @return what makes a client that is alive try again in the right place
+   */
+  public Errors refuseAsLate(Token now) {
+    refusedAsLate = now;
+    return caller != null && caller.isAlone()
+        ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+        : Errors.NOT_COORDINATOR;
   }
 
   public RequestContext context() {
@@ -48,19 +117,21 @@ public final class Exchange {
   }
 
   public void answer(ApiMessage response) {
-    ByteString bytes;
-    try {
-      bytes = call.encode(response);
-    } catch (RuntimeException e) {
-      // Clients can cause this, as with a client id that makes a member id too long for the wire.
-      LOG.warn("Cannot encode the response to {} v{}", call.key(), version(), e);
-      bytes = call.encode(failure(Errors.UNKNOWN_SERVER_ERROR.exception()));
+    if (caller != null) {
+      // Kafka's other responses may share parts with its state, or not fit the wire.
+      caller.answered(
+          call.isRoutine() ? response : call.decodeResponse(encode(response)), refusedAsLate);
+      return;
     }
-    done.accept(Reply.newBuilder().setGroup(bytes).build());
+    var reply = Reply.newBuilder().setGroup(encode(response));
+    if (refusedAsLate != null) {
+      reply.getCommitBuilder().setToken(refusedAsLate);
+    }
+    requireNonNull(done).accept(reply.build());
   }
 
   public ApiMessage failure(ApiException cause) {
-    ApiMessage response = request.getErrorResponse(cause).data();
+    ApiMessage response = request().getErrorResponse(cause).data();
     if (response instanceof ConsumerGroupHeartbeatResponseData beat) {
       beat.setErrorMessage(cause.getMessage());
     }
@@ -73,11 +144,30 @@ public final class Exchange {
    */
   public void handBack() {
     boolean untouched = call.key() == ApiKeys.OFFSET_COMMIT;
-    done.accept(Replies.of(untouched ? Status.NO_LEADER : Status.OUTCOME_UNKNOWN));
+    fail(untouched ? Status.NO_LEADER : Status.OUTCOME_UNKNOWN);
   }
 
   /** Has the client try again, since something that the answer depends on is unavailable. */
   public void tryLater() {
-    done.accept(Replies.of(Status.OVERLOADED));
+    fail(Status.OVERLOADED);
+  }
+
+  /** With {@code NO_LEADER}, the request goes on to the next coordinator. */
+  public void fail(Status status) {
+    if (caller != null) {
+      caller.failed(status);
+    } else {
+      requireNonNull(done).accept(Replies.of(status));
+    }
+  }
+
+  private ByteString encode(ApiMessage response) {
+    try {
+      return call.encode(response);
+    } catch (RuntimeException e) {
+      // Clients can cause this, as with a client id that makes a member id too long for the wire.
+      LOG.warn("Cannot encode the response to {} v{}", call.key(), version(), e);
+      return call.encode(failure(Errors.UNKNOWN_SERVER_ERROR.exception()));
+    }
   }
 }

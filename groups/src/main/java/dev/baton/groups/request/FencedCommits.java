@@ -26,14 +26,12 @@ public record FencedCommits(
   /** Null unless this is a commit's response, and some of its partitions were fenced. */
   public static @Nullable FencedCommits of(ApiMessage request, ApiMessage response) {
     if (!(request instanceof OffsetCommitRequestData commit
-        && response instanceof OffsetCommitResponseData whole)) {
+        && response instanceof OffsetCommitResponseData whole
+        && hasMark(whole))) {
       return null;
     }
     List<OffsetCommitResponsePartition> marked =
         resultsOf(whole).stream().filter(FencedCommits::isMarked).toList();
-    if (marked.isEmpty()) {
-      return null;
-    }
     var rest = commit.duplicate();
     for (int t = 0; t < rest.topics().size(); t++) {
       var topic = rest.topics().get(t);
@@ -56,6 +54,17 @@ public record FencedCommits(
       results.get(i).setErrorCode(outcomes.get(i).errorCode());
     }
     return whole;
+  }
+
+  private static boolean hasMark(OffsetCommitResponseData response) {
+    for (var topic : response.topics()) {
+      for (var result : topic.partitions()) {
+        if (isMarked(result)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean isMarked(OffsetCommitResponsePartition result) {

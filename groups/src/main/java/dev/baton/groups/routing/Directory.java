@@ -4,6 +4,8 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
+import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +44,9 @@ public final class Directory {
 
   /** For each shard that this node leads or has led, when it stops listing its groups. */
   private final Map<PartitionId, Long> listUntilMs = new HashMap<>();
+
+  /** For each shard, the last term that this process was seen to run. */
+  private final @Nullable Term[] terms = new Term[PartitionId.GROUP_SHARDS];
 
   public Directory(Broker broker) {
     this.broker = broker;
@@ -110,6 +115,20 @@ public final class Directory {
       }
     }
     return shards;
+  }
+
+  /** The shard's coordinator, if it is on this node and takes requests. */
+  Exchange.@Nullable Handler localCoordinator(PartitionId shard) {
+    if (broker.coordinator(shard) instanceof Exchange.Handler coordinator) {
+      terms[shard.index()] = coordinator.term();
+      return coordinator;
+    }
+    return null;
+  }
+
+  @Nullable Term lastLocalTerm(PartitionId shard) {
+    localCoordinator(shard);
+    return terms[shard.index()];
   }
 
   /**

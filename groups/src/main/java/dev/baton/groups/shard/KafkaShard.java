@@ -1,5 +1,8 @@
 package dev.baton.groups.shard;
 
+import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.PREPARING_REBALANCE;
+import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.STABLE;
+
 import com.google.protobuf.ByteString;
 import com.yammer.metrics.core.MetricsRegistry;
 import dev.baton.core.api.Broker;
@@ -7,6 +10,7 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
+import dev.baton.groups.request.Exchange;
 import dev.baton.groups.request.RequestContext;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,19 +21,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.coordinator.group.CommitPartitionValidator;
+import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.GroupMetadataManager;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.timeline.SnapshotRegistry;
@@ -42,6 +52,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaShard {
   static final int MAX_WRITE_BYTES = 8 << 20;
+
+  public static final int MAX_METADATA_CHARS = Settings.KAFKA.offsetMetadataMaxSize();
 
   /** Reads see memory as it is, and their answers wait for the writes behind it. */
   public static final long LATEST = SnapshotRegistry.LATEST_EPOCH;
@@ -74,6 +86,7 @@ public final class KafkaShard {
   private final ShardLog log;
   private final LoopTasks tasks;
   private final GroupCoordinatorShard groups;
+  private final GroupMetadataManager members;
   private final Departures departures;
   private CatalogImage image;
 
@@ -83,6 +96,7 @@ public final class KafkaShard {
     tasks = new LoopTasks(broker.scheduler(), this::runTask);
     var visibility = new TopicVisibility(() -> broker.catalog().access());
     groups = build(shard.index(), broker.scheduler(), tasks, Optional.of(visibility));
+    members = managerOf(groups);
     image = new CatalogImage(broker.catalog());
     shard.state().forEach((key, value) -> load(groups, key, value));
     groups.onLoaded(image);
@@ -114,6 +128,48 @@ public final class KafkaShard {
             new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(time)))
         .withTopicPartition(new TopicPartition("groups", index))
         .build();
+  }
+
+  /** The shard class has no way to validate a commit without building its records. */
+  private static GroupMetadataManager managerOf(GroupCoordinatorShard groups) {
+    try {
+      var field = GroupCoordinatorShard.class.getDeclaredField("groupMetadataManager");
+      field.setAccessible(true);
+      return (GroupMetadataManager) field.get(groups);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(
+          "This is not the version of Kafka that Baton is built for", e);
+    }
+  }
+
+  /** Refuses a commit as Kafka does, and takes it for a classic member's heartbeat. */
+  public CommitPartitionValidator validateCommit(
+      Exchange exchange, OffsetCommitRequestData request) {
+    return read(_ -> validate(exchange, request));
+  }
+
+  private CommitPartitionValidator validate(Exchange exchange, OffsetCommitRequestData request) {
+    Group group;
+    try {
+      group = members.group(request.groupId());
+    } catch (GroupIdNotFoundException missing) {
+      // Kafka creates the group for a non-member, and refuses a member in its version's way.
+      groups.commitOffset(exchange.context(), request.duplicate().setTopics(List.of()));
+      return CommitPartitionValidator.NO_OP;
+    }
+    var validator =
+        group.validateOffsetCommit(
+            request.memberId(),
+            request.groupInstanceId(),
+            request.generationIdOrMemberEpoch(),
+            false,
+            exchange.version());
+    if (group instanceof ClassicGroup classic
+        && (classic.isInState(STABLE) || classic.isInState(PREPARING_REBALANCE))
+        && classic.hasMember(request.memberId())) {
+      members.rescheduleClassicGroupMemberHeartbeat(classic, classic.member(request.memberId()));
+    }
+    return validator;
   }
 
   /** Runs an operation whose records, if any, are dropped. A refusal is an {@link ApiException}. */

@@ -44,12 +44,14 @@ public final class Membership {
   private final GroupShard shard;
   private final ShardLog log;
   private final KafkaShard kafka;
+  private final Sequencer sequencer;
   private final Farewells farewells;
 
   /** Joins and syncs that wait for other members. */
   private final Map<Seat, Exchange> parked = new LinkedHashMap<>();
 
-  public Membership(GroupShard shard, ShardLog log, KafkaShard kafka) {
+  public Membership(GroupShard shard, ShardLog log, KafkaShard kafka, Sequencer sequencer) {
+    this.sequencer = sequencer;
     this.shard = shard;
     this.log = log;
     this.kafka = kafka;
@@ -65,6 +67,10 @@ public final class Membership {
     }
     if (request.memberId().isEmpty()) {
       log.requireRoom();
+      if (request.groupInstanceId() != null) {
+        // A dead process's join would fence the one that has taken its place.
+        sequencer.requireSentInThisTerm(exchange);
+      }
     }
     var response = new CompletableFuture<JoinGroupResponseData>();
     kafka.write(groups -> groups.classicGroupJoin(exchange.context(), request, response, true));
@@ -104,6 +110,10 @@ public final class Membership {
     if (ClientCall.isFarewell(request)) {
       farewells.admit(exchange, request, () -> apply(exchange, request));
     } else {
+      if (!exchange.call().isRoutine()) {
+        // An old report of what a member owns would give its partitions a second owner.
+        sequencer.requireSentInThisTerm(exchange);
+      }
       farewells.makeWayFor(request);
       apply(exchange, request);
       farewells.onHeard(exchange.origin(), request);
@@ -122,6 +132,9 @@ public final class Membership {
   public void leave(Exchange exchange, LeaveGroupRequest request) {
     requireGroup(request.data().groupId());
     LeaveGroupRequestData data = request.normalizedData();
+    if (ClientCall.mayNameLaterMember(data)) {
+      sequencer.requireSentInThisTerm(exchange);
+    }
     LeaveGroupResponseData response;
     try {
       response = kafka.leave(exchange.context(), data);

@@ -82,7 +82,7 @@ public final class Rehearsal {
   /** Also takes the request through its form between nodes. */
   private static RequestContext context(ApiMessage request) {
     ByteString bytes = RequestContext.internal(request).call().encode();
-    return new Exchange(ShardLog.parse(GroupCall.parser(), bytes), _ -> {}).context();
+    return Exchange.forwarded(ShardLog.parse(GroupCall.parser(), bytes), _ -> {}).context();
   }
 
   private static void reload(

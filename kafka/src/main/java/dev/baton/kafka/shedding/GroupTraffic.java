@@ -47,7 +47,8 @@ public final class GroupTraffic {
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
     boolean spared = hasFragileCommits(profile) && !profile.commits().hasStopped(nowMs);
     groups.handle(
-        client.identity(spared),
+        client.groupClient(),
+        spared,
         exchange.header(),
         request,
         response -> {

@@ -1,6 +1,6 @@
 package dev.baton.kafka.wire;
 
-import dev.baton.groups.GroupApi;
+import dev.baton.groups.routing.GroupClient;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +49,7 @@ public final class Client {
   private boolean closed;
   private boolean barred;
   private @Nullable Login login;
+  private @Nullable GroupClient groupClient;
 
   /** Read on the client's loop, which starts no request while a change of it is under way. */
   private volatile Phase phase;
@@ -93,14 +94,12 @@ public final class Client {
     phase = Phase.OPEN;
   }
 
-  public GroupApi.Client identity(boolean spared) {
-    return new GroupApi.Client(
-        host,
-        login == null ? "" : login.user(),
-        id,
-        connectedAtWallMs,
-        profile.library() == ClientLibrary.JAVA,
-        spared);
+  public GroupClient groupClient() {
+    if (groupClient == null) {
+      String user = login == null ? "" : login.user();
+      groupClient = new GroupClient(id, host, user, profile.library() == ClientLibrary.JAVA, connectedAtMs, connectedAtWallMs);
+    }
+    return groupClient;
   }
 
   /** For the log. The client's own id is cut short, and keeps only printable characters. */

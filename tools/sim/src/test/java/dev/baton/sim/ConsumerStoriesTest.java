@@ -14,6 +14,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.MoveAdmin;
+import dev.baton.sim.client.Connection;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What other brokers did to consumers and commits. The numbers are rows in docs/guarantees.md. */
 class ConsumerStoriesTest extends Stories {
@@ -130,6 +132,34 @@ class ConsumerStoriesTest extends Stories {
     scenario.leader(PartitionId.control(NEW)).kill();
     realm.heal();
     scenario.runFor(11_000);
+
+    assertThat(scenario.insist("fetch", committer::fetch, Committer.Result::isOk).offset())
+        .isEqualTo(newer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitThatIsReadOnlyAfterAMoveDoesNotUndoANewerOne(boolean nodeIsPaused) {
+    start(3, 3);
+    Committer committer = committerWhoseCoordinatorDoesNotLead();
+    Machine coordinator = scenario.leader(committer.shard());
+    Connection abandoned = scenario.clients().connectTo(coordinator.process());
+    committer.commit(abandoned, _ -> {});
+    scenario.runFor(100);
+    if (nodeIsPaused) {
+      coordinator.pause();
+    }
+    abandoned.stall(20_000);
+    committer.commit(abandoned, _ -> {});
+    scenario.runFor(6_000);
+
+    long newer = scenario.insist("commit", committer::commit, Committer.Result::isOk).offset();
+    scenario.startMove(OLD, NEW);
+    scenario.runUntil(
+        "the shard moves",
+        () -> scenario.route(committer.shard()).getLeg().getCluster().equals(NEW));
+    realm.heal();
+    scenario.runFor(20_000);
 
     assertThat(scenario.insist("fetch", committer::fetch, Committer.Result::isOk).offset())
         .isEqualTo(newer);

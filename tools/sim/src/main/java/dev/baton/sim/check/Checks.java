@@ -17,6 +17,7 @@ public final class Checks {
   public final ErrorsAreTrue errors = new ErrorsAreTrue();
   public final DeletedStaysDeleted deletions = new DeletedStaysDeleted();
   public final CommitsAreLinearizable commits = new CommitsAreLinearizable();
+  public final LateCommitsDoNotRewind lateCommits = new LateCommitsDoNotRewind();
   public final ProducerIdsNeverRepeat producerIds = new ProducerIdsNeverRepeat();
   public final AnsweredOnce answers = new AnsweredOnce();
   public final AcknowledgedAppears schedule = new AcknowledgedAppears();

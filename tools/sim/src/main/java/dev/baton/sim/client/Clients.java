@@ -33,7 +33,10 @@ public final class Clients {
     this.dice = dice;
   }
 
-  /** Flaky clients lose some replies, and some of them give up early. */
+  /**
+   * Flaky clients lose some replies, have some requests stuck on their way, and some of them give
+   * up early.
+   */
   public void setFlaky(boolean flaky) {
     this.flaky = flaky;
     loseReplies(flaky ? 0.02 : 0);
@@ -79,6 +82,10 @@ public final class Clients {
   /** A number that no other client has drawn. */
   int nextSerial() {
     return ++lastSerial;
+  }
+
+  boolean stallsRequest() {
+    return flaky && dice.chance(0.02);
   }
 
   boolean losesReply() {

@@ -2,7 +2,7 @@ package dev.baton.sim.client;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Status;
-import dev.baton.groups.GroupApi;
+import dev.baton.groups.routing.GroupClient;
 import dev.baton.sim.check.Checks;
 import dev.baton.sim.check.CommitsAreLinearizable.Register;
 import dev.baton.sim.world.Violation;
@@ -73,6 +73,7 @@ public final class Committer {
                         .setName(topic)
                         .setPartitions(List.of(partition))));
     checks.commits.committing(register, offset);
+    checks.lateCommits.committing(this, register, offset);
     ask(
         through,
         request,
@@ -84,8 +85,14 @@ public final class Committer {
         _ -> {
           clients.realm().trace().count("client: commits acknowledged");
           checks.commits.acknowledged(register, offset);
+          checks.lateCommits.acknowledged(register, offset);
         },
-        next);
+        result -> {
+          if (result.filter(Result::isOk).isEmpty()) {
+            checks.lateCommits.givenUp(register, offset);
+          }
+          next.accept(result);
+        });
   }
 
   public void fetch(Connection through, Consumer<Optional<Result>> next) {
@@ -96,11 +103,15 @@ public final class Committer {
     var group =
         new OffsetFetchRequestGroup().setGroupId(register.group()).setTopics(List.of(topics));
     long startedAt = checks.commits.now();
+    long startedAfterLateCommits = checks.lateCommits.now();
     ask(
         through,
         new OffsetFetchRequestData().setGroups(List.of(group)),
         response -> fetched((OffsetFetchResponseData) response),
-        result -> checks.commits.read(register, startedAt, result.offset()),
+        result -> {
+          checks.commits.read(register, startedAt, result.offset());
+          checks.lateCommits.read(register, startedAfterLateCommits, result.offset());
+        },
         next);
   }
 
@@ -121,13 +132,18 @@ public final class Committer {
       Consumer<Optional<Result>> next) {
     ApiKeys api = ApiKeys.forId(request.apiKey());
     var header = new RequestHeader(api, VERSION, "sim", 0);
-    GroupApi.Client client = through.identity();
+    GroupClient client = through.identity();
     through.<Result>ask(
         new About(partition(), api.name, register.group()),
         (server, done) ->
             server
                 .groups()
-                .handle(client, header, request, reply -> done.accept(decode.apply(reply))),
+                .handle(
+                    client,
+                    /* spared= */ false,
+                    header,
+                    request,
+                    reply -> done.accept(decode.apply(reply))),
         result -> {
           if (checks.errors.isDoomed(partition())) {
             return;

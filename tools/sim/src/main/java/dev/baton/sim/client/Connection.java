@@ -8,7 +8,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.GroupApi;
+import dev.baton.groups.routing.GroupClient;
 import dev.baton.sim.check.AnsweredOnce.Ticket;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Timeline;
@@ -18,7 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * A client's connection to one process. Requests arrive in order. A client that stops waiting does
- * not stop its request, which a paused node may still carry out much later.
+ * not stop its request, which may lie unread at a paused node, or be stuck on its way there, and be
+ * carried out much later.
  */
 public final class Connection {
   /** The server's side of a request. */
@@ -26,12 +27,15 @@ public final class Connection {
     void run(Incarnation server, Consumer<T> done);
   }
 
+  private static final int MAX_STALL_MS = 8_000;
+
   private final Clients clients;
   private final Timeline timeline;
   private final Incarnation server;
   private final long delayMicros;
   private final int timeoutMs;
-  private final GroupApi.Client identity;
+  private final GroupClient identity;
+  private long stalledUntilMicros;
 
   Connection(Clients clients, Incarnation server, int timeoutMs) {
     this.clients = clients;
@@ -40,15 +44,26 @@ public final class Connection {
     timeline = clients.realm().timeline();
     delayMicros = clients.dice().spread(20, 3_000);
     identity =
-        new GroupApi.Client("sim", clients.dice().nextLong(), server.machine().wallClockMs());
+        new GroupClient(
+            clients.dice().nextLong(),
+            "sim",
+            "",
+            /* isJava= */ clients.dice().nextBoolean(),
+            server.nowMs(),
+            server.machine().wallClockMs());
   }
 
-  GroupApi.Client identity() {
+  GroupClient identity() {
     return identity;
   }
 
   Incarnation server() {
     return server;
+  }
+
+  /** What is sent from now on arrives only after this time, though the client may have left. */
+  public void stall(long forMs) {
+    stalledUntilMicros = Math.max(stalledUntilMicros, timeline.nowMicros() + forMs * 1_000);
   }
 
   /**
@@ -59,7 +74,12 @@ public final class Connection {
    */
   public <T> void ask(Object request, Call<T> call, Consumer<T> check, Consumer<Optional<T>> next) {
     var exchange = new Exchange<>(clients.checks().answers.asked(server, request), check, next);
-    timeline.afterMicros(delayMicros, () -> server.run(() -> call.run(server, exchange::answer)));
+    if (request instanceof About about && about.partition() != null && clients.stallsRequest()) {
+      clients.realm().trace().count("client: requests stuck on their way");
+      stall(clients.dice().spread(50, MAX_STALL_MS));
+    }
+    long wayMicros = Math.max(delayMicros, stalledUntilMicros - timeline.nowMicros());
+    timeline.afterMicros(wayMicros, () -> server.run(() -> call.run(server, exchange::answer)));
     timeline.afterMs(server.isAlive() ? timeoutMs : 1, () -> exchange.finish(Optional.empty()));
   }
 

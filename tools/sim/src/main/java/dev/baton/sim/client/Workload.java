@@ -130,7 +130,7 @@ public final class Workload {
     for (int i = dice.between(-1, 2); i > 0; i--) {
       var committer = new Committer(clients, partition, dice.between(0, 1));
       committers.add(committer);
-      loop(2 * paceMs, wanted, (via, next) -> committer.commit(via, succeeded(next)));
+      loop(2 * paceMs, wanted, (via, next) -> committer.commit(via, mayTryAgain(next)));
       loop(2 * paceMs, wanted, (via, next) -> committer.fetch(via, succeeded(next)));
     }
   }
@@ -219,6 +219,11 @@ public final class Workload {
 
   private static Consumer<Optional<Reply>> ok(Consumer<Boolean> next) {
     return reply -> next.accept(reply.filter(Replies::isOk).isPresent());
+  }
+
+  /** After an error, some clients try the same connection again. */
+  private Consumer<Optional<Committer.Result>> mayTryAgain(Consumer<Boolean> next) {
+    return result -> next.accept(result.filter(it -> it.isOk() || dice.chance(0.8)).isPresent());
   }
 
   private static Consumer<Optional<Committer.Result>> succeeded(Consumer<Boolean> next) {

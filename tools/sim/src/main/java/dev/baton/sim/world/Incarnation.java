@@ -171,6 +171,11 @@ public final class Incarnation {
     return node.maintenance();
   }
 
+  /** By this process's monotonic clock. */
+  public long nowMs() {
+    return loop.nowMs();
+  }
+
   public GroupApi groups() {
     if (groups == null) {
       groups = new GroupApi(broker());

@@ -1,0 +1,92 @@
+package dev.baton.groups.offsets;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.baton.core.proto.Commit;
+import dev.baton.groups.proto.Origin;
+
+/**
+ * Who wrote a group's offset on one partition last. It starts as the stored commit says, and
+ * follows the term's own writes from there.
+ *
+ * <p>It also guards against a client that puts its own commits out of order: librdkafka repeats one
+ * after newer ones, and Java sends those that awaited a coordinator after newer ones. No fence can
+ * tell that from a seek back, as the lower offset really is sent later. So lower offsets are
+ * refused for a while after what causes it: a new coordinator, a new connection, or a failed
+ * commit.
+ */
+public final class Committer {
+  public static final long GUARD_MS = 10_000;
+
+  /** Zero if nobody has written, or a coordinator of 0.1.0, which did not say. */
+  long connection;
+
+  /** Zero for one that is no member, but assigns its own partitions or is an admin. */
+  int generation;
+
+  /** Tells members and generations apart, and the others by client id and host. */
+  long identity;
+
+  int epoch;
+  long counter;
+
+  /** A client of this node that is not known to have been alive since then may have been left. */
+  long sinceMs = Long.MIN_VALUE;
+
+  private long guardedUntilMs = Long.MIN_VALUE;
+  private boolean forwarded;
+
+  Committer(Commit stored) {
+    connection = stored.getConnection();
+    generation = stored.getGeneration();
+    identity = stored.getCommitter();
+    epoch = stored.getToken().getShardEpoch();
+    counter = stored.getToken().getCounter();
+  }
+
+  static long identity(int generation, String member, Origin origin) {
+    var hash = Hashing.xxh3_64().hashStream().putInt(generation);
+    if (generation >= 0) {
+      hash.putString(member);
+    } else {
+      hash.putString(origin.getClientId()).putString(origin.getClientHost());
+    }
+    return hash.getAsLong() | 1;
+  }
+
+  /**
+   * Notes a write that is on its way.
+   *
+   * @return whether it must not lower the offset
+   */
+  boolean note(Commit.Builder commit, Origin origin, boolean local, long nowMs, long termSinceMs) {
+    boolean member = commit.getGeneration() > 0;
+    boolean moved = connection != origin.getConnection();
+    if (identity != commit.getCommitter() || epoch != commit.getToken().getShardEpoch()) {
+      guardedUntilMs = member ? termSinceMs + GUARD_MS : Long.MIN_VALUE;
+    }
+    // An admin's resets must apply, so a non-member is suspected only when it has changed nodes.
+    // Java's never is: without a heartbeat thread, its commits cannot pass each other.
+    if (moved
+        && identity == commit.getCommitter()
+        && (member || (forwarded && !origin.getJava()))) {
+      guardedUntilMs = nowMs + GUARD_MS;
+    }
+    if (moved) {
+      sinceMs = Math.max(sinceMs, local ? origin.getOpenedAtMs() : nowMs);
+    }
+    connection = origin.getConnection();
+    generation = commit.getGeneration();
+    identity = commit.getCommitter();
+    epoch = commit.getToken().getShardEpoch();
+    counter = commit.getToken().getCounter();
+    forwarded = !local;
+    return nowMs < guardedUntilMs;
+  }
+
+  /** The client was told to try again, and may do so out of order. */
+  void failed(long nowMs) {
+    if (generation > 0) {
+      guardedUntilMs = nowMs + GUARD_MS;
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.baton.groups.offsets;
+
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Status;
+import dev.baton.groups.proto.LedgerEntry;
+import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.Exchange;
+import dev.baton.groups.shard.Sequencer;
+import dev.baton.groups.shard.ShardLog;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fence against late requests: an offset is changed only by one that is known not to be older
+ * than its last change. Tokens cannot see to that, since a late request gets a late token:
+ *
+ * <ol>
+ *   <li>A client sends commit 100 to its coordinator, which is paused and does not read it.
+ *   <li>The client gives the connection up, and the next coordinator acknowledges its commit 500.
+ *   <li>The old node wakes, and forwards commit 100.
+ * </ol>
+ *
+ * So every stored commit names its connection and generation, and another replaces it only if it:
+ *
+ * <ul>
+ *   <li>comes by the same connection, whose lane keeps the order;
+ *   <li>is of a later generation;
+ *   <li>was sent after the stored one got its token, as its connection opened later at that
+ *       coordinator or a later one, or as it is the retry after a later refusal; or
+ *   <li>came straight to this node, and was sent in this term after the last committer connected.
+ *       So clients that share an offset take turns at it, as in Kafka.
+ * </ul>
+ *
+ * Any other is refused with an error that makes a living client try again. Memory holds only what
+ * the partitions say and what this term has sent them since, and the read shuts earlier terms out.
+ */
+public final class Committers {
+  /** The last committers of one group. */
+  final class Group {
+    private final String name;
+
+    /** The topics on which the group may have offsets that this object has not seen written. */
+    private final LedgerEntry inherited;
+
+    private final Map<PartitionId, Committer> partitions = new HashMap<>();
+
+    private Group(String name) {
+      this.name = name;
+      inherited = ledger.of(name);
+    }
+
+    /** Null if the partition must be asked. */
+    @Nullable Committer last(PartitionId partition) {
+      Committer last = partitions.get(partition);
+      if (last != null || Ledger.has(inherited, partition.topic())) {
+        return last;
+      }
+      var nobody = new Committer(Commit.getDefaultInstance());
+      if (inherited.getTopicsCount() == 0) {
+        // An earlier term may have deleted the group, and a late commit must not bring it back.
+        nobody.epoch = sequencer.term().epoch();
+      }
+      return nobody;
+    }
+
+    /** Call it before the group's ledger entry changes for the write. */
+    void keep(PartitionId partition, Committer committer) {
+      if (partitions.put(partition, committer) == null) {
+        groups.put(name, this);
+      }
+    }
+  }
+
+  private final ShardLog log;
+  private final Ledger ledger;
+  private final OffsetStore store;
+  private final Sequencer sequencer;
+  private final Map<String, Group> groups = new HashMap<>();
+
+  public Committers(ShardLog log, Ledger ledger, OffsetStore store, Sequencer sequencer) {
+    this.log = log;
+    this.ledger = ledger;
+    this.store = store;
+    this.sequencer = sequencer;
+  }
+
+  /** The object is good for one step. */
+  Group of(String name) {
+    Group group = groups.get(name);
+    return group == null ? new Group(name) : group;
+  }
+
+  /**
+   * Runs a step once the partitions have said who committed last, or failed to. It also has the
+   * term proven, or a deposed coordinator could admit a connection that its successor never sees.
+   */
+  public void learn(Exchange exchange, Map<String, List<PartitionId>> wanted, Runnable step) {
+    var gather = new Gather();
+    Set<Status> outcomes = EnumSet.noneOf(Status.class);
+    wanted.forEach(
+        (name, partitions) -> {
+          Group group = of(name);
+          for (PartitionId partition : partitions) {
+            if (group.last(partition) == null) {
+              groups.put(name, group);
+              read(group, partition, gather.part(outcomes::add));
+            }
+          }
+        });
+    log.prove(gather.part(current -> outcomes.add(current ? Status.OK : Status.FENCED)));
+    gather.then(
+        () -> {
+          if (outcomes.contains(Status.FENCED)) {
+            exchange.fail(Status.NO_LEADER);
+          } else {
+            log.step(exchange, step);
+          }
+        });
+  }
+
+  /** Whether the request is known not to be older than the last change. */
+  boolean mayReplace(Committer last, Exchange exchange, int generation, long identity) {
+    Origin origin = exchange.origin();
+    return last.connection == origin.getConnection()
+        || generation > last.generation
+        || sequencer.wasSentHereSince(exchange, last.sinceMs)
+        || Sequencer.wasSentAfter(exchange, last.epoch, last.counter)
+        // An upgrade must not refuse everybody whose last commit a coordinator of 0.1.0 stamped.
+        || (last.connection == 0 && last.identity == identity && identity != 0);
+  }
+
+  /**
+   * Whether a group may be deleted, once all its partitions have been {@linkplain #learn asked}.
+   */
+  public Errors judgeDeletion(Exchange exchange, String name) {
+    Group group = of(name);
+    for (PartitionId partition : ledger.livePartitions(ledger.of(name))) {
+      Committer last = group.last(partition);
+      if (last == null) {
+        return Errors.COORDINATOR_LOAD_IN_PROGRESS;
+      } else if (last.counter > 0 && !mayReplace(last, exchange, 0, 0)) {
+        return sequencer.refuseAsLate(exchange);
+      }
+    }
+    return Errors.NONE;
+  }
+
+  public void forget(String name) {
+    groups.remove(name);
+  }
+
+  private void read(Group group, PartitionId partition, Consumer<Status> done) {
+    store.read(
+        partition,
+        group.name,
+        reply -> {
+          if (Replies.isOk(reply)) {
+            Commit stored = reply.getCommit();
+            boolean live = stored.getGroupCreation() == group.inherited.getCreation();
+            group.partitions.putIfAbsent(
+                partition, new Committer(live ? stored : Commit.getDefaultInstance()));
+          }
+          done.accept(reply.getStatus());
+        });
+  }
+}

@@ -1,0 +1,299 @@
+package dev.baton.groups.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Token;
+import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.ClientCall;
+import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.FencedCommits;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one connection's requests to one shard's coordinator, one at a time. So a request that a
+ * closing coordinator hands back can go to the next one with no risk of overtaking, and the client
+ * sees no error.
+ *
+ * <p>Its length is limited by the number of requests that a connection may have unanswered.
+ */
+public final class Lane implements Exchange.Caller {
+  public static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** How long after its first loss a request is still repeated. */
+  static final long REPEAT_FOR_MS = 2_000;
+
+  /** Within the 30 s that clients wait for an answer. The coordinator spares one that is back. */
+  private static final long REPEAT_FAREWELL_FOR_MS = 20_000;
+
+  private static final long REPEAT_PAUSE_MS = 10;
+
+  private record Job(ClientCall call, boolean spared, Consumer<ApiMessage> done) {
+    Job(ClientCall call, Consumer<ApiMessage> done) {
+      this(call, false, done);
+    }
+  }
+
+  private final Broker broker;
+  private final Directory directory;
+  private final PartitionId shard;
+  private final Queue<Job> waiting = new ArrayDeque<>(0);
+
+  /** What each request takes with it as it arrives. */
+  private Origin origin;
+
+  /** Not null until the lane is idle. */
+  private @Nullable Job current;
+
+  private boolean merged;
+  private long giveUpMs;
+
+  Lane(Broker broker, Directory directory, PartitionId shard, Origin origin) {
+    this.broker = broker;
+    this.directory = directory;
+    this.shard = shard;
+    this.origin = origin;
+  }
+
+  PartitionId shard() {
+    return shard;
+  }
+
+  /** A heartbeat that is {@code spared} is refused only once shedding has run out of patience. */
+  public void send(
+      RequestHeader header, ApiMessage request, boolean spared, Consumer<ApiMessage> done) {
+    String clientId = Objects.requireNonNullElse(header.clientId(), "");
+    if (!clientId.equals(origin.getClientId())) {
+      origin = origin.toBuilder().setClientId(clientId).build();
+    }
+    var call = new ClientCall(origin, header.apiVersion(), request, broker.scheduler().nowMs());
+    var job = new Job(call, spared, done);
+    if (current == null) {
+      start(job);
+    } else {
+      waiting.add(job);
+    }
+  }
+
+  @Override
+  public boolean isAlone() {
+    return !merged && waiting.isEmpty();
+  }
+
+  @Override
+  public void answered(ApiMessage response, @Nullable Token refusedAsLate) {
+    Job job = requireNonNull(current);
+    ClientCall call = job.call();
+    FencedCommits fenced = FencedCommits.of(call.request(), response);
+    if (refusedAsLate != null && isAlone()) {
+      awaitRetry(call, refusedAsLate);
+    }
+    if (fenced == null) {
+      finish(shedsByCommit(call) ? call.failure(Errors.NOT_COORDINATOR) : response);
+    } else {
+      Consumer<ApiMessage> done = part -> job.done().accept(fenced.complete(part));
+      repeat(new Job(call.with(fenced.request()), done));
+    }
+  }
+
+  /** The coordinator on this node has given the request up. */
+  @Override
+  public void failed(Status status) {
+    if (status == Status.NO_LEADER) {
+      forward();
+    } else {
+      lost(status);
+    }
+  }
+
+  private void start(Job first) {
+    Job job = withFollowingCommits(first);
+    current = job;
+    giveUpMs = Long.MAX_VALUE;
+    boolean inUse = job.spared() || !waiting.isEmpty();
+    if (isPlainHeartbeat(job.call()) && directory.shouldShed(shard, inUse)) {
+      finish(job.call().failure(Errors.NOT_COORDINATOR));
+    } else {
+      attempt();
+    }
+  }
+
+  private void attempt() {
+    ClientCall call = requireNonNull(current).call();
+    Exchange.Handler coordinator = directory.localCoordinator(shard);
+    if (coordinator == null) {
+      forward();
+    } else if (call.isRoutine() || call.encode().size() <= MAX_REQUEST_BYTES) {
+      coordinator.handle(Exchange.local(call, this));
+    } else {
+      finish(call.failure(Errors.MESSAGE_TOO_LARGE));
+    }
+  }
+
+  private void forward() {
+    ClientCall call = requireNonNull(current).call();
+    ByteString bytes = call.encode();
+    if (bytes.size() > MAX_REQUEST_BYTES) {
+      finish(call.failure(Errors.MESSAGE_TOO_LARGE));
+      return;
+    }
+    broker.call(
+        shard,
+        Request.newBuilder().setGroup(bytes).build(),
+        reply -> {
+          if (Replies.isOk(reply)) {
+            Token refusal = reply.hasCommit() ? reply.getCommit().getToken() : null;
+            answered(call.decodeResponse(reply.getGroup()), refusal);
+          } else {
+            lost(reply.getStatus());
+          }
+        });
+  }
+
+  private void lost(Status status) {
+    Job job = requireNonNull(current);
+    if (deservesAnotherTry(job.call(), status)) {
+      repeat(job);
+      return;
+    }
+    if (status == Status.OUTCOME_UNKNOWN) {
+      disownRequestsSoFar();
+    }
+    finish(job.call().failure(tryAgain(job.call().key())));
+  }
+
+  /** One of them may still be on its way, and must not pass for this connection's latest. */
+  private void disownRequestsSoFar() {
+    long connection = origin.getConnection() + 1;
+    origin = origin.toBuilder().setConnection(connection).build();
+    for (int left = waiting.size(); left > 0; left--) {
+      Job job = waiting.remove();
+      Origin renamed = job.call().origin().toBuilder().setConnection(connection).build();
+      waiting.add(new Job(job.call().from(renamed), job.spared(), job.done()));
+    }
+  }
+
+  /**
+   * A client that comes back after a refusal has not abandoned its connection, so what arrives from
+   * now on is new. Java and all members go to the coordinator when told to. Only the others, such
+   * as librdkafka's admin client, need that to count there when they stay with this node.
+   */
+  private void awaitRetry(ClientCall refused, Token token) {
+    var next = origin.toBuilder().setAliveAtMs(broker.scheduler().nowMs());
+    boolean member =
+        refused.request() instanceof OffsetCommitRequestData commit
+            && commit.generationIdOrMemberEpoch() >= 0;
+    if (!origin.getJava() && !member) {
+      next.setAfterEpoch(token.getShardEpoch()).setAfterCounter(token.getCounter());
+    }
+    origin = next.build();
+  }
+
+  private void repeat(Job job) {
+    Scheduler scheduler = broker.scheduler();
+    current = new Job(job.call().repeatedAt(scheduler.nowMs()), job.done());
+    if (scheduler.nowMs() < giveUpMs) {
+      boolean farewell = ClientCall.isFarewell(job.call().request());
+      long spanMs = farewell ? REPEAT_FAREWELL_FOR_MS : REPEAT_FOR_MS;
+      giveUpMs = Math.min(giveUpMs, scheduler.nowMs() + spanMs);
+      scheduler.after(REPEAT_PAUSE_MS, this::attempt);
+    } else {
+      finish(job.call().failure(tryAgain(job.call().key())));
+    }
+  }
+
+  private void finish(ApiMessage response) {
+    Job job = requireNonNull(current);
+    if (waiting.isEmpty()) {
+      current = null;
+    } else {
+      broker.scheduler().soon(() -> start(waiting.remove()));
+    }
+    job.done().accept(response);
+  }
+
+  /** Commits that queued up travel as one, so a client can commit faster than a round trip. */
+  private Job withFollowingCommits(Job first) {
+    merged = false;
+    if (!(first.call().request() instanceof OffsetCommitRequestData commit) || waiting.isEmpty()) {
+      return first;
+    }
+    var commits = new MergedCommits(commit, first.done());
+    while (!waiting.isEmpty()
+        && waiting.element().call().version() == first.call().version()
+        && waiting.element().call().request() instanceof OffsetCommitRequestData next
+        && commits.accepts(next)) {
+      commits.add(next, waiting.remove().done());
+      merged = true;
+    }
+    return merged ? new Job(first.call().with(commits.request()), commits::answer) : first;
+  }
+
+  /**
+   * A consumer that assigns its own partitions never heartbeats, so only a commit can send it away.
+   * That commit has been stored by now, in case the client does not repeat it.
+   */
+  private boolean shedsByCommit(ClientCall call) {
+    return call.request() instanceof OffsetCommitRequestData commit
+        && commit.generationIdOrMemberEpoch() < 0
+        && directory.hasLeftForGood(shard)
+        && directory.shouldShed(shard, !waiting.isEmpty());
+  }
+
+  /** A KIP-848 heartbeat may also join or leave, and a client that leaves does not try twice. */
+  private static boolean isPlainHeartbeat(ClientCall call) {
+    return call.request() instanceof HeartbeatRequestData
+        || (call.request() instanceof ConsumerGroupHeartbeatRequestData beat
+            && beat.memberEpoch() > 0);
+  }
+
+  private static boolean deservesAnotherTry(ClientCall call, Status status) {
+    return switch (status) {
+      case OUTCOME_UNKNOWN -> isRepeatable(call);
+      case NO_LEADER, OVERLOADED -> ClientCall.isFarewell(call.request());
+      default -> false;
+    };
+  }
+
+  /**
+   * Whether a request that may have taken effect can be sent again. A commit or a deletion cannot:
+   * the second would undo whatever was acknowledged in between. A KIP-848 heartbeat holds only what
+   * has changed, so its repeat would fence the member. In each case the client knows what to do.
+   */
+  private static boolean isRepeatable(ClientCall call) {
+    return switch (call.request()) {
+      case OffsetCommitRequestData _, OffsetDeleteRequestData _, DeleteGroupsRequestData _ -> false;
+      case ConsumerGroupHeartbeatRequestData beat -> beat.memberEpoch() <= 0;
+      case LeaveGroupRequestData leave -> !ClientCall.mayNameLaterMember(leave);
+      default -> true;
+    };
+  }
+
+  /** The code after which every client repeats this kind of request. */
+  private static Errors tryAgain(ApiKeys key) {
+    return switch (key) {
+      case HEARTBEAT, SYNC_GROUP, OFFSET_COMMIT -> Errors.NOT_COORDINATOR;
+      default -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    };
+  }
+}

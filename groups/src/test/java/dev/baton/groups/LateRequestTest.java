@@ -1,0 +1,167 @@
+package dev.baton.groups;
+
+import static dev.baton.groups.Connection.GROUP;
+import static dev.baton.groups.Connection.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.Connection.Member;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 1 reads a request from {@code client} long after that connection was given up. */
+final class LateRequestTest extends RealmFixture {
+  private static final short NOT_COORDINATOR = Errors.NOT_COORDINATOR.code();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitDoesNotRewindThoughTheCoordinatorHasChangedTwice(boolean inGroup) {
+    Member member = inGroup ? client.join() : Member.NONE;
+    client.commit(member, 50);
+    shard.handOff(realm.two);
+    assertThat(new Connection(realm.two).commit(member, 500)).isEqualTo(Errors.NONE);
+    shard.handOff(realm.three);
+    realm.clock.advance(11_000);
+
+    assertThat(client.commit(member, 100)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItAtItsOwnCoordinator(boolean awayMeanwhile) {
+    client.commit(Member.NONE, 50);
+    if (awayMeanwhile) {
+      shard.handOff(realm.two);
+    }
+    new Connection(awayMeanwhile ? realm.two : realm.one).commit(Member.NONE, 500);
+    if (awayMeanwhile) {
+      shard.handOff(realm.one);
+    }
+    realm.clock.advance(1);
+
+    var pipelined =
+        LongStream.of(100, 101, 102).mapToObj(it -> client.sendCommit(Member.NONE, it)).toList();
+
+    assertThat(pipelined.stream().map(client::await)).containsOnly(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(500);
+  }
+
+  @Test
+  void aCommitDoesNotUndoAResetToALowerOffset() {
+    client.commit(Member.NONE, 50);
+    shard.handOff(realm.two);
+    new Connection(realm.two).commit(Member.NONE, 0);
+
+    assertThat(client.commit(Member.NONE, 100)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isZero();
+  }
+
+  @Test
+  void aCommitDoesNotBringADeletedGroupBack() {
+    client.commit(Member.NONE, 50);
+    shard.handOff(realm.two);
+    var admin = new Connection(realm.two);
+    assertThat(admin.deleteGroup()).isEqualTo(Errors.NONE);
+
+    assertThat(client.commit(Member.NONE, 100)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(admin.listGroups()).isEmpty();
+  }
+
+  @Test
+  void deletionsSpareNewerCommits() {
+    shard.handOff(realm.two);
+    new Connection(realm.two).commit(Member.NONE, 500);
+    var delete = new OffsetDeleteRequestData().setGroupId(GROUP);
+    delete
+        .topics()
+        .add(
+            new OffsetDeleteRequestTopic()
+                .setName(TOPIC)
+                .setPartitions(List.of(new OffsetDeleteRequestPartition())));
+
+    var deleted = new Connection(realm.one).ask(delete, OffsetDeleteResponseData.class);
+
+    assertThat(deleted.topics().find(TOPIC).partitions().find(0).errorCode())
+        .isEqualTo(NOT_COORDINATOR);
+    assertThat(client.deleteGroup()).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(500);
+  }
+
+  @Test
+  void aStaticMemberIsSparedItsPredecessorsJoinAndRemoval() {
+    shard.handOff(realm.two);
+    var join = Connection.joinRequest("").setGroupInstanceId("static");
+    var successor = new Connection(realm.two);
+    Member member = successor.sync(successor.ask(join, JoinGroupResponseData.class));
+    var remove =
+        new LeaveGroupRequestData()
+            .setGroupId(GROUP)
+            .setMembers(List.of(new MemberIdentity().setGroupInstanceId("static")));
+
+    assertThat(client.ask(join, JoinGroupResponseData.class).errorCode())
+        .isEqualTo(NOT_COORDINATOR);
+    assertThat(new Connection(realm.one).ask(remove, LeaveGroupResponseData.class).errorCode())
+        .isEqualTo(NOT_COORDINATOR);
+    assertThat(successor.heartbeat(member)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void aKip848JoinIsNotTakenForAReportThatItsMemberOwnsNothing() {
+    shard.handOff(realm.two);
+    var join =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId("m")
+            .setRebalanceTimeoutMs(60_000)
+            .setSubscribedTopicNames(List.of(TOPIC))
+            .setTopicPartitions(List.of());
+    new Connection(realm.two).ask(join, ConsumerGroupHeartbeatResponseData.class);
+
+    assertThat(client.ask(join, ConsumerGroupHeartbeatResponseData.class).errorCode())
+        .isEqualTo(NOT_COORDINATOR);
+  }
+
+  @Test
+  void aConnectionThatOpenedAfterTheLastCommitIsForwardedWithNoError() {
+    client.commit(Member.NONE, 50);
+    var restarted = Connection.ofJava(realm.one);
+    shard.handOff(realm.two);
+
+    assertThat(restarted.commit(Member.NONE, 60)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void anAdminThatStaysWithItsNodeSucceedsAtTheSecondTry() {
+    shard.handOff(realm.two);
+    new Connection(realm.two).commit(Member.NONE, 500);
+
+    assertThat(client.commit(Member.NONE, 0)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.commit(Member.NONE, 0)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void twoLivingClientsShareAnOffsetAfterOneRetry() {
+    var other = new Connection(realm.one);
+    other.commit(Member.NONE, 1);
+    assertThat(client.commit(Member.NONE, 2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    for (int offset = 3; offset < 9; offset++) {
+      assertThat((offset % 2 == 0 ? client : other).commit(Member.NONE, offset))
+          .isEqualTo(Errors.NONE);
+    }
+  }
+}
