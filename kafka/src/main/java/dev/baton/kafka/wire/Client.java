@@ -97,7 +97,14 @@ public final class Client {
   public GroupClient groupClient() {
     if (groupClient == null) {
       String user = login == null ? "" : login.user();
-      groupClient = new GroupClient(id, host, user, profile.library() == ClientLibrary.JAVA, connectedAtMs, connectedAtWallMs);
+      groupClient =
+          new GroupClient(
+              id,
+              host,
+              user,
+              profile.library() == ClientLibrary.JAVA,
+              connectedAtMs,
+              connectedAtWallMs);
     }
     return groupClient;
   }

@@ -13,8 +13,8 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.Committer;
-import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Connection;
+import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
@@ -119,11 +119,13 @@ class ConsumerStoriesTest extends Stories {
     start(3, 3);
     Committer committer = committerWhoseCoordinatorDoesNotLead();
     Machine coordinator = scenario.leader(committer.shard());
-    scenario.insist("commit", committer::commit, Committer.Result::isOk);
+    Connection connection = scenario.clients().connectTo(coordinator.process());
+    committer.commit(connection, _ -> {});
+    scenario.runFor(100);
     BooleanSupplier stamped =
         sent(message -> message.getCall().getRequest().getWrite().hasCommit());
     wires.stall(List.of(coordinator), realm.allBut(List.of(coordinator)), 10_000);
-    committer.commit(scenario.clients().connectTo(coordinator.process()), _ -> {});
+    committer.commit(connection, _ -> {});
     scenario.runUntil("the commit is on its way", stamped);
     coordinator.pause();
 
