@@ -17,6 +17,7 @@ import dev.baton.cli.command.realm.InitCommand;
 import dev.baton.cli.command.realm.InspectionCommand;
 import dev.baton.cli.command.realm.MoveCommand;
 import dev.baton.cli.command.realm.NodeDutyCommand;
+import dev.baton.cli.command.realm.RecoverCommand;
 import dev.baton.cli.command.realm.RetireCommand;
 import dev.baton.cli.command.realm.StatusCommand;
 import dev.baton.cli.command.realm.UpgradeCommand;
@@ -53,6 +54,7 @@ public final class Baton {
           MoveCommand.class,
           InspectionCommand.Verify.class,
           RetireCommand.class,
+          RecoverCommand.class,
           AbandonCommand.class,
           SignpostCommand.class,
           AuditCommand.class,

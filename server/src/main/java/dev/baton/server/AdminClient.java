@@ -16,6 +16,7 @@ import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.RecoveryPlan;
 import dev.baton.server.AdminException.Kind;
 import dev.baton.server.admin.Bodies;
 import dev.baton.server.admin.HttpCall;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Asks a realm's nodes what {@link Operator} describes, and waits for the answer.
@@ -40,6 +42,12 @@ public final class AdminClient {
 
   /** After this many nodes have said "try again", the rest would only say the same. */
   private static final int MAX_OPINIONS = 3;
+
+  /**
+   * Only the first seed can start a cluster, and only a node that kept its disk can recover one.
+   */
+  private static final Set<Route> FOR_CERTAIN_NODES =
+      Set.of(Route.INIT, Route.PLAN_RECOVERY, Route.RECOVER);
 
   /** A little longer than a node takes to answer that it has given up. */
   private static final long MAX_ANSWER_WAIT_MS = 12_000;
@@ -158,6 +166,15 @@ public final class AdminClient {
     return ask(Route.ABANDON, Bodies.write(request), Losses.class);
   }
 
+  public RecoveryPlan planRecovery() throws AdminException {
+    return ask(Route.PLAN_RECOVERY, NO_BODY, RecoveryPlan.class);
+  }
+
+  /** One round, which may give up data. */
+  public RecoveryPlan recover() throws AdminException {
+    return ask(Route.RECOVER, Bodies.write(new Bodies.Recover(true)), RecoveryPlan.class);
+  }
+
   public void retire(String cluster, List<Risk> accept) throws AdminException {
     call(Route.RETIRE, Bodies.writeSetFields(new Bodies.Retire(cluster, accept)));
   }
@@ -170,7 +187,7 @@ public final class AdminClient {
     var search = new NodeSearch(nodes, access.tls(), timeout.toMillis(), searchPatience.toMillis());
     AdminException failure = null;
     int opinions = 0;
-    while (opinions < MAX_OPINIONS || route == Route.INIT) {
+    while (opinions < MAX_OPINIONS || FOR_CERTAIN_NODES.contains(route)) {
       Address node = next(search).orElse(null);
       if (node == null) {
         break;

@@ -11,6 +11,7 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RealmStatus.ClusterStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
 import dev.baton.core.api.RealmStatus.Problem;
+import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.server.admin.AdminApi;
@@ -108,6 +109,11 @@ final class FakeAdminNode implements Operator, AutoCloseable {
   @Override
   public void limitMove(MoveLimits limits, Consumer<Reply> done) {
     answer(limits, done);
+  }
+
+  @Override
+  public void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
+    answer("recover " + acceptLoss, failed);
   }
 
   @Override

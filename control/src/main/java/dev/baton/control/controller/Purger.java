@@ -3,16 +3,24 @@ package dev.baton.control.controller;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.Floors;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The last steps of deleting a topic: it leaves the catalog, and then control drops its floors. */
@@ -35,19 +43,51 @@ final class Purger {
   void advance(Floors floors) {
     for (Topic topic : catalog.content().topics().all()) {
       int number = topic.getNumber();
-      if (topic.getDeleting() && isAllSealed(topic) && underWay.add(number)) {
-        catalog.change(CatalogChange.newBuilder().setPurgeTopic(number), _ -> answered(number));
+      if (!topic.getDeleting() || underWay.contains(number)) {
+        continue;
+      }
+      if (isAll(topic, Route::getDeleted)) {
+        underWay.add(number);
+        purge(number);
+      } else if (isAll(topic, route -> route.getDeleted() || canNeverSeal(route))) {
+        underWay.add(number);
+        barEverywhere(number);
       }
     }
     for (int number : floors.topics()) {
       if (catalog.content().topics().isPurged(number) && underWay.add(number)) {
-        var bar = ControlChange.newBuilder().setBarTopic(number);
-        calls.call(
-            PartitionId.control(host.cluster()),
-            Requests.write(Entry.newBuilder().setControlChange(bar)),
-            _ -> answered(number));
+        bar(host.cluster(), number, _ -> answered(number));
       }
     }
+  }
+
+  private void purge(int topic) {
+    catalog.change(CatalogChange.newBuilder().setPurgeTopic(topic), _ -> answered(topic));
+  }
+
+  /** The bar stands in for the final seals, should the lost disks turn up again. */
+  private void barEverywhere(int topic) {
+    var bars = new Gather();
+    var replies = new ArrayList<Reply>();
+    catalog.content().clusters().stream()
+        .filter(cluster -> !cluster.getRetired())
+        .forEach(cluster -> bar(cluster.getName(), topic, bars.part(replies::add)));
+    bars.then(
+        () -> {
+          if (replies.stream().allMatch(Replies::isOk)) {
+            purge(topic);
+          } else {
+            answered(topic);
+          }
+        });
+  }
+
+  private void bar(String cluster, int topic, Consumer<Reply> done) {
+    var bar = ControlChange.newBuilder().setBarTopic(topic);
+    calls.call(
+        PartitionId.control(cluster),
+        Requests.write(Entry.newBuilder().setControlChange(bar)),
+        done);
   }
 
   private void answered(int topic) {
@@ -55,9 +95,16 @@ final class Purger {
     lookAgain.run();
   }
 
-  private boolean isAllSealed(Topic topic) {
+  /** Every member is up and has had time to tell of a later leg, and most have lost their disks. */
+  private boolean canNeverSeal(Route route) {
+    return !Quorum.isReached(route.getLeg(), host.directory()::incarnation)
+        && Routes.nodes(route.getLeg()).stream()
+            .allMatch(node -> host.directory().isUp(node) && !Balancer.isWarmingUp(host, node));
+  }
+
+  private boolean isAll(Topic topic, Predicate<Route> condition) {
     return IntStream.range(0, topic.getFirstLegsCount())
         .mapToObj(index -> host.routes().get(new PartitionId(topic.getNumber(), index)))
-        .allMatch((Route route) -> route != null && route.getDeleted());
+        .allMatch((Route route) -> route != null && condition.test(route));
   }
 }

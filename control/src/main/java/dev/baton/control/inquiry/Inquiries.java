@@ -146,6 +146,7 @@ public final class Inquiries {
       case CLAIM -> done.accept(salvager.claim(inquiry.getClaim()));
       case HOLDINGS -> salvager.holdings(inquiry.getHoldings(), done);
       case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
+      case RECOVER -> salvager.recover(partition, inquiry.getRecover(), done);
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());
     }
   }

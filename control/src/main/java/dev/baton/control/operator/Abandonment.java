@@ -28,6 +28,7 @@ import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,9 @@ import java.util.stream.Stream;
 final class Abandonment {
   private static final Comparator<Copy> BEST_FIRST =
       Comparator.comparingLong(Copy::getIndex).reversed().thenComparingInt(Copy::getNode);
+
+  /** A cluster that has been silent for less may well be restarting. */
+  private static final long LOST_AFTER_MS = 10_000;
 
   private final Host host;
   private final CatalogCopy catalog;
@@ -79,16 +83,12 @@ final class Abandonment {
             .map(Cluster::getName)
             .filter(cluster -> nodesOf(cluster).findAny().isPresent())
             .toList();
-    this.round =
-        Inquiry.Round.newBuilder()
-            .setNode(host.node())
-            .setId(acts ? host.random().nextLong() | 1 : 0)
-            .build();
+    this.round = RollCall.newRound(host, acts);
   }
 
   void run(Consumer<Losses> done, Consumer<Reply> failed) {
     var rollCall =
-        new RollCall(host, inquiries, lost, heirs.stream().flatMap(this::nodesOf).toList());
+        new RollCall(host, inquiries, heirs.stream().flatMap(this::nodesOf).toList(), this::veto);
     Runnable survey =
         () ->
             rollCall.take(
@@ -107,6 +107,32 @@ final class Abandonment {
     } else {
       survey.run();
     }
+  }
+
+  private Reply veto(List<Holdings> holdings) {
+    List<Integer> alive = nodesOf(lost).filter(node -> isAlive(node, holdings)).toList();
+    List<Integer> absent =
+        heirs.stream()
+            .flatMap(this::nodesOf)
+            .filter(node -> host.directory().participant(node, PartitionId.CATALOG) == null)
+            .toList();
+    if (!alive.isEmpty()) {
+      return Replies.refused(
+          lost
+              + " is not lost: nodes "
+              + alive
+              + " are up. Leave them so: 'baton recover' keeps what they hold");
+    } else if (nodesOf(lost).anyMatch(node -> host.directory().downForMs(node) < LOST_AFTER_MS)) {
+      return Replies.of(Status.NOT_YET, lost + " has only just fallen silent");
+    }
+    return absent.isEmpty() ? Replies.OK : RollCall.waitFor(absent);
+  }
+
+  private boolean isAlive(int node, List<Holdings> holdings) {
+    return host.directory().isUp(node)
+        || holdings.stream()
+            .flatMap(held -> held.getReachableList().stream())
+            .anyMatch(member -> member.getNode() == node);
   }
 
   private Losses giveUp(List<Holdings> holdings) {

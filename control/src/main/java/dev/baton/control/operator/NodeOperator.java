@@ -10,6 +10,7 @@ import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -118,6 +119,11 @@ public final class NodeOperator implements Operator {
   @Override
   public void retire(String cluster, List<Risk> accept, Consumer<Reply> done) {
     retirement.retire(cluster, accept, done);
+  }
+
+  @Override
+  public void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
+    new Recovery(host, catalog, calls, inquiries, acceptLoss, done, failed).run();
   }
 
   @Override

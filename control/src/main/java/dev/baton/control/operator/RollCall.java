@@ -3,30 +3,43 @@ package dev.baton.control.operator;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.salvage.Salvager;
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Member;
-import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Asks the survivors of a lost cluster what they hold. Every one must answer, and {@link Salvager}
- * lets only one round act on the answers.
+ * Asks the survivors of a loss what they hold. Every one must answer, and {@link Salvager} lets
+ * only one round act on the answers.
+ *
+ * @param veto looks at the answers first, whoever has given them
  */
-record RollCall(Host host, Inquiries inquiries, String lost, List<Integer> survivors) {
+record RollCall(
+    Host host, Inquiries inquiries, List<Integer> survivors, Function<List<Holdings>, Reply> veto) {
   static final long PATIENCE_MS = 5_000;
 
-  /** A cluster that has been silent for less may well be restarting. */
-  private static final long LOST_AFTER_MS = 10_000;
+  /** A round that only looks has no id, and claims nobody. */
+  static Inquiry.Round newRound(Host host, boolean acts) {
+    return Inquiry.Round.newBuilder()
+        .setNode(host.node())
+        .setId(acts ? host.random().nextLong() | 1 : 0)
+        .build();
+  }
+
+  static Reply waitFor(List<Integer> nodes) {
+    return Replies.of(
+        Status.NOT_YET,
+        "nodes " + nodes + " may hold the best copies: start them, blank if need be");
+  }
 
   void claim(Inquiry.Round round, Consumer<Reply> done) {
     inquiries.poll(
@@ -43,32 +56,20 @@ record RollCall(Host host, Inquiries inquiries, String lost, List<Integer> survi
         PATIENCE_MS,
         findings -> {
           List<Holdings> holdings = findings.values().stream().map(Finding::getHoldings).toList();
-          Stream.of(loss(holdings), turnout(findings), accord(findings))
+          Stream.of(veto.apply(holdings), turnout(findings), accord(findings))
               .filter(reply -> !Replies.isOk(reply))
               .findFirst()
               .ifPresentOrElse(failed, () -> done.accept(holdings));
         });
   }
 
-  private Reply loss(List<Holdings> holdings) {
-    List<Integer> alive = lostNodes().filter(node -> isAlive(node, holdings)).toList();
-    if (!alive.isEmpty()) {
-      return Replies.refused(lost + " is not lost: nodes " + alive + " are up");
-    }
-    return lostNodes().anyMatch(node -> host.directory().downForMs(node) < LOST_AFTER_MS)
-        ? Replies.of(Status.NOT_YET, lost + " has only just fallen silent")
-        : Replies.OK;
-  }
-
   private Reply turnout(Map<Integer, Finding> findings) {
-    List<Integer> silent = survivors.stream().filter(node -> !takesPart(node, findings)).toList();
+    List<Integer> silent = survivors.stream().filter(node -> !findings.containsKey(node)).toList();
     if (!silent.isEmpty()) {
-      return Replies.of(
-          Status.NOT_YET,
-          "nodes " + silent + " may hold the best copies: start them, blank if need be");
+      return waitFor(silent);
     }
     return findings.values().stream().anyMatch(it -> it.hasComplied() && !it.getComplied())
-        ? Replies.of(Status.NOT_YET, "another command is abandoning " + lost)
+        ? Replies.of(Status.NOT_YET, "another abandon or recover is under way")
         : Replies.OK;
   }
 
@@ -89,21 +90,5 @@ record RollCall(Host host, Inquiries inquiries, String lost, List<Integer> survi
         ? Replies.OK
         : Replies.of(
             Status.NOT_YET, "nodes " + cutOff + " cannot reach every survivor: mend their links");
-  }
-
-  private boolean takesPart(int node, Map<Integer, Finding> findings) {
-    return findings.containsKey(node)
-        && host.directory().participant(node, PartitionId.CATALOG) != null;
-  }
-
-  private boolean isAlive(int node, List<Holdings> holdings) {
-    return host.directory().isUp(node)
-        || holdings.stream()
-            .flatMap(held -> held.getReachableList().stream())
-            .anyMatch(member -> member.getNode() == node);
-  }
-
-  private Stream<Integer> lostNodes() {
-    return host.directory().nodesOf(lost).stream().map(NodeInfo::getId);
   }
 }

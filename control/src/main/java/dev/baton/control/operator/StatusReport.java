@@ -1,6 +1,7 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.controller.Survey;
+import dev.baton.control.salvage.RecoveredState;
 import dev.baton.core.api.Census.Health;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.Calls;
@@ -46,7 +47,27 @@ public final class StatusReport {
   }
 
   void build(Consumer<RealmStatus> done) {
+    noteIfBlank();
     build(_ -> true, done);
+  }
+
+  /** A node on an empty disk knows of no partition, and must not say that all is well. */
+  private void noteIfBlank() {
+    List<String> informed =
+        host.directory().nodes().stream()
+            .filter(
+                node ->
+                    host.directory().standing(node.getId()) instanceof Standing it
+                        && it.getFeatureLevel() > 0)
+            .map(NodeInfo::getAdminAddress)
+            .toList();
+    if (catalog.realmId() == 0 && !informed.isEmpty()) {
+      unavailable.add(
+          new RealmStatus.Problem(
+              "catalog",
+              "this node has yet to get a copy",
+              "ask " + informed.getFirst() + "; if most disks are lost, run 'baton recover'"));
+    }
   }
 
   /** The same, of only some partitions. */
@@ -111,6 +132,11 @@ public final class StatusReport {
     if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
       unavailable.add(noQuorum(name, down, restarted));
       return Health.UNAVAILABLE;
+    } else if (!item.topic().getDeleting()
+        && RecoveredState.isFenced(route, catalog.floor(item.id()))) {
+      unavailable.add(
+          new RealmStatus.Problem(name, "its recovery is not finished", "run 'baton recover'"));
+      return Health.UNAVAILABLE;
     } else if (isSlowToOpen(item)
         || down.contains(route.getLeader())
         || host.directory().participant(route.getLeader(), item.id()) == null) {
@@ -174,7 +200,7 @@ public final class StatusReport {
       return new RealmStatus.Problem(
           name,
           "no quorum: most of nodes " + restarted + " have lost their disks",
-          "start them on the disks that they had");
+          "start them on the disks that they had; if those are gone, run 'baton recover'");
     }
     String cause = "no quorum: nodes " + down + " are down";
     return new RealmStatus.Problem(

@@ -3,12 +3,16 @@ package dev.baton.control.salvage;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.Crossing;
 import dev.baton.core.proto.Holdings;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.History;
+import dev.baton.core.state.PartitionState;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,13 +31,39 @@ record HoldingsTaker(Host host, Replicas replicas) {
               .setRoute(replica.route())
               .setIndex(replica.state().index())
               .setBelowFloor(isBelowFloor(replica));
+      PartitionState last =
+          replica.leader() == null
+              ? RecoveredState.withTail(replica, (_, _) -> {})
+              : replica.state();
+      copy.setLast(RecoveredState.lastEntryOf(last))
+          .setLastOffset(replica.id().isData() ? last.data().endOffset() : 0);
       replica
           .state()
           .content()
           .histories()
           .forEach(history -> copy.addSpans(span(replica, history)));
     }
+    addFloors(holdings);
     return holdings.addAllDeparted(replicas.departed());
+  }
+
+  private void addFloors(Holdings.Builder holdings) {
+    ControlContent control = replicas.control();
+    if (control == null) {
+      return;
+    }
+    var snapshot = Snapshot.newBuilder();
+    control.writeTo(snapshot);
+    snapshot
+        .getControl()
+        .getFloorsMap()
+        .forEach(
+            (partition, floor) -> {
+              Route route = host.routes().get(PartitionId.unpack(partition));
+              if (route == null || route.getLeg().getNumber() < floor) {
+                holdings.putFloors(partition, floor);
+              }
+            });
   }
 
   private boolean isBelowFloor(Replica replica) {

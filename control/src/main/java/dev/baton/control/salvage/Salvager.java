@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * A surviving node's part in abandoning a cluster: it says what it holds, and if it has the best
- * copy of a partition, writes the seal that the lost members never will.
+ * A surviving node's part in {@code abandon} and {@code recover}: it says what it holds, and if it
+ * has the best copy of a partition, writes the seal that the lost members never will.
  *
  * <p>Only one round may do that. Each claims every survivor before it asks any what it holds, and a
  * node serves only its latest claim. So of two rounds that all have answered, one came first on
@@ -79,6 +79,39 @@ public final class Salvager {
     } else {
       carryOut(partition, order, done);
     }
+  }
+
+  /** Goes on from this node's copy, unless that has changed since the copies were compared. */
+  public void recover(
+      PartitionId partition, Inquiry.Recover order, Consumer<Finding.Builder> done) {
+    if (!isCurrent(partition, order)) {
+      done.accept(complied(false));
+      return;
+    }
+    Replica replica = replicas.get(partition);
+    Snapshot recovered =
+        replica == null
+            ? RecoveredState.empty(order)
+            : RecoveredState.of(replica, order, host.store()::add);
+    // No journal will replay the tail's records once the state has passed them.
+    host.store()
+        .flush(
+            () -> {
+              boolean current = isCurrent(partition, order);
+              if (current) {
+                replicas.adopt(recovered);
+              }
+              host.journal().whenDurable(() -> done.accept(complied(current)));
+            });
+  }
+
+  private boolean isCurrent(PartitionId partition, Inquiry.Recover order) {
+    Replica replica = replicas.get(partition);
+    Snapshot.TermStart last =
+        replica == null
+            ? Snapshot.TermStart.getDefaultInstance()
+            : RecoveredState.lastEntryOf(RecoveredState.withTail(replica, (_, _) -> {}));
+    return claim.equals(order.getRound()) && last.equals(order.getCopy().getLast());
   }
 
   private boolean hadLaterCopy(PartitionId partition, Inquiry.Salvage order) {

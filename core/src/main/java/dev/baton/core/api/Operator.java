@@ -105,4 +105,10 @@ public interface Operator {
 
   /** Gives up what only a lost cluster held. Repeat it until the answer says that it is done. */
   void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed);
+
+  /**
+   * Lets partitions that have lost too many disks go on from their best copies. Repeat it until the
+   * answer says that it is done. Without {@code acceptLoss}, nothing changes.
+   */
+  void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed);
 }

@@ -11,6 +11,7 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
+import dev.baton.core.state.ControlContent;
 import java.util.Collection;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ public final class CatalogCopy implements Catalog {
   public CatalogContent content() {
     Replica replica = replicas.get(PartitionId.CATALOG);
     return replica == null ? NONE : (CatalogContent) replica.state().content();
+  }
+
+  /** The lowest leg that this node's cluster may take part in, as far as the node knows. */
+  public long floor(PartitionId partition) {
+    ControlContent control = replicas.control();
+    return control == null ? 0 : control.floors().of(partition);
   }
 
   /** Answered once this copy shows the change. */

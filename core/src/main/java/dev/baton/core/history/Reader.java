@@ -44,14 +44,14 @@ public final class Reader {
     DataContent data = replica.state().data();
     if (offset < data.startOffset()) {
       done.accept(reading(replica, Status.OFFSET_OUT_OF_RANGE, List.of()));
-    } else if (offset < data.endOffset()) {
+    } else if (data.records().skipGaps(offset) < data.endOffset()) {
       fetch(
           replica,
           partition,
           offset,
           maxBytes,
           batches -> done.accept(reading(replica, Status.OK, batches)));
-    } else if (offset == data.endOffset()) {
+    } else if (offset <= data.records().nextOffset()) {
       done.accept(reading(replica, Status.OK, List.of()));
     } else {
       // This replica may only be behind. A false "out of range" makes a consumer skip or rewind.
@@ -100,7 +100,8 @@ public final class Reader {
 
   /** Reads one of the replica's histories here, or else from a node that has it. */
   public void fetch(
-      Replica replica, PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
+      Replica replica, PartitionId key, long from, int maxBytes, Consumer<List<Batch>> done) {
+    long offset = key.equals(replica.id()) ? replica.state().data().records().skipGaps(from) : from;
     host.store()
         .read(
             key,
@@ -112,11 +113,29 @@ public final class Reader {
                   key.equals(replica.id()) ? stored : Digests.intactPrefix(stored);
               if (batches.isEmpty()) {
                 host.observer().on(Observer.Event.HISTORY_PROXIED, replica.id());
-                peers.fetch(replica, key, offset, maxBytes, 0, done);
+                peers.fetch(
+                    replica,
+                    key,
+                    offset,
+                    maxBytes,
+                    0,
+                    got -> done.accept(beforeGap(replica, key, offset, got)));
               } else {
                 done.accept(batches);
               }
             });
+  }
+
+  /** A node that is back on a disk from before a recovery may still have records in the gap. */
+  private static List<Batch> beforeGap(
+      Replica replica, PartitionId key, long offset, List<Batch> batches) {
+    long gap =
+        key.equals(replica.id())
+            ? replica.state().data().records().gapAfter(offset)
+            : Long.MAX_VALUE;
+    return gap == Long.MAX_VALUE
+        ? batches
+        : batches.stream().filter(batch -> batch.getBaseOffset() < gap).toList();
   }
 
   /** A store may hold records that its replica's state has yet to reach. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds holes in the store, and checks stored chunks against the digests in the state. */
 final class Verifier {
-  /** Where the store lacks some of a history, and where that history ended at the time. */
+  /** Where the store lacks some of a history, and where that history then ended or had a gap. */
   record Hole(History history, long offset, long endOffset) {}
 
   private static final long RETRY_MS = 2_000;
@@ -30,8 +30,11 @@ final class Verifier {
     for (History history : replica.state().content().histories()) {
       long start = Math.max(history.retainedFrom(), from.getOrDefault(history.key(), 0L));
       long missing = host.store().firstMissing(history.key(), start);
+      while (history.skipGaps(missing) > missing) {
+        missing = host.store().firstMissing(history.key(), history.skipGaps(missing));
+      }
       if (missing < history.endOffset()) {
-        return new Hole(history, missing, history.endOffset());
+        return new Hole(history, missing, Math.min(history.endOffset(), history.gapAfter(missing)));
       }
     }
     return null;

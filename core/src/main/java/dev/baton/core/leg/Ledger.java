@@ -8,6 +8,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -193,11 +194,13 @@ final class Ledger {
   }
 
   /**
-   * Frees the space of records that have expired, and of scheduled messages that were delivered.
+   * Frees the space of records that have expired or were given up in a recovery, and of scheduled
+   * messages that were delivered.
    */
   void removeExpired() {
     for (History history : state.content().histories()) {
       host.store().remove(history.key(), 0, history.retainedFrom());
+      history.gaps().forEach(gap -> host.store().remove(history.key(), gap.getFrom(), gap.getTo()));
     }
   }
 
@@ -213,10 +216,28 @@ final class Ledger {
     }
     fold(vouched, Outcomes.IGNORE);
     if (snapshot.getIndex() > commitIndex()) {
+      Route before = state.route();
       state = new PartitionState(snapshot);
       derive();
       log.restartAfter(state.index(), state.ballot());
+      eraseOverruled(before);
       removeExpired();
+    }
+  }
+
+  /**
+   * A recovery keeps the tail of the surviving log. If this disk was away then, and had heard from
+   * a later leader, it may hold other records at those offsets.
+   */
+  private void eraseOverruled(Route before) {
+    for (History history : state.content().histories()) {
+      for (Gap gap : history.gaps()) {
+        if (before.getLeg().getNumber() < gap.getLeg()
+            && before.getLeaderEpoch() > gap.getLeaderEpoch()
+            && gap.getUnconfirmedFrom() < gap.getFrom()) {
+          host.store().erase(history.key(), gap.getUnconfirmedFrom());
+        }
+      }
     }
   }
 

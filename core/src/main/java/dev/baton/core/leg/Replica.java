@@ -5,6 +5,7 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.LegNotice;
 import dev.baton.core.proto.Member;
@@ -13,6 +14,7 @@ import dev.baton.core.proto.Resign;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.PartitionState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,11 @@ public final class Replica {
   /** The route as of this replica's state, which may be behind the node's route table. */
   public Route route() {
     return ledger.state().route();
+  }
+
+  /** The entries beyond the state, which may or may not have committed. */
+  public List<Entry> tail() {
+    return ledger.log().slice(ledger.commitIndex(), ledger.log().lastIndex(), Long.MAX_VALUE);
   }
 
   public @Nullable Leadership leadership() {

@@ -149,7 +149,10 @@ public final class Replicas {
         .whenDurable(
             () -> {
               adopting.remove(partition);
-              create(snapshot);
+              Replica adopted = create(snapshot);
+              if (adopted != null) {
+                adopted.ledger().removeExpired();
+              }
             });
   }
 

@@ -29,7 +29,8 @@ public final class DataContent implements Content {
   private long startOffset;
 
   DataContent(PartitionId partition, DataState state) {
-    records = new History(partition, state.getChunksList(), state.getEndOffset());
+    records =
+        new History(partition, state.getChunksList(), state.getEndOffset(), state.getGapsList());
     schedule = new Schedule(partition, state.getLanesList());
     producers = new ProducerTable(state);
     commits = new CommitTable(state.getCommitsList(), state.getFencesList());
@@ -40,7 +41,10 @@ public final class DataContent implements Content {
   @Override
   public void writeTo(Snapshot.Builder snapshot) {
     var state = DataState.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset());
-    state.addAllChunks(records.chunks()).addAllCrossings(crossings.all());
+    state
+        .addAllChunks(records.chunks())
+        .addAllGaps(records.gaps())
+        .addAllCrossings(crossings.all());
     schedule.writeTo(state);
     producers.writeTo(state);
     commits.writeTo(state);
@@ -105,7 +109,7 @@ public final class DataContent implements Content {
    */
   Reply append(
       Records sent, int featureLevel, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
-    long offset = sent.getScheduledCount() == 0 ? endOffset() : NO_OFFSET;
+    long offset = sent.getScheduledCount() == 0 ? records.nextOffset() : NO_OFFSET;
     if (sent.hasProducerId()) {
       if (featureLevel >= FeatureLevel.FENCES) {
         producers.leaveLegacyRules();

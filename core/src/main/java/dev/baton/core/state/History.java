@@ -5,6 +5,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
+import dev.baton.core.proto.Gap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,8 +14,11 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A dense sequence of batches whose payloads are in the store, summed up in chunks. A partition has
- * one for its records, and one for each lane of its schedule.
+ * A sequence of batches whose payloads are in the store, summed up in chunks. A partition has one
+ * for its records, and one for each lane of its schedule.
+ *
+ * <p>Its offsets are dense, but for the gaps that recoveries have left between chunks. The end
+ * stays before a gap until a batch follows it, so that a consumer can always reach the end.
  */
 public final class History {
   private final PartitionId key;
@@ -22,8 +26,14 @@ public final class History {
   private Chunk.@Nullable Builder open;
   private long endOffset;
   private long bytes;
+  private List<Gap> gaps;
 
-  History(PartitionId key, List<Chunk> chunks, long endOffset) {
+  /** The end of the latest gap, or zero. */
+  private final long resumeOffset;
+
+  History(PartitionId key, List<Chunk> chunks, long endOffset, List<Gap> gaps) {
+    this.gaps = gaps;
+    this.resumeOffset = gaps.isEmpty() ? 0 : gaps.getLast().getTo();
     this.key = key;
     this.endOffset = endOffset;
     for (Chunk chunk : chunks) {
@@ -51,6 +61,35 @@ public final class History {
     return endOffset;
   }
 
+  /** The offset that the next batch will get. */
+  public long nextOffset() {
+    return Math.max(endOffset, resumeOffset);
+  }
+
+  /** Oldest first. */
+  public List<Gap> gaps() {
+    return gaps;
+  }
+
+  /** The first offset at or after this one that lies in no gap. */
+  public long skipGaps(long offset) {
+    for (int i = 0; i < gaps.size(); i++) {
+      Gap gap = gaps.get(i);
+      offset = gap.getFrom() <= offset && offset < gap.getTo() ? gap.getTo() : offset;
+    }
+    return offset;
+  }
+
+  /** Where the first gap after an offset begins, or {@link Long#MAX_VALUE}. */
+  public long gapAfter(long offset) {
+    for (int i = 0; i < gaps.size(); i++) {
+      if (gaps.get(i).getFrom() > offset) {
+        return gaps.get(i).getFrom();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
   /** A copy, oldest first. */
   public List<Chunk> chunks() {
     var all = new ArrayList<>(closed);
@@ -75,6 +114,7 @@ public final class History {
 
   /** Gives the batch the next offsets, passes it to the store, and returns its base offset. */
   long append(Batch.Builder unplaced, long nowMs, BiConsumer<PartitionId, Batch> store) {
+    endOffset = nextOffset();
     Batch batch = unplaced.setBaseOffset(endOffset).build();
     if (open == null) {
       open =
@@ -115,6 +155,9 @@ public final class History {
     }
     while (!closed.isEmpty() && closed.getFirst().getEndOffset() <= offset) {
       bytes -= closed.removeFirst().getBytes();
+    }
+    if (!gaps.isEmpty()) {
+      gaps = gaps.stream().filter(gap -> gap.getTo() > offset).toList();
     }
   }
 }

@@ -164,6 +164,7 @@ public final class Schedule {
                     .setNumber(number)
                     .setEndOffset(lane.history().endOffset())
                     .addAllChunks(lane.history().chunks())
+                    .addAllGaps(lane.history().gaps())
                     .addAllPages(
                         lane.dueTimes().pages().stream().map(DueTimes.Page::stored).toList())));
   }
@@ -171,7 +172,10 @@ public final class Schedule {
   private Lane lane(ScheduleLane stored) {
     return new Lane(
         new History(
-            partition.lane(stored.getNumber()), stored.getChunksList(), stored.getEndOffset()),
+            partition.lane(stored.getNumber()),
+            stored.getChunksList(),
+            stored.getEndOffset(),
+            stored.getGapsList()),
         new DueTimes(stored.getPagesList()));
   }
 

@@ -6,13 +6,14 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Gap;
 import dev.baton.core.testing.MemoryStore;
 import dev.baton.core.testing.Samples;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HistoryTest {
-  private final History history = new History(Samples.PARTITION, List.of(), 0);
+  private final History history = new History(Samples.PARTITION, List.of(), 0, List.of());
   private final MemoryStore store = new MemoryStore();
 
   @Test
@@ -35,6 +36,25 @@ class HistoryTest {
                 .setLastAppendMs(50)
                 .setDigest(digest)
                 .build());
+  }
+
+  @Test
+  void theEndPassesAGapOnlyWithTheNextBatch() {
+    var gap = Gap.newBuilder().setFrom(5).setTo(1_000).build();
+    var recovered = new History(Samples.PARTITION, List.of(), 5, List.of(gap));
+    assertThat(recovered.endOffset()).isEqualTo(5);
+    assertThat(recovered.gapAfter(4)).isEqualTo(5);
+    assertThat(List.of(4L, 5L, 999L, 1_001L))
+        .map(recovered::skipGaps)
+        .containsExactly(4L, 1_000L, 1_000L, 1_001L);
+
+    assertThat(recovered.append(Batch.newBuilder().setCount(2), 0, store::add)).isEqualTo(1_000);
+
+    assertThat(recovered.endOffset()).isEqualTo(1_002);
+    recovered.dropBefore(999);
+    assertThat(recovered.gaps()).containsExactly(gap);
+    recovered.dropBefore(1_000);
+    assertThat(recovered.gaps()).isEmpty();
   }
 
   @Test

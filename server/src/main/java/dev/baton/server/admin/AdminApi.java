@@ -10,6 +10,7 @@ import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
+import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.server.monitor.Document;
@@ -108,6 +109,13 @@ public final class AdminApi {
       case ABANDON -> {
         var request = MoveRequests.abandonment(body);
         yield AdminApi.<Losses>question((done, failed) -> operator.abandon(request, done, failed));
+      }
+      case PLAN_RECOVERY ->
+          AdminApi.<RecoveryPlan>question((done, failed) -> operator.recover(false, done, failed));
+      case RECOVER -> {
+        boolean acts = new RequestFields(body, "acceptLoss").flag("acceptLoss");
+        yield AdminApi.<RecoveryPlan>question(
+            (done, failed) -> operator.recover(acts, done, failed));
       }
       case PAUSE_MOVE -> change(operator::pauseMove);
       case RESUME_MOVE -> change(operator::resumeMove);

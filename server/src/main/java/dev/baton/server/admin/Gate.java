@@ -83,8 +83,8 @@ public final class Gate {
     var _ =
         intent.thenAcceptAsync(
             saved -> {
-              // The catalog may be lost with the cluster. The repeats that follow are recorded.
-              if (!Replies.isOk(saved) && route != Route.ABANDON) {
+              // The catalog may be among the losses. The repeats that follow are recorded.
+              if (!Replies.isOk(saved) && route != Route.ABANDON && route != Route.RECOVER) {
                 String reason = "nothing was done, as the catalog could not record the request";
                 answer.complete(
                     new Answer(SERVICE_UNAVAILABLE, new Bodies.Outcome("NOT_RECORDED", reason)));

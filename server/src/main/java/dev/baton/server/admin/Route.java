@@ -43,6 +43,8 @@ public enum Route {
   CANCEL_UPGRADE("POST", "/v1/upgrade/cancel"),
   RAISE_LEVEL("POST", "/v1/upgrade/raise-level"),
   ABANDON("POST", "/v1/abandon"),
+  PLAN_RECOVERY("GET", "/v1/recover/plan"),
+  RECOVER("POST", "/v1/recover"),
   RETIRE("POST", "/v1/retire");
 
   public final String method;

@@ -3,19 +3,11 @@ package dev.baton.sim;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
-import com.google.protobuf.ByteString;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveRequest;
-import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Replies;
-import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer;
-import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Records;
-import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Scheduled;
 import dev.baton.sim.fault.Fault;
 import dev.baton.sim.fault.FaultBound;
 import dev.baton.sim.fault.Storm;
@@ -26,8 +18,6 @@ import dev.baton.sim.world.Violation;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * A run in which a cluster is destroyed in mid-move, and several operators abandon it at once while
@@ -35,13 +25,14 @@ import java.util.function.Consumer;
  * partition may fork or stay down, and no member may hold a record that its log does not.
  */
 final class Disaster {
-  private static final Set<Fault> SPARING_DISKS =
+  static final Set<Fault> SPARING_DISKS =
       EnumSet.complementOf(
           EnumSet.of(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.FLIPPED_BIT, Fault.GARBLED_RECORD));
 
   private final Scenario scenario;
   private final Realm realm;
   private final Dice dice;
+  private final UncheckedClients clients;
   private final List<PartitionId> partitions;
   private boolean writing = true;
   private boolean abandoned;
@@ -49,6 +40,7 @@ final class Disaster {
   Disaster(Scenario scenario, Dice dice) {
     this.scenario = scenario;
     this.dice = dice;
+    clients = new UncheckedClients(scenario, dice);
     realm = scenario.realm();
     partitions = scenario.clients().partitions();
   }
@@ -56,7 +48,10 @@ final class Disaster {
   void play() {
     realm.trace().count("run: a cluster is abandoned");
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
-    repeat(dice.spread(5, 200), () -> writing, via -> write(via, dice.pick(partitions), _ -> {}));
+    clients.repeat(
+        dice.spread(5, 200),
+        () -> writing,
+        via -> clients.write(via, dice.pick(partitions), (_, _, _) -> {}, _ -> {}));
     scenario.runFor(dice.spread(1, 3_000));
     startMove();
     storm(dice.spread(100, 6_000));
@@ -64,7 +59,7 @@ final class Disaster {
     String lost = dice.nextBoolean() ? OLD : NEW;
     realm.retired(lost);
     for (int operators = dice.between(1, 3); operators > 0; operators--) {
-      repeat(dice.spread(50, 1_000), () -> !abandoned, via -> abandon(via, lost));
+      clients.repeat(dice.spread(50, 1_000), () -> !abandoned, via -> abandon(via, lost));
     }
     realm.heal();
     storm(dice.between(1, 16_000));
@@ -102,52 +97,13 @@ final class Disaster {
         .abandon(new AbandonRequest(lost, true), it -> abandoned |= it.abandoned(), _ -> {});
   }
 
-  private void write(Incarnation via, PartitionId partition, Consumer<Reply> done) {
-    if (!via.isServing()) {
-      return;
-    }
-    var payload = ByteString.copyFromUtf8(dice.nextLong() + ".".repeat(dice.spread(1, 800)));
-    Records.Builder records =
-        Records.newBuilder()
-            .setCount(dice.between(1, 3))
-            .setPayload(payload)
-            .setChecksum(Digests.checksum(payload));
-    if (dice.chance(0.2)) {
-      long dueMs = realm.wallClockMs() + dice.spread(1, 1_000_000);
-      records.addScheduled(Scheduled.newBuilder().setDueMs(dueMs).setPayload(payload));
-    }
-    via.broker().call(partition, Requests.write(Entry.newBuilder().setRecords(records)), done);
-  }
-
   private void demandThatAllIsWhole() {
     realm.demandAllServing(Scenario.STEP_LIMIT_MS);
-    for (PartitionId partition : partitions) {
-      scenario.<Reply>insist(
-          "a write after the loss",
-          (via, next) ->
-              via.ask("write", (server, done) -> write(server, partition, done), _ -> {}, next),
-          Replies::isOk);
-    }
+    partitions.forEach(partition -> clients.insistOnWrite(partition, (_, _, _) -> {}));
     new Recovery(scenario).demandThatAllVerifies();
     // What is found wrong is repaired at once, so only the count shows it.
     if (realm.trace().counts().containsKey(Observer.Event.DIGEST_MISMATCH.name())) {
       throw new Violation("NoLostRecordReturns", "a sound disk held a record of the lost cluster");
     }
-  }
-
-  private void repeat(int meanGapMs, BooleanSupplier wanted, Consumer<Incarnation> action) {
-    realm
-        .timeline()
-        .afterMicros(
-            dice.nextLong(2_000L * meanGapMs),
-            () -> {
-              if (wanted.getAsBoolean()) {
-                Incarnation via = dice.pick(realm.machines()).process();
-                if (via != null) {
-                  via.run(() -> action.accept(via));
-                }
-                repeat(meanGapMs, wanted, action);
-              }
-            });
   }
 }

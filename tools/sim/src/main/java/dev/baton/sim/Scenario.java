@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.api.Inspection;
+import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
@@ -244,6 +245,40 @@ public final class Scenario {
   public void recover() {
     realm.heal();
     new Recovery(this).demand(List.of(), List.of());
+  }
+
+  /** Runs {@code baton recover --accept-loss}, and gives what it has recovered. */
+  public List<RecoveryPlan.Partition> recoverLostDisks() {
+    var recovered = new ArrayList<RecoveryPlan.Partition>();
+    realm.demand(
+        "the recovery ends",
+        2 * STEP_LIMIT_MS,
+        () -> {
+          Object answer = askToRecover(dice.pick(realm.machines()), true);
+          if (answer instanceof RecoveryPlan plan) {
+            plan.partitions().stream()
+                .filter(RecoveryPlan.Partition::recovered)
+                .forEach(recovered::add);
+            return plan.done() ? null : plan;
+          }
+          return answer;
+        });
+    return recovered;
+  }
+
+  /** One round, through a node that need not serve. Gives its plan, or else why there is none. */
+  public Object askToRecover(Machine via, boolean acceptLoss) {
+    Incarnation server = via.process();
+    if (server == null) {
+      via.start();
+      return via + " was down";
+    }
+    var answers = new ArrayList<Object>();
+    server.run(
+        () ->
+            server.operator().recover(acceptLoss, answers::add, it -> answers.add(it.getReason())));
+    runUntil("a round of recovery ends", () -> !answers.isEmpty() || !server.isAlive());
+    return answers.isEmpty() ? via + " has stopped" : answers.getFirst();
   }
 
   /** Sends a request through one node, once. Empty if no answer came. */

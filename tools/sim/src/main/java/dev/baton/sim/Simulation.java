@@ -84,6 +84,10 @@ public final class Simulation {
       new Disaster(scenario, dice).play();
       return;
     }
+    if (dice.chance(0.06)) {
+      new DiskLoss(scenario, dice).play();
+      return;
+    }
     var bound = new FaultBound(realm, dice.fork(), false);
     boolean mayRetire = dice.chance(0.3);
     for (int storms = dice.spread(1, 3); storms > 0; storms--) {

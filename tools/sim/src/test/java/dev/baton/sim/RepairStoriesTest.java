@@ -137,7 +137,7 @@ class RepairStoriesTest extends Stories {
     assertThat(bounds(survivor)).map(Reply::getStatus).contains(Status.NO_LEADER);
     assertThat(problemAsSeenBy(survivor).cause()).endsWith("have lost their disks");
     assertThat(problemAsSeenBy(survivor).remedy())
-        .isEqualTo("start them on the disks that they had");
+        .isEqualTo("start them on the disks that they had; if those are gone, run 'baton recover'");
 
     wiped.getFirst().restore(found);
     scenario.recover();

@@ -1,0 +1,126 @@
+package dev.baton.cli.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Two of three disks are lost under stock clients that keep running. */
+class RecoveryIT {
+  private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+  private static final long GAP_END = 1_000_000_000_000L;
+
+  @RegisterExtension final TestRealm realm = new TestRealm();
+
+  @Test
+  void clientsCarryOnFromTheThirdCopyAndAnOldDiskChangesNothing() throws Exception {
+    realm.up("main", 3);
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            realm.bootstrap("main"),
+            "group.id",
+            "billing",
+            "enable.auto.commit",
+            false,
+            "auto.offset.reset",
+            "earliest");
+    try (var admin = AdminClient.create(config);
+        var producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+        var consumer =
+            new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      admin.createTopics(List.of(new NewTopic("orders", 1, (short) 3))).all().get();
+      consumer.assign(List.of(ORDERS));
+      send(producer, 0, 3_000);
+      assertThat(read(consumer, 3_000)).isEqualTo(numbers(0, 3_000));
+      consumer.commitSync();
+      realm.awaitHealthy();
+      // The node that will survive misses the last writes, which the consumer does read.
+      realm.local("stop", 1001);
+      send(producer, 3_000, 3_010);
+      assertThat(read(consumer, 10)).isEqualTo(numbers(3_000, 3_010));
+
+      realm.local("stop", 1002, 1003, "--kill");
+      Program.run("mv", realm.node(1002).data(), realm.dir().resolve("found"));
+      Program.run("rm", "-r", realm.node(1003).data());
+      realm.local("start", 1001, 1002, 1003, "--no-wait");
+      Program.await("status names the command", () -> attempt("status").contains("baton recover"));
+      assertThat(attempt("recover"))
+          .containsPattern("orders-0 +node 1001 +offsets from 3000 on.* " + GAP_END)
+          .contains("nothing was changed");
+
+      assertThat(realm.baton("recover", "--accept-loss", "--json"))
+          .contains("\"done\":true", "\"atRiskFrom\":3000");
+
+      assertThat(consumer.committed(Set.of(ORDERS)).get(ORDERS).offset()).isEqualTo(3_000);
+      send(producer, 4_000, 4_100);
+      assertThat(read(consumer, 100)).isEqualTo(numbers(4_000, 4_100));
+      assertThat(consumer.position(ORDERS)).isEqualTo(GAP_END + 100);
+      assertThat(realm.baton("audit")).contains("acceptLoss", "orders-0 at offset 3000");
+
+      realm.awaitHealthy();
+      realm.local("stop", 1002, "--kill");
+      Program.run("rm", "-r", realm.node(1002).data());
+      Program.run("mv", realm.dir().resolve("found"), realm.node(1002).data());
+      realm.local("start", 1002);
+      realm.awaitHealthy();
+      assertThat(realm.baton("verify")).contains("intact");
+      consumer.seek(ORDERS, 0);
+      assertThat(read(consumer, 3_100))
+          .startsWith(numbers(0, 3_000).toArray(String[]::new))
+          .endsWith(numbers(4_000, 4_100).toArray(String[]::new))
+          .hasSize(3_100);
+    }
+  }
+
+  /** Gives all that a command printed, whether or not it failed. */
+  private String attempt(String verb) throws Exception {
+    var process =
+        new ProcessBuilder(Program.BATON.toString(), verb, "--local", realm.dir().toString())
+            .redirectErrorStream(true)
+            .start();
+    return new String(process.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private static void send(KafkaProducer<String, String> producer, int from, int to)
+      throws Exception {
+    var receipts =
+        numbers(from, to).stream()
+            .map(it -> producer.send(new ProducerRecord<>("orders", it)))
+            .toList();
+    for (var receipt : receipts) {
+      receipt.get();
+    }
+  }
+
+  private static List<String> read(KafkaConsumer<String, String> consumer, int count)
+      throws Exception {
+    var values = new ArrayList<String>();
+    Program.await(
+        count + " records are read",
+        () -> {
+          consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+          return values.size() >= count;
+        });
+    return values;
+  }
+
+  private static List<String> numbers(int from, int to) {
+    return IntStream.range(from, to).mapToObj(String::valueOf).toList();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.baton.control.operator;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import dev.baton.control.controller.Placer;
+import dev.baton.control.controller.Survey;
+import dev.baton.control.salvage.Inventory;
+import dev.baton.control.salvage.RecoveredState;
+import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.leg.Quorum;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.proto.Holdings.Copy;
+import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * A partition that cannot go on by itself, though every node is up.
+ *
+ * @param best the best copy, or else one without entries on a node that can start it empty
+ * @param leg the number of the leg in which it will go on
+ */
+record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long leg) {
+  static Optional<LostPartition> of(Survey.Item item, Inventory inventory, Directory directory) {
+    Route route = item.route();
+    long floor = inventory.floors(item.id()).max().orElse(0);
+    Copy best = inventory.best(item.id()).orElse(null);
+    boolean sealIsLost =
+        best == null
+            ? route.getVersion() > 0
+            : best.getRoute().getLeg().getNumber() < route.getLeg().getNumber()
+                && !Quorum.isReached(best.getRoute().getLeg(), directory::incarnation);
+    if (route.getDeleted()
+        || (Quorum.isReached(route.getLeg(), directory::incarnation)
+            && !sealIsLost
+            && !RecoveredState.isFenced(route, floor))) {
+      return Optional.empty();
+    }
+    if (best == null) {
+      int node = directory.nodesOf(route.getLeg().getCluster()).getFirst().getId();
+      best = Copy.newBuilder().setNode(node).setRoute(route).build();
+    }
+    return Optional.of(
+        new LostPartition(
+            item,
+            best,
+            inventory.copies(item.id()).stream().map(Copy::getNode).toList(),
+            Math.max(floor, route.getLeg().getNumber()) + RecoveredState.LEG_LEAP));
+  }
+
+  PartitionId id() {
+    return item.id();
+  }
+
+  LostPartition into(long fencedLeg) {
+    return new LostPartition(item, best, holders, fencedLeg);
+  }
+
+  /** It stays on its members. The best copy's node leads first if it is one, and else teaches. */
+  Inquiry.Recover.Builder order(Placer placer, Directory directory) {
+    List<Integer> kept =
+        Routes.nodes(item.route().getLeg()).stream().filter(directory::isUp).toList();
+    int count = placer.replicas(id(), item.topic().getReplicas());
+    List<Integer> nodes = placer.choose(count, kept, holders, directory::isUp);
+    Seats seats =
+        placer.seat(nodes, nodes.contains(best.getNode()) ? best.getNode() : nodes.getFirst());
+    var order =
+        Inquiry.Recover.newBuilder()
+            .setLost(item.route())
+            .setCopy(best)
+            .setNext(Placer.firstLeg(seats, directory::incarnation).toBuilder().setNumber(leg));
+    // Every node shadows control and the catalog, whatever their routes say.
+    boolean shared = id().isControl() || id().equals(PartitionId.CATALOG);
+    directory.nodes().stream()
+        .filter(
+            node -> node.getId() == best.getNode() || (!shared && holders.contains(node.getId())))
+        .filter(node -> !nodes.contains(node.getId()))
+        .collect(groupingBy(NodeInfo::getCluster, TreeMap::new, mapping(NodeInfo::getId, toList())))
+        .forEach((cluster, ids) -> order.addFormerBuilder().setCluster(cluster).addAllNodes(ids));
+    return order;
+  }
+
+  RecoveryPlan.Partition describe(boolean recovered) {
+    boolean hasCopy = best.getLast().getIndex() > 0;
+    long end = best.getLastOffset();
+    String atRisk =
+        switch (id().topic()) {
+          case PartitionId.CONTROL_TOPIC -> "nothing that clients see";
+          case PartitionId.CATALOG_TOPIC -> "the latest changes of topics, users and ACLs";
+          case PartitionId.GROUPS_TOPIC ->
+              hasCopy ? "its groups' latest changes" : "its groups and their committed offsets";
+          default -> hasCopy ? "offsets from " + end + " on, and the latest commits" : "all of it";
+        };
+    return new RecoveryPlan.Partition(
+        item.name(),
+        hasCopy ? best.getNode() : 0,
+        id().isData() ? end : -1,
+        id().isData() ? RecoveredState.resumeOffset(end, leg) : -1,
+        atRisk,
+        recovered);
+  }
+}

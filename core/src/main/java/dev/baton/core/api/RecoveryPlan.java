@@ -1,0 +1,26 @@
+package dev.baton.core.api;
+
+import java.util.List;
+
+/**
+ * The partitions whose members have lost too many disks, and how each goes on.
+ *
+ * @param done true once there are none, and every node serves
+ * @param raisesFeatureLevel whether the realm must first leave the level that older builds support
+ */
+public record RecoveryPlan(boolean done, boolean raisesFeatureLevel, List<Partition> partitions) {
+  /**
+   * For a user's partition, all before {@code atRiskFrom} is kept. Whatever the lost disks held
+   * from there on is lost, and new records begin at {@code resumesAt}. Both are -1 for the others.
+   *
+   * @param node the one with the best copy, or zero if there is none
+   * @param recovered whether this round has done it
+   */
+  public record Partition(
+      String partition,
+      int node,
+      long atRiskFrom,
+      long resumesAt,
+      String atRisk,
+      boolean recovered) {}
+}

@@ -1,0 +1,130 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+
+import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.sim.check.RecoveryKeepsWhatIsLeft;
+import dev.baton.sim.fault.FaultBound;
+import dev.baton.sim.fault.Storm;
+import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Realm;
+import dev.baton.storage.disk.MemoryDisk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A run in which a cluster loses any number of its disks but one, and several operators recover it
+ * at once while nodes fail. One or two of the lost disks may then turn up, and be started again.
+ */
+final class DiskLoss {
+  private final Scenario scenario;
+  private final Realm realm;
+  private final Dice dice;
+  private final UncheckedClients clients;
+  private final List<PartitionId> partitions;
+  private final RecoveryKeepsWhatIsLeft check = new RecoveryKeepsWhatIsLeft();
+  private boolean writing = true;
+  private boolean recovering;
+
+  DiskLoss(Scenario scenario, Dice dice) {
+    this.scenario = scenario;
+    this.dice = dice;
+    realm = scenario.realm();
+    clients = new UncheckedClients(scenario, dice);
+    partitions = scenario.clients().partitions();
+  }
+
+  void play() {
+    realm.trace().count("run: lost disks are recovered");
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    realm.addWitness(check);
+    clients.repeat(
+        dice.spread(5, 200),
+        () -> writing,
+        via -> clients.write(via, dice.pick(partitions), check::acknowledged, _ -> {}));
+    scenario.runFor(dice.spread(1, 3_000));
+    if (dice.chance(0.3)) {
+      scenario.startMove(OLD, NEW);
+    }
+    storm(dice.spread(1, 5_000));
+    Map<Machine, MemoryDisk> lost = loseDisks();
+    recover();
+    if (dice.chance(0.6)) {
+      lost.entrySet().stream()
+          .limit(dice.between(1, 2))
+          .forEach(
+              found -> {
+                realm.trace().count("run: a lost disk turns up");
+                found.getKey().restore(found.getValue());
+                check.oldDiskReturned(found.getKey().id());
+              });
+      recover();
+    }
+    writing = false;
+    demandThatAllIsWhole();
+  }
+
+  private Map<Machine, MemoryDisk> loseDisks() {
+    var machines = new ArrayList<>(realm.cluster(dice.chance(0.7) ? OLD : NEW));
+    Collections.shuffle(machines, dice);
+    var lost = new LinkedHashMap<Machine, MemoryDisk>();
+    int most = machines.size() - 1;
+    for (Machine machine : machines.subList(0, dice.between(Math.min(2, most), most))) {
+      machine.powerOff();
+      lost.put(machine, machine.drive().backup());
+      machine.wipe();
+      check.diskLost(machine.id());
+    }
+    return lost;
+  }
+
+  private void recover() {
+    realm.heal();
+    recovering = true;
+    for (int operators = dice.between(1, 3); operators > 0; operators--) {
+      clients.repeat(
+          dice.spread(50, 1_000),
+          () -> recovering,
+          via -> via.operator().recover(true, this::count, _ -> {}));
+    }
+    storm(dice.spread(1, 6_000));
+    realm.heal();
+    scenario.runFor(dice.spread(1, 2_000));
+    recovering = false;
+    scenario.recoverLostDisks();
+  }
+
+  private void count(RecoveryPlan plan) {
+    plan.partitions().stream()
+        .filter(RecoveryPlan.Partition::recovered)
+        .forEach(
+            it ->
+                realm
+                    .trace()
+                    .count("recovered amid faults: " + it.partition().replaceAll("[- ].*", "")));
+  }
+
+  private void storm(long durationMs) {
+    var bound = new FaultBound(realm, dice.fork(), false);
+    new Storm(realm, dice.fork(), bound, Disaster.SPARING_DISKS).rage(durationMs);
+  }
+
+  private void demandThatAllIsWhole() {
+    partitions.forEach(partition -> clients.insistOnWrite(partition, check::acknowledged));
+    new Recovery(scenario).demandThatAllVerifies();
+    for (PartitionId partition : partitions) {
+      Consumer<List<Batch>> expectation = check.expectation(partition);
+      clients.insistOnWrite(partition, check::acknowledged);
+      scenario.runFor(500);
+      expectation.accept(clients.readFrom(partition, 0));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.baton.sim.check;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Member;
+import dev.baton.sim.world.Violation;
+import dev.baton.sim.world.Witness;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * What holds beyond the fault bound, across any number of recoveries: a lost leg is never led
+ * again, no offset is acknowledged twice, and all that a surviving disk has stored can still be
+ * read.
+ */
+public final class RecoveryKeepsWhatIsLeft implements Witness {
+  /** Only a recovery skips this many legs. */
+  private static final int LEAP = 500;
+
+  private record Place(PartitionId partition, long offset) {}
+
+  private record Stored(Place place, ByteString payload) {}
+
+  private final Map<PartitionId, Long> latestLegs = new HashMap<>();
+  private final Map<Place, ByteString> acknowledged = new HashMap<>();
+  private final Map<Integer, Set<Stored>> byNode = new TreeMap<>();
+  private final Set<Integer> onOldDisks = new HashSet<>();
+
+  @Override
+  public void leading(Member leader, PartitionId partition, long leg, long term) {
+    long latest = latestLegs.merge(partition, leg, Math::max);
+    Violation.unless(
+        latest - leg < LEAP,
+        this,
+        () ->
+            "node %d leads leg %d of %s, which was recovered into leg %d"
+                .formatted(leader.getNode(), leg, partition, latest));
+  }
+
+  @Override
+  public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
+    if (key.equals(key.owner()) && !onOldDisks.contains(by.getNode())) {
+      byNode
+          .computeIfAbsent(by.getNode(), _ -> new LinkedHashSet<>())
+          .add(new Stored(new Place(key, batch.getBaseOffset()), batch.getPayload()));
+    }
+  }
+
+  public void acknowledged(PartitionId partition, long offset, ByteString payload) {
+    ByteString earlier = acknowledged.putIfAbsent(new Place(partition, offset), payload);
+    Violation.unless(
+        earlier == null, this, () -> "%s gave out offset %d twice".formatted(partition, offset));
+  }
+
+  public void diskLost(int node) {
+    byNode.remove(node);
+  }
+
+  /** The node will replay records that were given up, so nothing is expected of its store. */
+  public void oldDiskReturned(int node) {
+    diskLost(node);
+    onOldDisks.add(node);
+  }
+
+  /** All that the nodes have stored so far must be among a later reading of the partition. */
+  public Consumer<List<Batch>> expectation(PartitionId partition) {
+    List<Stored> expected =
+        byNode.values().stream()
+            .flatMap(Set::stream)
+            .filter(it -> it.place().partition().equals(partition))
+            .toList();
+    return batches -> {
+      var read = new HashSet<Stored>();
+      batches.forEach(
+          it -> read.add(new Stored(new Place(partition, it.getBaseOffset()), it.getPayload())));
+      for (Stored stored : expected) {
+        Violation.unless(
+            read.contains(stored),
+            this,
+            () -> stored.place() + " was on a surviving disk, and is gone");
+      }
+    };
+  }
+}

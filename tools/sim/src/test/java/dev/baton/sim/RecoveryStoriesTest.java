@@ -1,0 +1,316 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.Audit;
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.sim.check.RecoveryKeepsWhatIsLeft;
+import dev.baton.sim.client.Committer;
+import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Dice;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Machine;
+import dev.baton.storage.disk.MemoryDisk;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Most of a partition's disks are lost, and an operator has it go on from the best copy left. */
+class RecoveryStoriesTest extends Stories {
+  private static final long GAP_END = 1_000_000_000_000L;
+
+  private final RecoveryKeepsWhatIsLeft check = new RecoveryKeepsWhatIsLeft();
+  private final Map<Machine, MemoryDisk> lostDisks = new LinkedHashMap<>();
+  private UncheckedClients clients;
+
+  @Test
+  void theThirdCopyKeepsItsRecordsAndCommitsAndTheRealmGoesOn() {
+    begin(3, 3);
+    var committer = new Committer(scenario.clients(), partition, 0);
+    long committed = scenario.insist("commit", committer::commit, Committer.Result::isOk).offset();
+    write(10);
+    List<Batch> before = clients.readFrom(partition, 0);
+    Machine survivor = follower(0);
+    lose(List.of(leader(), follower(1)));
+
+    var plan = (RecoveryPlan) scenario.askToRecover(survivor, false);
+    assertThat(plan.partitions()).hasSize(35).allMatch(it -> !it.recovered());
+    assertThat(plan.partitions().getLast())
+        .isEqualTo(
+            new RecoveryPlan.Partition(
+                "orders-0",
+                survivor.id(),
+                endOf(before),
+                GAP_END,
+                "offsets from " + endOf(before) + " on, and the latest commits",
+                false));
+    assertThat(bounds(survivor)).map(Reply::getStatus).contains(Status.NO_LEADER);
+
+    assertThat(scenario.recoverLostDisks())
+        .map(RecoveryPlan.Partition::partition)
+        .contains("control of old", "catalog", "groups-31", "orders-0");
+
+    assertThat(clients.readFrom(partition, 0)).startsWith(before.toArray(Batch[]::new));
+    assertThat(scenario.insist("fetch", committer::fetch, Committer.Result::isOk).offset())
+        .isEqualTo(committed);
+    scenario.insist("commit", committer::commit, Committer.Result::isOk);
+    assertThat(audited(survivor))
+        .anyMatch(it -> it.startsWith("orders-0 at offset " + endOf(before)))
+        .contains("control of old", "catalog");
+    scenario.createTopic("later", 1);
+    write(3);
+    scenario.startMove(OLD, NEW);
+    retireTheOldCluster();
+    assertThat(clients.readFrom(partition, 0))
+        .startsWith(before.toArray(Batch[]::new))
+        .hasSizeGreaterThan(before.size());
+    demandThatAllIsWhole();
+  }
+
+  /** The follower has the last write on its disk, and never hears that it has committed. */
+  @Test
+  void theLastAcknowledgedWriteIsKeptAndItsRetryIsNotStoredAgain() {
+    begin(3, 0);
+    Machine survivor = follower(0);
+    List<Machine> others = List.of(leader(), follower(1));
+    follower(1).powerOff();
+    wires.drop(
+        (_, to, message) ->
+            to == survivor.id()
+                && isOurs(message)
+                && message.hasAppend()
+                && message.getAppend().getEntriesCount() == 0);
+    assertThat(produce(0).getOffset()).isZero();
+    assertThat(survivor.process().broker().endOffset(partition)).isZero();
+    lose(others);
+
+    scenario.recoverLostDisks();
+
+    assertThat(clients.readFrom(partition, 0)).hasSize(1);
+    assertThat(produce(0).getOffset()).isZero();
+    assertThat(produce(1).getOffset()).isEqualTo(GAP_END);
+  }
+
+  @Test
+  void aConsumerThatHadReadLostRecordsMissesNoNewOne() {
+    begin(3, 0);
+    write(3);
+    List<Machine> others = List.of(leader(), follower(1));
+    follower(0).powerOff();
+    write(5);
+    long position = endOf(clients.readFrom(partition, 0));
+    lose(others);
+
+    scenario.recoverLostDisks();
+
+    assertThat(clients.readFrom(partition, position)).isEmpty();
+    write(20);
+    assertThat(clients.readFrom(partition, position).getFirst().getBaseOffset()).isEqualTo(GAP_END);
+    demandThatAllIsWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oldDisksThatTurnUpForkNothingAndBringNoRecordBack(int found) {
+    begin(3, 0);
+    write(3);
+    Machine survivor = follower(0);
+    List<Machine> others = List.of(leader(), follower(1));
+    survivor.powerOff();
+    write(5);
+    lose(others);
+    scenario.recoverLostDisks();
+    write(5);
+    scenario.runFor(1_000);
+    List<Batch> recovered = clients.readFrom(partition, 0);
+
+    others.subList(0, found).forEach(this::restore);
+    realm.heal();
+    isolate(survivor);
+    scenario.runFor(10_000);
+    realm.heal();
+    scenario.recoverLostDisks();
+
+    demandThatAllIsWhole();
+    others.getFirst().kill();
+    realm.heal();
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+    Broker returned = others.getFirst().process().broker();
+    var readings = new ArrayList<Broker.Reading>();
+    others.getFirst().process().run(() -> returned.read(partition, 0, 1 << 20, readings::add));
+    scenario.runUntil("it reads", () -> !readings.isEmpty());
+    assertThat(recovered).containsAll(readings.getFirst().batches());
+  }
+
+  @Test
+  void theFloorKeepsOutALostLegOfWhichEveryDiskTurnsUp() {
+    begin(9, 0);
+    write(3);
+    List<Machine> members = members();
+    lose(members);
+    assertThat(scenario.recoverLostDisks())
+        .anyMatch(it -> it.partition().equals("orders-0") && it.node() == 0);
+    write(3);
+    scenario.runFor(1_000);
+
+    members.forEach(this::restore);
+    realm.heal();
+    wires.drop((_, _, message) -> message.getRoute().getPartition() == partition.packed());
+    scenario.runFor(10_000);
+    realm.heal();
+
+    assertThat(scenario.recoverLostDisks())
+        .anyMatch(it -> it.partition().equals("orders-0") && it.resumesAt() == 2 * GAP_END);
+    demandThatAllIsWhole();
+  }
+
+  /** The survivor was cut off as the leader, and its successor used the offsets of its tail. */
+  @Test
+  void aDiskThatTurnsUpDropsTheRecordsThatOverruledTheSurvivorsTail() {
+    begin(3, 0);
+    write(2);
+    List<Machine> others = scenario.followers(partition);
+    Incarnation survivor = leader().process();
+    depose(
+        machine -> {
+          isolate(machine);
+          for (int i = 0; i < 4; i++) {
+            survivor.run(() -> clients.write(survivor, partition, check::acknowledged, _ -> {}));
+          }
+        });
+    write(6);
+    scenario.runFor(1_000);
+    lose(others);
+    scenario.recoverLostDisks();
+    awaitRelease();
+
+    restore(others.getFirst());
+    realm.heal();
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+
+    new Recovery(scenario).demandThatAllVerifies();
+    assertThat(count(Event.DIGEST_MISMATCH)).isZero();
+  }
+
+  @Test
+  void nothingIsRecoveredWhileANodeThatMayHaveABetterCopyIsDown() {
+    begin(3, 0);
+    Machine survivor = leader();
+    Machine down = follower(0);
+    lose(List.of(follower(1)));
+    down.powerOff();
+    scenario.runFor(2_000);
+
+    assertThat(scenario.askToRecover(survivor, true))
+        .isEqualTo(
+            "nodes [" + down.id() + "] may hold the best copies: start them, blank if need be");
+    realm.heal();
+    assertThat(scenario.recoverLostDisks()).isEmpty();
+  }
+
+  @Test
+  void aTopicThatHasLostItsQuorumCanBeDeletedAndItsNameUsedAgain() {
+    begin(6, 0);
+    write(3);
+    Topic topic = leader().process().broker().catalog().topic("orders");
+    List<Machine> others = scenario.followers(partition);
+    lose(others);
+
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist(
+        "delete",
+        (via, next) -> admin.delete(via, topic, next),
+        it -> Replies.isOk(it) || it.getStatus() == Status.NOT_FOUND);
+    scenario.runFor(10_000);
+
+    assertThat(scenario.createTopic("orders", 1).topic()).isGreaterThan(partition.topic());
+  }
+
+  private void begin(int oldNodes, int newNodes) {
+    start(oldNodes, newNodes);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    realm.addWitness(check);
+    clients = new UncheckedClients(scenario, new Dice(1));
+  }
+
+  private void write(int batches) {
+    for (int i = 0; i < batches; i++) {
+      clients.insistOnWrite(partition, check::acknowledged);
+    }
+  }
+
+  private Reply produce(int sequence) {
+    var payload = ByteString.copyFromUtf8("batch " + sequence);
+    var records =
+        Records.newBuilder()
+            .setProducerId(7)
+            .setFirstSequence(sequence)
+            .setCount(1)
+            .setPayload(payload)
+            .setChecksum(Digests.checksum(payload));
+    Request write = Requests.write(Entry.newBuilder().setRecords(records));
+    return scenario.insist(
+        "a write",
+        (via, next) ->
+            via.ask(
+                "write",
+                (server, done) -> server.broker().call(partition, write, done),
+                _ -> {},
+                next),
+        Replies::isOk);
+  }
+
+  /** The machines start again at once, blank. */
+  private void lose(List<Machine> machines) {
+    for (Machine machine : machines) {
+      machine.powerOff();
+      lostDisks.put(machine, machine.drive().backup());
+      machine.wipe();
+      check.diskLost(machine.id());
+    }
+    realm.heal();
+    scenario.runFor(3_000);
+  }
+
+  private void restore(Machine machine) {
+    machine.restore(lostDisks.get(machine));
+    check.oldDiskReturned(machine.id());
+  }
+
+  private void demandThatAllIsWhole() {
+    write(1);
+    new Recovery(scenario).demandThatAllVerifies();
+    assertThat(count(Event.DIGEST_MISMATCH)).isZero();
+  }
+
+  private List<String> audited(Machine via) {
+    var trails = new ArrayList<Audit.Trail>();
+    scenario.runFor(3_000);
+    via.process().run(() -> via.process().audit().list(trails::add));
+    scenario.runUntil("the trail is listed", () -> !trails.isEmpty());
+    return trails.getFirst().actions().stream().map(Audit.Action::body).toList();
+  }
+
+  private static long endOf(List<Batch> batches) {
+    return batches.getLast().getBaseOffset() + batches.getLast().getCount();
+  }
+}
