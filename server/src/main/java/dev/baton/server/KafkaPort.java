@@ -5,10 +5,13 @@ import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.KafkaListener;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.server.net.Address;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Sockets;
+import dev.baton.server.signpost.Signpost;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -18,26 +21,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The Kafka port. It is open only while the node serves, so that clients of a node that is starting
- * or retired are refused at once and ask another. One thread opens and closes it.
+ * The Kafka port. It is closed while the node starts, so that clients are refused at once and ask
+ * another. Once the node is retired, it is a {@link Signpost}: running clients go back to their
+ * bootstrap addresses after a fault. One thread opens and closes it.
  */
 final class KafkaPort {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaPort.class);
 
   private final InetSocketAddress address;
+  private final String advertised;
   private final Encryption encryption;
   private final Optional<SaslSettings> sasl;
   private final ProtocolLoop protocolLoop;
   private final EventLoopGroup clientLoops;
   private volatile @Nullable KafkaListener listener;
+  private @Nullable Signpost signpost;
 
   KafkaPort(
-      InetSocketAddress address,
+      NodeConfig.Endpoint config,
       Encryption encryption,
       Optional<SaslSettings> sasl,
       ProtocolLoop protocolLoop,
       EventLoopGroup clientLoops) {
-    this.address = address;
+    this.address = config.listen();
+    this.advertised = config.advertise().toString();
     this.encryption = encryption;
     this.sasl = sasl;
     this.protocolLoop = protocolLoop;
@@ -65,6 +72,25 @@ final class KafkaPort {
       throw new StartupException(String.valueOf(e.getMessage()));
     }
     LOG.info("Serving Kafka clients on port {}", address.getPort());
+  }
+
+  /** Drops all clients, and passes those that come from now on through to the given nodes. */
+  void becomeSignpost(List<String> nodes) throws StartupException {
+    close();
+    List<Address> targets =
+        nodes.stream().filter(node -> !node.equals(advertised)).map(Address::parse).toList();
+    try {
+      signpost =
+          Signpost.start(List.of(new Address(address.getHostString(), address.getPort())), targets);
+    } catch (IOException e) {
+      throw new StartupException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  void closeSignpost() {
+    if (signpost != null) {
+      signpost.close();
+    }
   }
 
   /** For the protocol loop. */

@@ -43,6 +43,8 @@ final class RunningNode implements AutoCloseable {
   private sealed interface Turn {
     record Staged(Stage stage) implements Turn {}
 
+    record Retired(List<String> successors) implements Turn {}
+
     record Refused(String reason) implements Turn {}
 
     record Stopped() implements Turn {}
@@ -81,11 +83,7 @@ final class RunningNode implements AutoCloseable {
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
     kafka =
         new KafkaPort(
-            config.kafka().listen(),
-            security.on(Port.KAFKA),
-            config.security().sasl(),
-            loop,
-            clientLoops);
+            config.kafka(), security.on(Port.KAFKA), config.security().sasl(), loop, clientLoops);
   }
 
   /** Returns once the journal is replayed, and the peer and admin ports are open. */
@@ -114,6 +112,7 @@ final class RunningNode implements AutoCloseable {
         case Turn.Staged(Stage next) when next == Stage.SERVING ->
             kafka.open(requireNonNull(core).broker());
         case Turn.Staged _ -> kafka.close();
+        case Turn.Retired(List<String> successors) -> kafka.becomeSignpost(successors);
         case Turn.Refused(String reason) -> throw new StartupException(reason);
         case Turn.Stopped _ -> {
           return;
@@ -150,6 +149,7 @@ final class RunningNode implements AutoCloseable {
   @Override
   public void close() {
     stop();
+    kafka.closeSignpost();
     security.close();
     if (storage != null) {
       storage.close();
@@ -239,7 +239,10 @@ final class RunningNode implements AutoCloseable {
 
   private void stageChanged(Stage next) {
     stage = next;
-    turns.add(new Turn.Staged(next));
+    turns.add(
+        next == Stage.RETIRED
+            ? new Turn.Retired(requireNonNull(core).activeKafkaAddresses())
+            : new Turn.Staged(next));
   }
 
   private Optional<String> whyNotReady(Node node) {

@@ -32,7 +32,10 @@ public record LocalSignpost(Path folder) {
     }
   }
 
-  /** Points the cluster's addresses to the other clusters' nodes, in place of any before. */
+  /**
+   * Points the cluster's addresses to the other clusters' nodes, in place of its own nodes or an
+   * earlier signpost.
+   */
   public static Listing start(RealmFolder realm, String cluster, RealmStatus status)
       throws IOException, InterruptedException {
     if (status.clusters().stream().noneMatch(c -> c.name().equals(cluster) && c.retired())) {
@@ -51,6 +54,10 @@ public record LocalSignpost(Path folder) {
         Files.writeString(addresses, LocalNode.bootstrap(realm.cluster(cluster)));
       }
       signpost.stop();
+      try (var running = new LocalRealm(realm)) {
+        running.stop(
+            realm.nodes().stream().filter(node -> node.cluster().equals(cluster)).toList());
+      }
       return signpost.launch(Files.readString(addresses), String.join(",", targets));
     }
   }

@@ -56,7 +56,7 @@ final class Readiness {
           node,
           client -> {
             RealmStatus status = client.status();
-            return status.unavailable() == 0
+            return status.unavailable() == 0 || status.stage().equals("retired")
                 ? notServing(node, status)
                 : Optional.of("sees " + status.unavailable() + " unavailable partitions");
           });
@@ -78,14 +78,12 @@ final class Readiness {
 
   private static Optional<String> notServing(LocalNode node, RealmStatus status) {
     return switch (status.stage()) {
-      case "serving" -> closedPort(node);
-      case "retired" ->
-          throw new Failure("node " + status.node() + " is retired, and will not serve again");
+      case "serving", "retired" -> closedPort(node);
       default -> Optional.of("is " + status.stage() + ", not serving");
     };
   }
 
-  /** A node opens its Kafka port a moment after it begins to serve. */
+  /** A node opens its Kafka port a moment after it begins to serve, or to be a signpost. */
   private static Optional<String> closedPort(LocalNode node) {
     try (Socket socket = new Socket()) {
       socket.connect(Address.parse(node.kafka()).resolve(), (int) REQUEST_TIMEOUT.toMillis());

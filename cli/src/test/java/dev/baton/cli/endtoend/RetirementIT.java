@@ -50,17 +50,22 @@ class RetirementIT {
         .hasMessageContaining("not retired");
 
     realm.baton("move", "start", "--from", "old", "--to", "new", "--handoffs-per-second", 500);
-    realm.baton("retire", "old", "--wait", "--timeout", "2m");
+    assertThat(realm.baton("retire", "old", "--wait", "--timeout", "2m"))
+        .contains("must keep answering");
     assertShowsTheMove(get(admin, "/metrics"), get(admin, "/v1/overview"));
     assertSaysThatItIsRetired(realm.node(1001).admin());
 
-    realm.local("down", "--cluster", "old");
+    assertThat(send(old, "retired")).isOne();
+    realm.local("stop", 1001, "--kill");
+    realm.local("start", 1001);
+    assertThat(send(old, "restarted")).isEqualTo(2);
+
     realm.local("signpost", "--cluster", "old");
     Program.run("rm", "-r", realm.dir().resolve("old"));
 
-    assertThat(send(old, "late")).isEqualTo(1);
+    assertThat(send(old, "late")).isEqualTo(3);
     assertThat(Program.run("kcat", "-b", old, "-C", "-t", TOPIC, "-p", 0, "-e", "-q").lines())
-        .containsExactly("early", "late");
+        .containsExactly("early", "retired", "restarted", "late");
   }
 
   private void assertSaysThatItIsRetired(String admin) throws Exception {

@@ -65,8 +65,7 @@ public final class Lifecycle {
   /** Returns false if the node must not run. */
   public boolean mayStart() {
     if (catalog.content().isRetired(host.cluster())) {
-      host.observer()
-          .refused("cluster " + host.cluster() + " is retired, so this disk will not serve again");
+      enter(Standing.Stage.RETIRED);
       return false;
     }
     return !refuseIfUnfit();

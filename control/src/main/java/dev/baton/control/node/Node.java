@@ -221,6 +221,13 @@ public final class Node {
     host.peers().connectionLost(peer);
   }
 
+  /** The Kafka addresses of the realm's nodes that are neither removed nor retired. */
+  public List<String> activeKafkaAddresses() {
+    return catalog.content().maintenance().activeNodes().stream()
+        .map(NodeInfo::getKafkaAddress)
+        .toList();
+  }
+
   /** For use once {@link Observer#stageChanged} has said {@code SERVING}. */
   public Broker broker() {
     return broker;

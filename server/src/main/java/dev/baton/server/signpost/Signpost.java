@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,10 +72,8 @@ public final class Signpost implements AutoCloseable {
 
   /** Takes no more connections. Those that are open carry on. */
   @Override
-  public void close() throws IOException {
-    for (ServerSocket port : ports) {
-      port.close();
-    }
+  public void close() {
+    CloseHelper.quietCloseAll(ports);
   }
 
   private void listen(Address address) throws IOException {

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "signpost",
-    description = "Leave a signpost at a retired cluster's addresses, until 'local down'.")
+    description = "Replace a retired cluster's nodes by one signpost, until 'local down'.")
 final class LocalSignpostCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "The realm's folder.")
   Path dir = Path.of("");

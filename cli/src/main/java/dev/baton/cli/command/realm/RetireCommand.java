@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "retire",
-    description = "Retire a cluster. Succeeds only when it may be switched off for good.")
+    description = "Retire a cluster. Its nodes go on as signposts to the remaining ones.")
 public final class RetireCommand extends RealmCommand {
   @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
@@ -45,7 +45,13 @@ public final class RetireCommand extends RealmCommand {
       admin.client().retire(cluster, accept.get());
     }
     output.print(
-        new Result(cluster, true), "Cluster " + cluster + " is retired, and may be switched off.");
+        new Result(cluster, true),
+        """
+        Cluster %s is retired, and its data is no longer needed.
+        Its Kafka addresses must keep answering for as long as any client is configured with them:
+        running clients go back to them after a fault. Its nodes now pass connections on to the
+        remaining nodes. Before you switch one off, put 'baton signpost' or a new node at its address."""
+            .formatted(cluster));
     return ExitCode.OK;
   }
 }

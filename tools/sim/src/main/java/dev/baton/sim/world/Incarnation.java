@@ -268,6 +268,9 @@ public final class Incarnation {
       trace.note(id(), null, () -> "is " + next);
       stage = next;
       if (next == Stage.RETIRED && broker().node(id()) == null) {
+        if (!realm.wasAskedToRetire(machine.cluster())) {
+          throw new Violation("NoRefusalToServe", machine + " retired unasked");
+        }
         realm.retired(machine.cluster());
       } else if (next == Stage.RETIRED) {
         realm.removed(id());
@@ -284,10 +287,7 @@ public final class Incarnation {
         realm.timeline().afterMicros(0, () -> machine.giveUp(reason));
         return;
       }
-      if (!realm.wasAskedToRetire(machine.cluster()) || !reason.contains("is retired")) {
-        throw new Violation("NoRefusalToServe", machine + " gave up: " + reason);
-      }
-      realm.retired(machine.cluster());
+      throw new Violation("NoRefusalToServe", machine + " gave up: " + reason);
     }
   }
 }
