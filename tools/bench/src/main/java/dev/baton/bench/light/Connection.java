@@ -1,15 +1,9 @@
 package dev.baton.bench.light;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.bench.client.Count;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -22,20 +16,16 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
-import org.apache.kafka.common.requests.ResponseHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client's link to one node. It connects when it is wanted, backs off after a failure, and
  * matches answers to requests in order. No callback runs inside a call to it.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Failures reach the channel's handler.
-final class Connection {
-  private static final int MAX_ANSWER_BYTES = 128 << 20;
+final class Connection implements Socket.Owner {
   private static final String CLIENT_ID = "baton-bench";
+  private static final byte[] CLIENT_ID_BYTES = CLIENT_ID.getBytes(UTF_8);
+  private static final int MAX_HEADER_BYTES = 32;
 
   interface Listener {
     /** Something that had to wait may now be possible. */
@@ -44,13 +34,24 @@ final class Connection {
     void disconnected();
   }
 
-  private record Request(
-      RequestHeader header, long deadlineNanos, Consumer<@Nullable ApiMessage> answered) {}
+  /** A request that writes its own body, and reads that of its answer. */
+  interface Request {
+    ApiKeys api();
+
+    int maxBytes();
+
+    void write(ByteBuffer out);
+
+    /** Gets null if the connection is lost. The bytes are valid only until it returns. */
+    void answered(@Nullable ByteBuffer answer);
+  }
+
+  private record Sent(Request request, int correlationId, long deadlineNanos) {}
 
   final Node node;
   private final Loop loop;
   private final Listener listener;
-  private final Queue<Request> inFlight = new ArrayDeque<>(Stock.PRODUCER_REQUESTS_IN_FLIGHT);
+  private final Queue<Sent> inFlight = new ArrayDeque<>(Stock.PRODUCER_REQUESTS_IN_FLIGHT);
   private @Nullable Socket socket;
   private boolean ready;
   private int correlationId;
@@ -67,9 +68,7 @@ final class Connection {
   /** Whether requests can be sent now. If not, the listener hears when to ask again. */
   boolean open() {
     if (socket == null && !isBackingOff()) {
-      socket = new Socket();
-      // Made now, it could reuse a closed socket's descriptor and get an event meant for that one.
-      loop.execute(socket::connect);
+      connect();
     }
     return ready;
   }
@@ -102,23 +101,24 @@ final class Connection {
   /**
    * Sends a request on a ready connection.
    *
-   * @param answered gets null if the connection is lost; records in an answer are valid only until
-   *     it returns
+   * @param answered gets null if the connection is lost
    */
   <R extends ApiMessage> void send(ApiMessage body, Class<R> type, Consumer<@Nullable R> answered) {
-    ApiKeys api = ApiKeys.forId(body.apiKey());
-    var header = new RequestHeader(api, Stock.version(api), CLIENT_ID, correlationId++);
+    send(new GeneratedRequest<>(body, type, answered));
+  }
+
+  /** Every version in use has a header that ends in tagged fields. */
+  void send(Request request) {
+    ApiKeys api = request.api();
     int timeoutMs =
         api == ApiKeys.JOIN_GROUP ? Stock.REBALANCE_TIMEOUT_MS : Stock.REQUEST_TIMEOUT_MS;
     usedAtNanos = loop.nowNanos();
-    inFlight.add(
-        new Request(header, loop.nanosIn(timeoutMs), answer -> answered.accept(type.cast(answer))));
-    ByteBuffer bytes =
-        RequestUtils.serialize(header.data(), header.headerVersion(), body, header.apiVersion());
-    Channel channel = requireNonNull(socket).channel();
-    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + bytes.remaining());
-    channel.writeAndFlush(
-        frame.writeInt(bytes.remaining()).writeBytes(bytes), channel.voidPromise());
+    inFlight.add(new Sent(request, correlationId, usedAtNanos + timeoutMs * 1_000_000L));
+    ByteBuffer out = loop.outgoing(MAX_HEADER_BYTES + request.maxBytes());
+    out.putInt(0).putShort(api.id).putShort(Stock.version(api)).putInt(correlationId++);
+    out.putShort((short) CLIENT_ID_BYTES.length).put(CLIENT_ID_BYTES).put(Wire.NO_TAGS);
+    request.write(out);
+    requireNonNull(socket).write(out.putInt(0, out.position() - Integer.BYTES).flip());
   }
 
   void expireRequests() {
@@ -131,7 +131,7 @@ final class Connection {
   /** Leaves all further answers unread. */
   void stopReading() {
     if (socket != null && ready) {
-      socket.channel().config().setAutoRead(false);
+      socket.stopReading();
     }
   }
 
@@ -140,14 +140,13 @@ final class Connection {
     if (socket == null) {
       return;
     }
-    List<Request> lost = List.copyOf(inFlight);
+    List<Sent> lost = List.copyOf(inFlight);
     close();
-    reconnectAtNanos = loop.nanosIn(Stock.RECONNECT_BACKOFF.backoff(failures++));
-    loop.at(reconnectAtNanos, listener::changed);
+    backOff();
     loop.after(
         0,
         () -> {
-          lost.forEach(request -> request.answered().accept(null));
+          lost.forEach(sent -> sent.request().answered(null));
           listener.disconnected();
         });
   }
@@ -158,8 +157,8 @@ final class Connection {
     socket = null;
     ready = false;
     inFlight.clear();
-    if (closing != null && closing.channel != null) {
-      closing.channel.close();
+    if (closing != null) {
+      closing.close();
     }
   }
 
@@ -180,96 +179,55 @@ final class Connection {
     listener.changed();
   }
 
-  private void receive(ByteBuffer frame) {
-    Request request = inFlight.element();
-    ApiKeys api = request.header().apiKey();
-    short version = request.header().apiVersion();
-    int answersId = ResponseHeader.parse(frame, api.responseHeaderVersion(version)).correlationId();
-    if (answersId != request.header().correlationId()) {
-      throw new KafkaException(node + " answered " + answersId + " to " + request.header());
+  private void connect() {
+    Socket attempt;
+    try {
+      attempt = new Socket(loop, this);
+    } catch (IOException e) {
+      loop.crashed(e); // No file descriptor is left.
+      backOff();
+      return;
     }
-    ApiMessage answer = api.messageType.newResponse();
-    answer.read(new ByteBufferAccessor(frame), version);
-    inFlight.remove();
-    request.answered().accept(answer);
+    socket = attempt;
+    attempt.connect(node);
+    loop.after(
+        Stock.CONNECT_TIMEOUT_MS,
+        () -> {
+          if (attempt.isConnecting()) {
+            drop();
+          }
+        });
   }
 
-  /** One attempt to connect. Once it is replaced, whatever happens to it is ignored. */
-  private final class Socket extends LengthFieldBasedFrameDecoder {
-    private @Nullable Channel channel;
+  private void backOff() {
+    reconnectAtNanos = loop.nanosIn(Stock.RECONNECT_BACKOFF.backoff(failures++));
+    loop.at(reconnectAtNanos, listener::changed);
+  }
 
-    Socket() {
-      super(MAX_ANSWER_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-    }
+  @Override
+  public void connected() {
+    var hello =
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(Stock.SOFTWARE_NAME)
+            .setClientSoftwareVersion(CLIENT_ID);
+    send(hello, ApiVersionsResponseData.class, this::greeted);
+  }
 
-    Channel channel() {
-      return requireNonNull(channel);
+  @Override
+  public void received(ByteBuffer frame) {
+    Sent sent = inFlight.element();
+    int answersId = frame.getInt();
+    if (answersId != sent.correlationId()) {
+      throw new KafkaException(node + " answered " + answersId + " to " + sent.correlationId());
     }
+    if (sent.request().api() != ApiKeys.API_VERSIONS) {
+      Wire.skipTags(frame);
+    }
+    inFlight.remove().request().answered(frame);
+  }
 
-    void connect() {
-      if (socket != this) {
-        return;
-      }
-      ChannelFuture attempt = loop.connect(node, this);
-      channel = attempt.channel();
-      attempt.addListener(_ -> loop.execute(() -> connected(attempt.cause())));
-    }
-
-    private void connected(@Nullable Throwable failure) {
-      if (socket != this) {
-        return;
-      }
-      if (failure == null) {
-        var hello =
-            new ApiVersionsRequestData()
-                .setClientSoftwareName(Stock.SOFTWARE_NAME)
-                .setClientSoftwareVersion(CLIENT_ID);
-        send(hello, ApiVersionsResponseData.class, Connection.this::greeted);
-        return;
-      }
-      if (failure instanceof ChannelException) {
-        loop.crashed(
-            requireNonNullElse(failure.getCause(), failure)); // No file descriptor is left.
-      }
-      drop();
-    }
-
-    @Override
-    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
-      if (super.decode(context, in) instanceof ByteBuf frame) {
-        try {
-          if (socket == this) {
-            receive(frame.nioBuffer());
-          }
-        } finally {
-          frame.release();
-        }
-      }
-      return null;
-    }
-
-    /** The decoder would ask for more bytes whenever it has passed nothing on. */
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      discardSomeReadBytes();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) throws Exception {
-      super.channelInactive(context);
-      if (socket == this) {
-        drop();
-      }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (socket == this) {
-        if (!(cause instanceof IOException)) {
-          loop.crashed(requireNonNullElse(cause.getCause(), cause));
-        }
-        drop();
-      }
-    }
+  @Override
+  public void lost() {
+    drop();
   }
 }

@@ -2,19 +2,18 @@ package dev.baton.bench.light;
 
 import dev.baton.bench.client.Count;
 import dev.baton.bench.client.Recorder;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -29,9 +28,12 @@ import org.apache.kafka.common.utils.Utils;
  * millisecond, for all the timers and answers that are due: waking up for each would cost more than
  * the work that it does.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Failures are caught where they happen.
 final class Loop implements AutoCloseable {
+  private static final int BUFFER_BYTES = 256 << 10;
+
   final Recorder recorder;
+  final Selector selector;
+  final ByteBuffer incoming = ByteBuffer.allocateDirect(BUFFER_BYTES);
   final RandomGenerator random;
   final LongAdder produceRequests = new LongAdder();
   final LongAdder fetches = new LongAdder();
@@ -40,11 +42,10 @@ final class Loop implements AutoCloseable {
   Collection<Node> latestBrokers = List.of();
 
   private final List<Node> bootstrap = new ArrayList<>();
-  private final EventLoop thread =
-      new MultiThreadIoEventLoopGroup(
-              1, new DefaultThreadFactory("bench-light", true), EpollIoHandler.newFactory())
-          .next();
   private final Timers timers;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<Long> closed = new CompletableFuture<>();
+  private ByteBuffer outgoing = ByteBuffer.allocateDirect(BUFFER_BYTES);
 
   Loop(Recorder recorder, String bootstrapServers, long seed) {
     this.recorder = recorder;
@@ -55,8 +56,12 @@ final class Loop implements AutoCloseable {
     for (String server : bootstrapServers.trim().split("\\s*,\\s*", -1)) {
       bootstrap.add(new Node(-1 - bootstrap.size(), Utils.getHost(server), Utils.getPort(server)));
     }
-    // Always due, so Netty polls the sockets once between ticks and never sleeps on them.
-    thread.scheduleWithFixedDelay(this::tick, 0, 1, TimeUnit.NANOSECONDS);
+    try {
+      selector = Selector.open();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    recorder.startThread("bench-light", this::run);
   }
 
   /**
@@ -96,27 +101,22 @@ final class Loop implements AutoCloseable {
 
   /** For other threads. Does nothing once the loop is closed. */
   void execute(Runnable action) {
-    if (!thread.isShuttingDown()) {
-      thread.execute(() -> guarded(action));
-    }
+    tasks.add(action);
   }
 
   /** For other threads. Returns 0 once the loop is closed. */
   long count(LongSupplier amount) {
-    return thread.isShuttingDown()
-        ? 0
-        : thread.submit(amount::getAsLong).syncUninterruptibly().getNow();
+    return CompletableFuture.supplyAsync(amount::getAsLong, this::execute)
+        .applyToEither(closed, either -> either)
+        .join();
   }
 
-  /** Closing resets the connection, so that no port is left waiting for a minute. */
-  ChannelFuture connect(Node node, ChannelHandler handler) {
-    return new Bootstrap()
-        .group(thread)
-        .channel(EpollSocketChannel.class)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Stock.CONNECT_TIMEOUT_MS)
-        .option(ChannelOption.SO_LINGER, 0)
-        .handler(handler)
-        .connect(node.host(), node.port());
+  /** An empty buffer for one request, which must be written before the next is begun. */
+  ByteBuffer outgoing(int bytes) {
+    if (outgoing.capacity() < bytes) {
+      outgoing = ByteBuffer.allocateDirect(2 * bytes);
+    }
+    return outgoing.clear();
   }
 
   /** A fault of the bench's own fails the run. */
@@ -129,7 +129,7 @@ final class Loop implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.parent().shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    closed.complete(0L);
   }
 
   private void repeat(long ms, BooleanSupplier condition, Runnable action) {
@@ -139,9 +139,26 @@ final class Loop implements AutoCloseable {
     }
   }
 
-  private void tick() {
-    LockSupport.parkNanos(timers.nextTickNanos() - nowNanos());
-    timers.fireUntil(nowNanos(), this::guarded);
+  private void run() {
+    try (selector) {
+      while (!closed.isDone()) {
+        LockSupport.parkNanos(timers.nextTickNanos() - nowNanos());
+        selector.selectNow(key -> socketOf(key).serve());
+        for (Runnable task; (task = tasks.poll()) != null; ) {
+          guarded(task);
+        }
+        timers.fireUntil(nowNanos(), this::guarded);
+      }
+      selector.keys().forEach(key -> socketOf(key).close());
+    } catch (IOException e) {
+      crashed(e);
+    } finally {
+      close();
+    }
+  }
+
+  private static Socket socketOf(SelectionKey key) {
+    return (Socket) key.attachment();
   }
 
   private void guarded(Runnable action) {

@@ -48,7 +48,6 @@ final class WorkerPart implements Part {
           "-XX:+DisplayVMOutputToStderr",
           "-Xlog:disable",
           "-XX:-UsePerfData",
-          "-Dio.netty.leakDetection.level=disabled",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 
