@@ -3,10 +3,6 @@ package dev.baton.bench.light;
 import dev.baton.bench.client.Message;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Messages of one producer for one partition, which are sent and retried together. */
 final class Batch {
@@ -35,17 +31,6 @@ final class Batch {
 
   static int sizeOf(Message message) {
     return message.key().length + message.value().length + RECORD_OVERHEAD_BYTES;
-  }
-
-  MemoryRecords encode(Compression compression, long producerId) {
-    SimpleRecord[] records = new SimpleRecord[messages.size()];
-    for (int n = 0; n < records.length; n++) {
-      Message message = messages.get(n);
-      Header[] headers = message.headers().toArray(new Header[0]);
-      records[n] = new SimpleRecord(message.dueEpochMs(), message.key(), message.value(), headers);
-    }
-    return MemoryRecords.withIdempotentRecords(
-        compression, producerId, sentAtProducerEpoch, baseSequence, records);
   }
 
   /** A batch with a scheduled message in it has no offsets. Any other must have them. */

@@ -1,40 +1,24 @@
 package dev.baton.bench.light;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.bench.check.Payloads;
 import dev.baton.bench.check.Reader;
 import dev.baton.bench.client.Group;
 import dev.baton.bench.client.Recorder;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.kafka.clients.FetchSessionHandler;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
-/** One member's fetches: one in flight to each leader, in a session of the stock client's own. */
+/** One member's fetches: one in flight to each leader, in a session. */
 final class Fetcher {
   /** A stock consumer asks a former leader again at once, for as long as its metadata is stale. */
   private static final int PAUSE_AFTER_REFUSAL_MS = 20;
-
-  private static final short VERSION = Stock.version(ApiKeys.FETCH);
-
-  private static final class Session {
-    final FetchSessionHandler handler;
-    boolean busy;
-
-    Session(int node) {
-      handler = new FetchSessionHandler(new LogContext(), node);
-    }
-  }
 
   private final Client client;
   private final Group group;
@@ -79,7 +63,7 @@ final class Fetcher {
       return;
     }
     for (Position position : positions.values()) {
-      Session session = sessions.computeIfAbsent(position.route.leader, Session::new);
+      Session session = sessions.computeIfAbsent(position.route.leader, _ -> new Session());
       boolean wanted = position.next != Position.UNKNOWN && !session.busy;
       Connection leader = wanted ? client.leaderOf(position.route) : null;
       if (leader != null) {
@@ -89,87 +73,85 @@ final class Fetcher {
   }
 
   private void fetch(Connection leader, Session session) {
-    FetchSessionHandler.Builder wanted = session.handler.newBuilder(positions.size(), false);
     for (Position position : positions.values()) {
-      Route route = position.route;
-      if (route.leader == leader.node.id() && position.next != Position.UNKNOWN) {
-        wanted.add(
-            route.name(),
-            new FetchRequest.PartitionData(
-                route.topicId,
-                position.next,
-                FetchRequest.INVALID_LOG_START_OFFSET,
-                Stock.PARTITION_FETCH_BYTES,
-                RequestUtils.getLeaderEpoch(route.epoch)));
+      if (position.route.leader == leader.node.id() && position.next != Position.UNKNOWN) {
+        session.state.want(position);
       }
     }
-    FetchSessionHandler.FetchRequestData asked = wanted.build();
-    FetchRequest request =
-        FetchRequest.Builder.forConsumer(VERSION, Stock.FETCH_WAIT_MS, 1, asked.toSend())
-            .setMaxBytes(Stock.FETCH_BYTES)
-            .metadata(asked.metadata())
-            .removed(asked.toForget())
-            .replaced(asked.toReplace())
-            .build(VERSION);
     session.busy = true;
     client.loop.fetches.increment();
-    leader.send(
-        request.data(),
-        FetchResponseData.class,
-        answer -> {
-          if (answer == null) {
-            session.handler.handleError(Errors.NETWORK_EXCEPTION.exception());
-          }
-          if (answer == null || take(session.handler, asked, FetchResponse.of(answer))) {
-            free(session);
-          } else {
-            client.after(PAUSE_AFTER_REFUSAL_MS, () -> free(session));
-            resume();
-          }
-        });
+    leader.send(session);
   }
 
-  private void free(Session session) {
-    session.busy = false;
-    resume();
+  /** The fetches to one leader. */
+  private final class Session implements Connection.Request {
+    final FetchSession state = new FetchSession();
+    boolean busy;
+
+    @Override
+    public ApiKeys api() {
+      return ApiKeys.FETCH;
+    }
+
+    @Override
+    public int maxBytes() {
+      return state.maxBytes();
+    }
+
+    @Override
+    public void write(ByteBuffer out) {
+      state.write(out);
+    }
+
+    @Override
+    public void answered(@Nullable ByteBuffer bytes) {
+      if (bytes == null) {
+        state.lost();
+      }
+      if (bytes == null || take(state, FetchAnswer.read(bytes))) {
+        free();
+      } else {
+        client.after(PAUSE_AFTER_REFUSAL_MS, this::free);
+        resume();
+      }
+    }
+
+    private void free() {
+      busy = false;
+      resume();
+    }
   }
 
   /** Returns whether to fetch again at once. */
-  private boolean take(
-      FetchSessionHandler handler,
-      FetchSessionHandler.FetchRequestData asked,
-      FetchResponse answer) {
-    if (!handler.handleResponse(answer, VERSION)) {
+  private boolean take(FetchSession session, FetchAnswer answer) {
+    if (!session.accept(answer)) {
       if (answer.error() == Errors.FETCH_SESSION_TOPIC_ID_ERROR) {
         client.refreshMetadata();
       }
       return false;
     }
-    answer
-        .data()
-        .nodeEndpoints()
-        .forEach(it -> client.routes.addBroker(it.nodeId(), it.host(), it.port()));
+    answer.endpoints().forEach(client.routes::addBroker);
     boolean again = true;
-    for (var topic : answer.data().responses()) {
-      String topicName = handler.sessionTopicNames().get(topic.topicId());
-      for (var partition : topic.partitions()) {
-        var name = new TopicPartition(topicName, partition.partitionIndex());
-        Position position = positions.get(name);
-        long askedAt = requireNonNull(asked.sessionPartitions().get(name)).fetchOffset;
-        // Otherwise the partition was taken away, or its new leader answered first.
-        if (!stopped && position != null && position.next == askedAt) {
-          again &= take(position, partition);
-        }
+    for (FetchAnswer.Part part : answer.parts()) {
+      FetchSession.Entry asked = session.entryOf(part);
+      Position position = positions.get(asked.route.name());
+      // Otherwise the partition was taken away, or its new leader answered first.
+      if (!stopped && position != null && position.next == asked.offset) {
+        again &= take(position, part);
       }
     }
     return again;
   }
 
-  private boolean take(Position position, FetchResponseData.PartitionData answer) {
-    Errors error = Errors.forCode(answer.errorCode());
+  private boolean take(Position position, FetchAnswer.Part answer) {
+    Errors error = answer.error();
     switch (error) {
       case NONE -> {
-        FetchResponse.recordsOrFail(answer).batches().forEach(batch -> deliver(position, batch));
+        if (answer.records() != null) {
+          for (RecordBatch batch : MemoryRecords.readableRecords(answer.records()).batches()) {
+            deliver(position, batch);
+          }
+        }
         return true;
       }
       case NOT_LEADER_OR_FOLLOWER,
@@ -181,8 +163,7 @@ final class Fetcher {
           UNKNOWN_TOPIC_ID,
           INCONSISTENT_TOPIC_ID -> {
         client.refreshMetadata();
-        var hint = answer.currentLeader();
-        return client.routes.hint(position.route, error, hint.leaderId(), hint.leaderEpoch());
+        return client.routes.hint(position.route, error, answer.hint());
       }
       case UNKNOWN_LEADER_EPOCH, UNKNOWN_SERVER_ERROR -> {}
       case OFFSET_OUT_OF_RANGE -> position.next = 0; // A silent reset, which the checks then see.

@@ -6,7 +6,9 @@ import dev.baton.bench.check.PartitionLedger;
 import dev.baton.bench.client.Count;
 import dev.baton.bench.client.Message;
 import dev.baton.bench.client.Schedule;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +19,7 @@ import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class LightProducer {
 
   private static final long DELIVERY_TIMEOUT_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Stock.DELIVERY_TIMEOUT_MS);
+
+  private static final Comparator<Batch> BY_PARTITION =
+      Comparator.comparingInt(batch -> batch.lane.route.partition.index());
 
   final List<PartitionLedger> partitions;
   private final int number;
@@ -176,7 +180,8 @@ final class LightProducer {
 
   /** One batch that is due takes along a batch of every other partition with the same leader. */
   private void produce(Connection leader, Batch due, long nowNanos) {
-    List<Batch> batches = new ArrayList<>(List.of(due));
+    List<Batch> batches = new ArrayList<>(1);
+    batches.add(due);
     int bytes = due.bytes;
     for (Lane lane : busy) {
       boolean along = lane != due.lane && lane.route.leader == due.lane.route.leader;
@@ -186,58 +191,56 @@ final class LightProducer {
         bytes += batch.bytes;
       }
     }
-    var request =
-        new ProduceRequestData().setAcks((short) -1).setTimeoutMs(Stock.REQUEST_TIMEOUT_MS);
+    batches.sort(BY_PARTITION);
     for (Batch batch : batches) {
-      Route route = batch.lane.route;
       batch.lane.sending(batch, producerEpoch);
-      var topic = request.topicData().find("", route.topicId);
-      if (topic == null) {
-        topic = new ProduceRequestData.TopicProduceData().setTopicId(route.topicId);
-        request.topicData().add(topic);
-      }
-      topic
-          .partitionData()
-          .add(
-              new ProduceRequestData.PartitionProduceData()
-                  .setIndex(route.name().partition())
-                  .setRecords(batch.encode(pool.compression, producerId)));
     }
     loop.produceRequests.increment();
-    leader.send(request, ProduceResponseData.class, answer -> answered(batches, answer));
+    leader.send(new Produce(batches));
   }
 
-  private void answered(List<Batch> batches, @Nullable ProduceResponseData answer) {
-    if (client.isClosed()) {
-      return;
-    }
-    if (answer == null) {
-      batches.forEach(this::retry);
-    } else {
-      answer
-          .nodeEndpoints()
-          .forEach(it -> client.routes.addBroker(it.nodeId(), it.host(), it.port()));
-      batches.forEach(batch -> complete(batch, outcomeOf(batch.lane.route, answer)));
-    }
-    client.changed();
-  }
+  private final class Produce implements Connection.Request {
+    private final List<Batch> batches;
 
-  private static ProduceResponseData.PartitionProduceResponse outcomeOf(
-      Route route, ProduceResponseData answer) {
-    for (var topic : answer.responses()) {
-      for (var outcome : topic.partitionResponses()) {
-        if (outcome.index() == route.name().partition() && topic.topicId().equals(route.topicId)) {
-          return outcome;
+    Produce(List<Batch> batches) {
+      this.batches = batches;
+    }
+
+    @Override
+    public ApiKeys api() {
+      return ApiKeys.PRODUCE;
+    }
+
+    @Override
+    public int maxBytes() {
+      return ProduceCodec.maxBytes(batches);
+    }
+
+    @Override
+    public void write(ByteBuffer out) {
+      ProduceCodec.write(out, batches, pool.compression, producerId);
+    }
+
+    @Override
+    public void answered(@Nullable ByteBuffer bytes) {
+      if (client.isClosed()) {
+        return;
+      }
+      if (bytes == null) {
+        batches.forEach(LightProducer.this::retry);
+      } else {
+        ProduceCodec.Answer answer = ProduceCodec.read(bytes);
+        answer.endpoints().forEach(client.routes::addBroker);
+        for (Batch batch : batches) {
+          complete(batch, answer.outcomeOf(batch.lane.route));
         }
       }
+      client.changed();
     }
-    return new ProduceResponseData.PartitionProduceResponse()
-        .setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code())
-        .setErrorMessage("the answer left this partition out");
   }
 
-  private void complete(Batch batch, ProduceResponseData.PartitionProduceResponse outcome) {
-    Errors error = Errors.forCode(outcome.errorCode());
+  private void complete(Batch batch, ProduceCodec.Outcome outcome) {
+    Errors error = outcome.error();
     if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
       settle(batch, true);
       written = true;
@@ -245,8 +248,7 @@ final class LightProducer {
       return;
     }
     if (error.exception() instanceof InvalidMetadataException) {
-      var hint = outcome.currentLeader();
-      client.routes.hint(batch.lane.route, error, hint.leaderId(), hint.leaderEpoch());
+      client.routes.hint(batch.lane.route, error, outcome.hint());
       client.refreshMetadata();
     }
     if (batch.lane.mustRestart(batch, error, outcome.logStartOffset())) {
@@ -257,7 +259,7 @@ final class LightProducer {
         || error == Errors.UNKNOWN_PRODUCER_ID) {
       retry(batch);
     } else {
-      fail(batch, error.exception(outcome.errorMessage()));
+      fail(batch, error.exception(outcome.message()));
     }
   }
 

@@ -59,7 +59,7 @@ final class Routes {
   /** Ignores a partition whose epoch is lower than one seen. Returns whether any epoch rose. */
   boolean update(MetadataResponseData answer) {
     brokers.clear();
-    answer.brokers().forEach(it -> addBroker(it.nodeId(), it.host(), it.port()));
+    answer.brokers().forEach(it -> addBroker(new Node(it.nodeId(), it.host(), it.port())));
     boolean rose = false;
     for (var topic : answer.topics()) {
       if (topic.errorCode() != Errors.NONE.code()) {
@@ -84,12 +84,14 @@ final class Routes {
   }
 
   /** For the endpoints that come with a hint. */
-  void addBroker(int id, String host, int port) {
-    brokers.put(id, new Node(id, host, port));
+  void addBroker(Node node) {
+    brokers.put(node.id(), node);
   }
 
   /** Follows the hint in a refusal only to a known broker at a higher epoch, and says if it did. */
-  boolean hint(Route route, Errors refusal, int leader, int epoch) {
+  boolean hint(Route route, Errors refusal, Wire.Hint hint) {
+    int leader = hint.leader();
+    int epoch = hint.epoch();
     boolean followed =
         (refusal == Errors.NOT_LEADER_OR_FOLLOWER || refusal == Errors.FENCED_LEADER_EPOCH)
             && epoch > route.epoch

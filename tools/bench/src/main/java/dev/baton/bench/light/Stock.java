@@ -28,6 +28,7 @@ final class Stock {
 
   static final int CONSUMER_REQUESTS_IN_FLIGHT = 100;
   static final int FETCH_WAIT_MS = 500;
+  static final int FETCH_MIN_BYTES = 1;
   static final int FETCH_BYTES = 50 << 20;
   static final int PARTITION_FETCH_BYTES = 1 << 20;
   static final int HEARTBEAT_INTERVAL_MS = 3_000;

@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +34,31 @@ final class Wire {
     return ByteUtils.readUnsignedVarint(in) - 1;
   }
 
-  static void putUuid(ByteBuffer out, Uuid id) {
-    out.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+  /**
+   * Writes an array of topics, each with its id and an array of the items next to it in the list.
+   */
+  static <T> void putByTopic(
+      ByteBuffer out, List<T> items, Function<T, Uuid> topicOf, Consumer<T> putItem) {
+    int topics = 0;
+    for (int first = 0; first < items.size(); first = endOfTopic(items, first, topicOf)) {
+      topics++;
+    }
+    putLength(out, topics);
+    for (int n = 0; n < items.size(); ) {
+      Uuid id = topicOf.apply(items.get(n));
+      int end = endOfTopic(items, n, topicOf);
+      out.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+      putLength(out, end - n);
+      while (n < end) {
+        putItem.accept(items.get(n++));
+      }
+      out.put(NO_TAGS);
+    }
+  }
+
+  static Errors getError(ByteBuffer in) {
+    short code = in.getShort();
+    return code == 0 ? Errors.NONE : Errors.forCode(code);
   }
 
   static Uuid getUuid(ByteBuffer in) {
@@ -76,6 +102,15 @@ final class Wire {
       skipTags(field);
     }
     return nodes;
+  }
+
+  private static <T> int endOfTopic(List<T> items, int first, Function<T, Uuid> topicOf) {
+    int end = first + 1;
+    while (end < items.size()
+        && topicOf.apply(items.get(end)).equals(topicOf.apply(items.get(first)))) {
+      end++;
+    }
+    return end;
   }
 
   private static @Nullable ByteBuffer getTagged(ByteBuffer in, int wanted) {
