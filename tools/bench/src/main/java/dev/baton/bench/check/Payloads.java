@@ -1,6 +1,9 @@
 package dev.baton.bench.check;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +15,17 @@ import org.jspecify.annotations.Nullable;
 public final class Payloads {
   public static final int HEADER_BYTES = 32;
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
   private Payloads() {}
 
   public static byte[] write(Stamp stamp, byte[] key, int valueBytes, RandomGenerator random) {
     byte[] value = new byte[valueBytes];
-    random.nextBytes(value);
+    // nextBytes would store them one by one. The last word may overlap the one before it.
+    for (int at = HEADER_BYTES; at < valueBytes; at += Long.BYTES) {
+      LONGS.set(value, Math.min(at, valueBytes - Long.BYTES), random.nextLong());
+    }
     ByteBuffer.wrap(value)
         .putInt(4, stamp.partition())
         .putInt(8, stamp.message())
