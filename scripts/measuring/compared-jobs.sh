@@ -22,7 +22,7 @@ job_share() {
   fi
   servers_up
   run_costed load "${share[@]}" "$@"
-  report load summary
+  report load 'summary, slowest'
   report_costs load
 }
 
@@ -74,12 +74,35 @@ job_rate() {
   for rate in $RATES; do
     servers_anew
     run_load step "${one_record[@]}" --rate "$rate" --warm-up 30s \
-      --workers $((rate / 4000 < workers ? rate / 4000 + 1 : workers)) "$@"
+      --workers $((rate / 12000 + 1 < workers ? rate / 12000 + 2 : workers)) "$@"
     echo "$(report step '"  \(.traffic.achievedPerSecond), \(.latency | "\(.ack | percentiles), \(.delivery.p99Ms | ms), \(.sendDelay.p99Ms | ms)")"'), $cores, $stolen, $(report step verdict)"
     [[ $(report step 'keeps(25)') == false ]] || under_25=$rate
     if [[ $(report step 'keeps(100)') == true ]]; then under_100=$rate misses=0; else ((++misses < 2)) || break; fi
   done
   echo "Highest rate with p99 under 25 ms: $under_25; under 100 ms: $under_100"
+}
+
+# The peak is what a few connections carry when each always has five requests in flight.
+job_overload() {
+  local peak workers
+  workers=$(taskset -c "$CLIENT_CORES" nproc)
+  local flood=(--light --topics 120 --partitions 1200 --groups 120 --members 1 --lagging-groups 0
+    --producer-partitions 1 --pipeline 5 --min-value-bytes 100 --max-value-bytes 100 --warm-up 15s
+    --workers $((workers > 1 ? workers - 1 : 1)))
+  servers_up
+  run_load peak "${flood[@]}" --producers "$FEW_PIPELINES" --rate 2000000 "$@"
+  peak=$(report peak .traffic.achievedPerSecond)
+  servers_anew
+  start_load other --light --topics 1 --partitions 12 --producers 12 --groups 1 --lagging-groups 0 --rate 200
+  start_load flood "${flood[@]}" --producers "$MANY_PIPELINES" --rate $((3 * peak)) "$@"
+  begin other flood
+  fill_time
+  finish other flood
+  report peak summary
+  report flood summary
+  report other 'summary, slowest'
+  echo "Result: $(report flood ".traffic.achievedPerSecond * 100 / $peak | round")% of the peak of $peak a second;" \
+    "another topic waited at most $(report other '.worstWait.maxMs | ms') ms; servers used $cores cores"
 }
 
 job_hot() {

@@ -70,7 +70,7 @@ report() {
 
 # report_waits NAME: a stock load's waits, and what delayed it that was not the servers' doing.
 report_waits() {
-  report "$1" 'summary, timeline'
+  report "$1" 'summary, slowest, timeline'
   pauses "$1" "$work/$1.gc" | awk -v stolen="$stolen" '$3 > longest { longest = $3 }
     END { printf "The load paused for at most %d ms, and the host stole %s cores\n", longest, stolen }'
 }

@@ -23,6 +23,16 @@ def timeline:
   | [range(0; $waits | length; $step) | $waits[.:. + $step] | max | ms]
   | "Waits of \($title), ms in each \($step) s: \(join(" "))";
 
+# The longest write and delivery, with the stages that took a twentieth of each or more.
+def slowest:
+  .timedFromEpochMs as $from
+  | (["write", .ackWait], ["delivery", .deliveryWait]) as [$kind, $waits]
+  | $waits.worst[0] // empty
+  | (.stages | map(.ms) | add // 0) as $all
+  | [.stages[] | select(.ms >= $all / 20)
+      | "\(.stage | ascii_downcase)\(if .node >= 0 then " \(.node)" else "" end)\(if .cause != "" then " \(.cause)" else "" end) \(.ms | ms)\(if .times > 1 then " x\(.times)" else "" end)"] as $stages
+  | "  Slowest \($kind), \(.waitMs | ms) ms at \((.dueAtEpochMs - $from) / 100 | round / 10) s: \($stages[:5] | join(", "))";
+
 def counts: "  " + (.counts | to_entries | map("\(.key) \(.value)") | join(", "));
 
 # Whether the load was carried in full, with its acknowledgements' p99 under a limit.

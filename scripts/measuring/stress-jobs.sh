@@ -21,7 +21,7 @@ stress_move() {
   cat "$work/move-times"
   if grep -q FAILED "$work/move-times"; then status=1; else switch_old_off; fi
   finish load
-  report load 'summary, counts, timeline'
+  report load 'summary, slowest, counts, timeline'
   check_move load
 }
 

@@ -27,7 +27,7 @@ final class LoadOptions {
       converter = Converters.Presets.class,
       description =
           "The preset that the flags below adjust: small, the default, or depot; or, with light"
-              + " clients, counts, counts-wide or northwind.")
+              + " clients, counts, counts-wide, northwind, fan-in or fan-out.")
   private Preset preset = Preset.SMALL;
 
   @Option(

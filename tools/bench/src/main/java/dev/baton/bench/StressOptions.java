@@ -116,6 +116,12 @@ final class StressOptions {
   private @Nullable Integer rewindingGroups;
 
   @Option(
+      names = "--pipeline",
+      paramLabel = "N",
+      description = "Light: batch nothing, and skip a producer's messages while N are unanswered.")
+  private @Nullable Integer pipeline;
+
+  @Option(
       names = "--workers",
       paramLabel = "N",
       description = "Light: processes on this host. Default: as many as the load needs.")
@@ -144,6 +150,7 @@ final class StressOptions {
             requireNonNullElse(dormantGroups, base.dormantGroups()),
             requireNonNullElse(churningGroups, base.churningGroups()),
             requireNonNullElse(rewindingGroups, base.rewindingGroups()),
+            requireNonNullElse(pipeline, base.pipeline()),
             requireNonNullElse(workers, base.workers()));
     if (light || preset != null) {
       return adjusted;

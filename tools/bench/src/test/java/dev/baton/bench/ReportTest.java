@@ -16,9 +16,12 @@ import dev.baton.bench.report.Results;
 import dev.baton.bench.run.Tally;
 import dev.baton.bench.run.Worker;
 import dev.baton.bench.timing.Latencies;
+import dev.baton.bench.timing.Stage;
+import dev.baton.bench.timing.Trail;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +56,34 @@ class ReportTest {
     assertThat(report.timeline())
         .containsExactly(new Report.Second(0, 200, 0, 0), new Report.Second(1, 0, 900, 0));
     assertThat(report.toText(Limits.PLANNED)).contains("900.0 ms on t-5, due at +1.5 s", "PASSED");
+  }
+
+  @Test
+  void theSlowestWaitIsBrokenIntoStages() {
+    Trail trail = new Trail();
+    trail.enter(Stage.IN_FLIGHT, 7, warmNanos - 50 * MS);
+    trail.backOff(Errors.NETWORK_EXCEPTION, warmNanos + 300 * MS);
+    trail.enter(Stage.CONNECT, 7, warmNanos + 400 * MS);
+    trail.enter(Stage.CONNECT, 7, warmNanos + 450 * MS);
+    trail.enter(Stage.IN_FLIGHT, 7, warmNanos + 880 * MS);
+    recorder.deliveryWaits.record(
+        5, warmNanos, 900 * MS, () -> trail.spans(warmNanos, warmNanos, warmNanos + 900 * MS));
+
+    assertThat(report().toText(Limits.NONE).lines().map(String::strip))
+        .containsSequence(
+            "320.0 ms   in flight to node 7, 2 times, from 0.0 ms",
+            "100.0 ms   back-off after NETWORK_EXCEPTION, from 300.0 ms",
+            "480.0 ms   connect to node 7, from 400.0 ms");
+  }
+
+  @Test
+  void aFalseTopicExistsFailsAPlannedRun() {
+    recorder.add(Count.TOPICS_RETRIED, 1);
+    assertThat(report().failures(Limits.PLANNED)).isEmpty();
+
+    recorder.add(Count.TOPICS_EXISTED, 2);
+    assertThat(report().failures(Limits.PLANNED))
+        .containsExactly("2 fresh topics were said to exist already");
   }
 
   @Test
@@ -127,6 +158,7 @@ class ReportTest {
   }
 
   private static Results results(Recorder of, Share share, long stoppedAtNanos) {
-    return new Tally(Plan.fresh(Preset.SMALL.load()), of).results("run", share, stoppedAtNanos);
+    return new Tally(Plan.fresh(Preset.SMALL.load()), of)
+        .results("run", share, stoppedAtNanos, List.of());
   }
 }

@@ -3,9 +3,11 @@ package dev.baton.cli.command.fleet;
 import dev.baton.bench.BenchCommand;
 import dev.baton.bench.MergeCommand;
 import dev.baton.bench.load.Share;
+import dev.baton.bench.report.HostCounters;
 import dev.baton.bench.report.Report;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.fleet.FleetPlan;
+import dev.baton.cli.fleet.HostSample;
 import dev.baton.cli.fleet.NodeUsage;
 import dev.baton.cli.fleet.Sample;
 import dev.baton.cli.local.LocalNode;
@@ -72,7 +74,7 @@ final class FleetLoadCommands {
 
   @Command(
       name = "usage",
-      description = "Print the CPU time and memory of this host's nodes, until none is running.")
+      description = "Print what this host and its nodes have used, until no node is running.")
   static final class Usage implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "DIR", description = "The nodes' folder.")
     Path dir = Path.of("");
@@ -88,6 +90,7 @@ final class FleetLoadCommands {
       List<LocalNode> nodes = RealmFolder.existing(dir).nodes();
       while (nodes.stream().anyMatch(node -> node.process().isRunning())) {
         nodes.forEach(node -> Sample.of(node).ifPresent(out::println));
+        HostSample.take().ifPresent(out::println);
         Thread.sleep(interval);
       }
       return ExitCode.OK;
@@ -109,12 +112,22 @@ final class FleetLoadCommands {
     @Override
     protected String appendix(Report report) throws IOException {
       List<Sample> samples = new ArrayList<>();
+      List<HostSample> hosts = new ArrayList<>();
       for (Path file : usage) {
-        Files.readAllLines(file).forEach(line -> samples.add(Sample.parse(line)));
+        for (String line : Files.readAllLines(file)) {
+          if (line.startsWith(HostSample.PREFIX)) {
+            hosts.add(HostSample.parse(line));
+          } else {
+            samples.add(Sample.parse(line));
+          }
+        }
       }
       long fromEpochMs = report.timedFromEpochMs();
       long toEpochMs = fromEpochMs + Math.round(report.timedSeconds() * 1e3);
-      return NodeUsage.table(NodeUsage.between(fromEpochMs, toEpochMs, samples)).toString();
+      return HostCounters.table(
+              "Hosts of the nodes", HostSample.between(fromEpochMs, toEpochMs, hosts))
+          + "\n"
+          + NodeUsage.table(NodeUsage.between(fromEpochMs, toEpochMs, samples));
     }
   }
 }

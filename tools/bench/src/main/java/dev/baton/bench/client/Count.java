@@ -2,6 +2,9 @@ package dev.baton.bench.client;
 
 /** What only some runs have to tell. A report names those that are not zero. */
 public enum Count {
+  TOPICS_EXISTED("topicsExisted", "fresh topics that were said to exist already"),
+  TOPICS_RETRIED("topicsRetried", "topics that a retry found created"),
+  SKIPPED("skipped", "messages skipped by producers with full pipelines"),
   SCHEDULED("scheduled", "scheduled messages acknowledged"),
   DISTANT("distant", "more, for a month ahead"),
   BACKLOG_BYTES("backlogBytes", "bytes of backlog filled"),

@@ -138,7 +138,7 @@ public final class Member {
       PartitionLedger partition = recorder.partition(name);
       for (ConsumerRecord<byte[], byte[]> record : records.records(name)) {
         Stamp stamp = Payloads.read(record.key(), record.value());
-        recorder.delivered(partition, group, reader, record.offset(), stamp, nowNanos);
+        recorder.delivered(partition, group, reader, record.offset(), stamp, null, nowNanos);
       }
     }
     read += records.count();

@@ -7,10 +7,14 @@ import dev.baton.bench.check.PartitionLedger;
 import dev.baton.bench.check.Payloads;
 import dev.baton.bench.check.Stamp;
 import dev.baton.bench.timing.Latencies;
+import dev.baton.bench.timing.Stage;
+import dev.baton.bench.timing.Trail;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
 
 /** One message, from its send to its outcome, whichever kind of producer carries it. */
 public final class Message {
@@ -21,8 +25,11 @@ public final class Message {
   private final Stamp stamp;
   private final byte[] key;
   private final byte[] value;
+  private final long sentNanos;
+  private @Nullable Trail trail;
 
-  private Message(Schedule.Send send, Stamp stamp, Recorder recorder) {
+  private Message(Schedule.Send send, Stamp stamp, long sentNanos, Recorder recorder) {
+    this.sentNanos = sentNanos;
     this.send = send;
     this.recorder = recorder;
     this.stamp = stamp;
@@ -39,13 +46,24 @@ public final class Message {
     if (send.purpose() == Schedule.Purpose.PROBE) {
       recorder.probes.increment();
     }
+    long nowNanos = recorder.clock.nowNanos();
     if (recorder.clock.isTimed(dueNanos)) {
-      recorder.sendDelays.record(recorder.clock.nowNanos() - dueNanos);
+      recorder.sendDelays.record(nowNanos - dueNanos);
     }
     return new Message(
         send,
         new Stamp(partition.index(), partition.nextMessage(), producer, dueNanos, deliverAtEpochMs),
+        nowNanos,
         recorder);
+  }
+
+  public long sentNanos() {
+    return sentNanos;
+  }
+
+  /** A light producer tells here what becomes of the message. A stock one tells nothing. */
+  public void follow(Trail ofItsBatch) {
+    trail = ofItsBatch;
   }
 
   public Stamp stamp() {
@@ -95,14 +113,32 @@ public final class Message {
   }
 
   public void failed(Exception error) {
-    recorder.ackWaits.record(stamp.partition(), stamp.dueNanos(), Latencies.INFINITE);
+    recorder.ackWaits.record(
+        stamp.partition(),
+        stamp.dueNanos(),
+        Latencies.INFINITE,
+        () -> stagesUntil(recorder.clock.nowNanos()));
     recorder.failed.increment();
     recorder.error("send", send.partition().name(), error);
   }
 
+  private List<Trail.Span> stagesUntil(long endNanos) {
+    long delayNanos = sentNanos - stamp.dueNanos();
+    List<Trail.Span> spans =
+        new ArrayList<>(List.of(Trail.Span.of(Stage.SEND_DELAY, 0, delayNanos)));
+    if (trail == null) {
+      spans.add(Trail.Span.of(Stage.STOCK_CLIENT, delayNanos, endNanos - sentNanos));
+    } else {
+      spans.addAll(trail.spans(stamp.dueNanos(), sentNanos, endNanos));
+    }
+    return spans;
+  }
+
   private void succeeded() {
     long dueNanos = stamp.dueNanos();
-    recorder.ackWaits.record(stamp.partition(), dueNanos, recorder.clock.nowNanos() - dueNanos);
+    long nowNanos = recorder.clock.nowNanos();
+    recorder.ackWaits.record(
+        stamp.partition(), dueNanos, nowNanos - dueNanos, () -> stagesUntil(nowNanos));
     recorder.acknowledged.increment();
     if (send.purpose() == Schedule.Purpose.TRAFFIC && recorder.clock.isTimed(dueNanos)) {
       recorder.achieved.increment();

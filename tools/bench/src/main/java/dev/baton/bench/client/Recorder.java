@@ -8,6 +8,7 @@ import dev.baton.bench.check.Violations;
 import dev.baton.bench.timing.Incidents;
 import dev.baton.bench.timing.Latencies;
 import dev.baton.bench.timing.RunClock;
+import dev.baton.bench.timing.Trail;
 import dev.baton.bench.timing.WaitMeter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -123,13 +124,19 @@ public final class Recorder {
     return Objects.requireNonNull(byName.get(name), () -> name + " is not part of this run");
   }
 
-  /** A member of a group got a record. The stamp is null if the record is damaged. */
+  /**
+   * A member of a group got a record.
+   *
+   * @param stamp null if the record is damaged
+   * @param trail null for a stock member
+   */
   public void delivered(
       PartitionLedger partition,
       Group group,
       Reader reader,
       long offset,
       @Nullable Stamp stamp,
+      @Nullable Trail trail,
       long nowNanos) {
     // What is read again after a rebalance was delivered already.
     boolean timed = !group.lagging() && offset >= partition.readEnd(group.name());
@@ -139,7 +146,12 @@ public final class Recorder {
       return;
     }
     if (!stamp.isScheduled()) {
-      deliveryWaits.record(partition.index(), stamp.dueNanos(), nowNanos - stamp.dueNanos());
+      long dueNanos = stamp.dueNanos();
+      deliveryWaits.record(
+          partition.index(),
+          dueNanos,
+          nowNanos - dueNanos,
+          () -> trail == null ? List.of() : trail.spans(dueNanos, dueNanos, nowNanos));
     } else if (clock.isTimed(stamp.dueNanos())) {
       long lateMs = System.currentTimeMillis() - stamp.deliverAtEpochMs();
       lateness.record(TimeUnit.MILLISECONDS.toNanos(lateMs));

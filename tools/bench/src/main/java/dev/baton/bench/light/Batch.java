@@ -1,6 +1,7 @@
 package dev.baton.bench.light;
 
 import dev.baton.bench.client.Message;
+import dev.baton.bench.timing.Trail;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,7 @@ final class Batch {
   final Lane lane;
   final long createdAtNanos;
   final List<Message> messages = new ArrayList<>(1);
+  final Trail trail = new Trail();
   int bytes;
 
   /** No more messages fit, so it does not linger. */

@@ -2,6 +2,8 @@ package dev.baton.bench.light;
 
 import dev.baton.bench.check.PartitionLedger;
 import dev.baton.bench.client.Count;
+import dev.baton.bench.timing.Stage;
+import dev.baton.bench.timing.Trail;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -51,15 +53,24 @@ final class Client implements Connection.Listener {
     refreshMetadata();
   }
 
-  /** The leader's connection if it can take a request now; otherwise this works towards that. */
-  @Nullable Connection leaderOf(Route route) {
+  /**
+   * The leader's connection if it can take a request now. Otherwise this works towards that, and
+   * tells the trail what is in the way.
+   */
+  @Nullable Connection leaderOf(Route route, Trail trail) {
     Node leader = routes.leaderOf(route);
     if (leader == null) {
+      trail.enter(Stage.METADATA, Trail.NO_NODE, loop.nowNanos());
       refreshMetadata();
       return null;
     }
     Connection connection = connectionTo(leader);
-    return !closed && connection.open() && connection.inFlight() < maxInFlight ? connection : null;
+    boolean open = !closed && connection.open();
+    if (open && connection.inFlight() < maxInFlight) {
+      return connection;
+    }
+    trail.enter(open ? Stage.WINDOW : Stage.CONNECT, leader.id(), loop.nowNanos());
+    return null;
   }
 
   Connection connectionTo(Node node) {

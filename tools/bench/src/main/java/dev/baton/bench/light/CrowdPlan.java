@@ -12,6 +12,7 @@ import java.util.List;
  * @param producers each one's partitions
  * @param pastProducers further ones, that each send one message in the warm-up and are gone
  * @param traffic of all the producers together
+ * @param pipeline the most batches, of one message each, that a producer keeps; 0 to batch freely
  */
 public record CrowdPlan(
     List<List<PartitionLedger>> producers,
@@ -21,6 +22,7 @@ public record CrowdPlan(
     Schedule probes,
     String compression,
     int lingerMs,
+    int pipeline,
     List<GroupPlan> groups,
     long seed) {
 

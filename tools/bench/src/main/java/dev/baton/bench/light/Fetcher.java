@@ -4,6 +4,8 @@ import dev.baton.bench.check.Payloads;
 import dev.baton.bench.check.Reader;
 import dev.baton.bench.client.Group;
 import dev.baton.bench.client.Recorder;
+import dev.baton.bench.timing.Stage;
+import dev.baton.bench.timing.Trail;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -59,13 +61,17 @@ final class Fetcher {
   }
 
   void resume() {
-    if (holds > 0) {
-      return;
-    }
     for (Position position : positions.values()) {
       Session session = sessions.computeIfAbsent(position.route.leader, _ -> new Session());
-      boolean wanted = position.next != Position.UNKNOWN && !session.busy;
-      Connection leader = wanted ? client.leaderOf(position.route) : null;
+      if (session.busy) {
+        continue;
+      }
+      if (holds > 0 || position.next == Position.UNKNOWN) {
+        Stage stage = holds > 0 ? Stage.COMMIT : Stage.POSITION;
+        position.trail.enter(stage, Trail.NO_NODE, client.loop.nowNanos());
+        continue;
+      }
+      Connection leader = client.leaderOf(position.route, position.trail);
       if (leader != null) {
         fetch(leader, session);
       }
@@ -73,9 +79,11 @@ final class Fetcher {
   }
 
   private void fetch(Connection leader, Session session) {
+    long nowNanos = client.loop.nowNanos();
     for (Position position : positions.values()) {
       if (position.route.leader == leader.node.id() && position.next != Position.UNKNOWN) {
         session.state.want(position);
+        position.trail.enter(Stage.IN_FLIGHT, leader.node.id(), nowNanos);
       }
     }
     session.busy = true;
@@ -145,6 +153,9 @@ final class Fetcher {
 
   private boolean take(Position position, FetchAnswer.Part answer) {
     Errors error = answer.error();
+    if (error != Errors.NONE) {
+      position.trail.backOff(error, client.loop.nowNanos());
+    }
     switch (error) {
       case NONE -> {
         if (answer.records() != null) {
@@ -184,6 +195,7 @@ final class Fetcher {
             record.offset(),
             Payloads.read(
                 Utils.toNullableArray(record.key()), Utils.toNullableArray(record.value())),
+            position.trail,
             nowNanos);
         position.next = record.offset() + 1;
         hasRead = true;

@@ -1,6 +1,8 @@
 package dev.baton.bench.light;
 
 import dev.baton.bench.client.Message;
+import dev.baton.bench.timing.Stage;
+import dev.baton.bench.timing.Trail;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -35,8 +37,10 @@ final class Lane {
     }
     if (last == null || last.full) {
       last = new Batch(this, message.stamp().dueNanos());
+      last.trail.enter(Stage.QUEUED, Trail.NO_NODE, message.sentNanos());
       unsent.add(last);
     }
+    message.follow(last.trail);
     last.messages.add(message);
     last.bytes += bytes;
     return last;

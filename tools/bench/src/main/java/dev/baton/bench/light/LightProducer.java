@@ -6,6 +6,8 @@ import dev.baton.bench.check.PartitionLedger;
 import dev.baton.bench.client.Count;
 import dev.baton.bench.client.Message;
 import dev.baton.bench.client.Schedule;
+import dev.baton.bench.timing.Stage;
+import dev.baton.bench.timing.Trail;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,6 +58,7 @@ final class LightProducer {
   private final Runnable pump = this::pump;
   private boolean askingForId;
   private boolean written;
+  private int unsettledMessages;
   private long producerId = RecordBatch.NO_PRODUCER_ID;
   private short producerEpoch;
 
@@ -84,6 +87,10 @@ final class LightProducer {
     return busy.isEmpty();
   }
 
+  int unsettledMessages() {
+    return unsettledMessages;
+  }
+
   void send(Schedule.Send send, long dueNanos) {
     Batch batch = append(send, dueNanos);
     if (batch.messages.size() == 1) {
@@ -92,8 +99,8 @@ final class LightProducer {
   }
 
   /** Sends a message without lingering, and ends its batch. */
-  void flush(Schedule.Send send) {
-    append(send, loop.nowNanos()).full = true;
+  void flush(Schedule.Send send, long dueNanos) {
+    append(send, dueNanos).full = true;
     pump();
   }
 
@@ -121,6 +128,7 @@ final class LightProducer {
     if (lane.isEmpty()) {
       busy.add(lane);
     }
+    unsettledMessages++;
     pool.bufferedBytes += Batch.sizeOf(message);
     return lane.append(message);
   }
@@ -129,6 +137,9 @@ final class LightProducer {
     long nowNanos = loop.nowNanos();
     expire(nowNanos);
     if (!hasId()) {
+      Stage stage = client.routes.brokers().isEmpty() ? Stage.METADATA : Stage.PRODUCER_ID;
+      busy.forEach(
+          lane -> requireNonNull(lane.oldest()).trail.enter(stage, Trail.NO_NODE, nowNanos));
       askForId();
       return;
     }
@@ -138,7 +149,7 @@ final class LightProducer {
             batch.attempts == 0
                 && !batch.full
                 && nowNanos < batch.createdAtNanos + pool.lingerNanos;
-        Connection leader = lingers ? null : client.leaderOf(lane.route);
+        Connection leader = lingers ? null : client.leaderOf(lane.route, batch.trail);
         if (leader == null) {
           break;
         }
@@ -194,6 +205,7 @@ final class LightProducer {
     batches.sort(BY_PARTITION);
     for (Batch batch : batches) {
       batch.lane.sending(batch, producerEpoch);
+      batch.trail.enter(Stage.IN_FLIGHT, leader.node.id(), nowNanos);
     }
     loop.produceRequests.increment();
     leader.send(new Produce(batches));
@@ -227,7 +239,7 @@ final class LightProducer {
         return;
       }
       if (bytes == null) {
-        batches.forEach(LightProducer.this::retry);
+        batches.forEach(batch -> retry(batch, Errors.NETWORK_EXCEPTION));
       } else {
         ProduceCodec.Answer answer = ProduceCodec.read(bytes);
         answer.endpoints().forEach(client.routes::addBroker);
@@ -257,13 +269,14 @@ final class LightProducer {
     if (Stock.isRetriable(error)
         || error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
         || error == Errors.UNKNOWN_PRODUCER_ID) {
-      retry(batch);
+      retry(batch, error);
     } else {
       fail(batch, error.exception(outcome.message()));
     }
   }
 
-  private void retry(Batch batch) {
+  private void retry(Batch batch, Errors cause) {
+    batch.trail.backOff(cause, loop.nowNanos());
     loop.recorder.add(Count.RETRIES, 1);
     batch.inFlight = false;
     batch.retryAtNanos = loop.nanosIn(Stock.RETRY_BACKOFF.backoff(batch.attempts - 1L));
@@ -310,6 +323,7 @@ final class LightProducer {
   }
 
   private void settle(Batch batch, boolean acknowledged) {
+    unsettledMessages -= batch.messages.size();
     pool.bufferedBytes -= batch.bytes;
     batch.lane.settled(batch, acknowledged);
     if (batch.lane.isEmpty()) {

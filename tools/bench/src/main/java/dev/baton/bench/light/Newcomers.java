@@ -78,7 +78,7 @@ final class Newcomers {
       for (LightProducer ready : starting.stream().filter(LightProducer::hasId).toList()) {
         starting.remove(ready);
         writing.add(ready);
-        ready.flush(traffic.sendTo(partition, Schedule.Purpose.EXTRA));
+        ready.flush(traffic.sendTo(partition, Schedule.Purpose.EXTRA), loop.nowNanos());
       }
       if (!served && nowNanos >= nextTryNanos && producers < MAX_PRODUCERS) {
         nextTryNanos = nowNanos + RETRY_NANOS;

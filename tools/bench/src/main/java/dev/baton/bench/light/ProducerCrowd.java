@@ -100,7 +100,7 @@ final class ProducerCrowd {
     producer.stopReading();
     Schedule.Send send = draw(producer, Schedule.Purpose.EXTRA);
     for (int n = 0; n < Stock.PRODUCER_REQUESTS_IN_FLIGHT; n++) {
-      producer.flush(send.after(plan.traffic().delays().drawMs(loop.random)));
+      producer.flush(send.after(plan.traffic().delays().drawMs(loop.random)), loop.nowNanos());
     }
     loop.after(STORM_DEAF_MS, () -> count(producer.cut()));
   }
@@ -118,7 +118,7 @@ final class ProducerCrowd {
     long untilNanos = Math.min(loop.nowNanos(), stopAtNanos);
     while (trafficDueNanos < untilNanos && pool.bufferedBytes < MAX_BUFFERED_BYTES) {
       LightProducer producer = producers.get(loop.random.nextInt(producers.size()));
-      producer.send(draw(producer, Schedule.Purpose.TRAFFIC), trafficDueNanos);
+      offer(producer, trafficDueNanos);
       trafficDueNanos += plan.traffic().nextGapNanos();
     }
     while (probeDueNanos < untilNanos && pool.bufferedBytes < MAX_BUFFERED_BYTES) {
@@ -140,6 +140,16 @@ final class ProducerCrowd {
     }
   }
 
+  private void offer(LightProducer producer, long dueNanos) {
+    if (plan.pipeline() == 0) {
+      producer.send(draw(producer, Schedule.Purpose.TRAFFIC), dueNanos);
+    } else if (producer.unsettledMessages() < plan.pipeline()) {
+      producer.flush(draw(producer, Schedule.Purpose.TRAFFIC), dueNanos);
+    } else {
+      loop.recorder.add(Count.SKIPPED, 1);
+    }
+  }
+
   /** A past producer sends one message and is gone, but brokers must remember it. */
   private void visit() {
     visitors.stream().filter(LightProducer::isIdle).forEach(LightProducer::close);
@@ -149,7 +159,7 @@ final class ProducerCrowd {
       LightProducer visitor = create(List.of(partitions.get(--visitsLeft % partitions.size())));
       visitors.add(visitor);
       visitor.start();
-      visitor.flush(draw(visitor, Schedule.Purpose.EXTRA));
+      visitor.flush(draw(visitor, Schedule.Purpose.EXTRA), loop.nowNanos());
     }
   }
 

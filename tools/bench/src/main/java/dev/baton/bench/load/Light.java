@@ -14,6 +14,8 @@ import static dev.baton.bench.load.Load.requireRange;
  * @param dormantGroups further groups, that commit in the warm-up and sleep until the load stops
  * @param churningGroups further groups, in which a member leaves and comes back every ten seconds
  * @param rewindingGroups further groups, of one stock member, that seek back and are reset
+ * @param pipeline unless 0, each message is a batch of its own, and a producer that has so many
+ *     unanswered skips further ones
  * @param workers processes on each host; 0 for as many as the load needs
  */
 public record Light(
@@ -27,9 +29,10 @@ public record Light(
     int dormantGroups,
     int churningGroups,
     int rewindingGroups,
+    int pipeline,
     int workers) {
 
-  public static final Light DEFAULT = new Light(5, 0, 1_000, 0, 0, 20, 10, 0, 0, 0, 0);
+  public static final Light DEFAULT = new Light(5, 0, 1_000, 0, 0, 20, 10, 0, 0, 0, 0, 0);
 
   public Light {
     requireRange("a producer's partitions", maxPartitions, 1, 1_000_000);
@@ -42,6 +45,7 @@ public record Light(
     requireRange("dormant groups", dormantGroups, 0, 1_000_000);
     requireRange("churning groups", churningGroups, 0, 1_000_000);
     requireRange("rewinding groups", rewindingGroups, 0, 1_000);
+    requireRange("the pipeline", pipeline, 0, 1_000);
     requireRange("workers", workers, 0, 1_000);
   }
 }

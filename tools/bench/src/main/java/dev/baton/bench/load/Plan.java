@@ -124,6 +124,7 @@ public record Plan(String run, Load load) {
         probes(topics),
         producers.compression(),
         producers.lingerMs(),
+        light.pipeline(),
         lightGroups(light, live(topics)),
         random.nextLong());
   }

@@ -22,7 +22,11 @@ public enum Preset {
   /** The same, with 200 of the producers on 1,000 partitions each. */
   COUNTS_WIDE,
   /** The same numbers at their real rate, for many machines. */
-  NORTHWIND;
+  NORTHWIND,
+  /** One wide topic, all of which every producer writes to. Scaling adds such topics. */
+  FAN_IN,
+  /** One topic that thousands of groups read. Scaling adds such topics. */
+  FAN_OUT;
 
   public Load load() {
     return switch (this) {
@@ -41,6 +45,16 @@ public enum Preset {
       case COUNTS -> crowd(100_000, 5, 0);
       case COUNTS_WIDE -> crowd(100_000, 5, 200);
       case NORTHWIND -> crowd(1_500_000, 10, 0);
+      case FAN_IN ->
+          light(
+              new Topics(1, 240, DEFAULT_REPLICAS),
+              Producers.usual(2_000, 10_000),
+              1,
+              12,
+              new Light(1, 2_000, 240, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+      case FAN_OUT ->
+          light(
+              new Topics(1, 3, DEFAULT_REPLICAS), Producers.usual(10, 10), 2_000, 1, Light.DEFAULT);
     };
   }
 
@@ -59,16 +73,26 @@ public enum Preset {
   }
 
   private static Load crowd(int messagesPerSecond, int maxPartitions, int wideProducers) {
-    return new Load(
+    return light(
         new Topics(8_000, 24_000, DEFAULT_REPLICAS),
-        new Keys(Keys.DEFAULT.count(), Keys.DEFAULT.zipfExponent(), 1_000),
         Producers.usual(40_000, messagesPerSecond),
-        new Groups(8_100, 2, 0, Protocol.MIXED, CommitStyle.MIXED, 1_000),
+        8_100,
+        2,
+        new Light(maxPartitions, wideProducers, 1_000, 0, 0, 20, 10, 900, 0, 0, 0, 0));
+  }
+
+  private static Load light(
+      Topics topics, Producers producers, int groups, int members, Light light) {
+    return new Load(
+        topics,
+        new Keys(Keys.DEFAULT.count(), Keys.DEFAULT.zipfExponent(), 1_000),
+        producers,
+        new Groups(groups, members, 0, Protocol.MIXED, CommitStyle.MIXED, 1_000),
         Duration.ofSeconds(30),
         1,
         Map.of(),
         Scheduling.NONE,
         Backlog.NONE,
-        new Light(maxPartitions, wideProducers, 1_000, 0, 0, 20, 10, 900, 0, 0, 0));
+        light);
   }
 }

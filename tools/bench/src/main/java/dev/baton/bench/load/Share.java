@@ -108,6 +108,7 @@ public record Share(int index, int count) {
             any.applyAsInt(light.dormantGroups()),
             any.applyAsInt(light.churningGroups()),
             any.applyAsInt(light.rewindingGroups()),
+            light.pipeline(),
             light.workers()));
   }
 

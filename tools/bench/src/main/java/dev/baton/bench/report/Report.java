@@ -6,6 +6,7 @@ import dev.baton.bench.check.Violations.Violation;
 import dev.baton.bench.client.Count;
 import dev.baton.bench.timing.Incidents.Incident;
 import dev.baton.bench.timing.Latencies.Summary;
+import dev.baton.bench.timing.Trail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Map;
  * @param rebalances the times that a member was assigned or lost partitions after the warm-up
  * @param counts what only some runs have to tell, by the keys of {@link Count}
  * @param incidents errors and rebalances by kind
+ * @param hosts what those of the load counted while it was timed
  */
 public record Report(
     String run,
@@ -38,6 +40,7 @@ public record Report(
     Map<String, Long> counts,
     List<Incident> incidents,
     List<Violation> violations,
+    List<HostCounters> hosts,
     List<Second> timeline) {
 
   /**
@@ -73,7 +76,13 @@ public record Report(
   public record Waits(
       double p50Ms, double p99Ms, double maxMs, long partitionsOver3s, List<Worst> worst) {}
 
-  public record Worst(String partition, long dueAtEpochMs, double waitMs) {}
+  /**
+   * One partition's longest wait.
+   *
+   * @param stages where the time went, as far as the client could see
+   */
+  public record Worst(
+      String partition, long dueAtEpochMs, double waitMs, List<Trail.Span> stages) {}
 
   /**
    * Percentiles over messages and commits.
@@ -112,6 +121,10 @@ public record Report(
     }
     if (limits.planned() && rebalances > 0) {
       failures.add(rebalances + " rebalances after the warm-up");
+    }
+    long taken = counts.getOrDefault(Count.TOPICS_EXISTED.key, 0L);
+    if (limits.planned() && taken > 0) {
+      failures.add(taken + " fresh topics were said to exist already");
     }
     Duration maxWait = limits.maxWait();
     if (maxWait != null && worstWait.maxMs() > maxWait.toMillis()) {

@@ -9,6 +9,7 @@ import dev.baton.bench.report.Report.Waits;
 import dev.baton.bench.report.Report.Worst;
 import dev.baton.bench.timing.Incidents.Incident;
 import dev.baton.bench.timing.Latencies.Summary;
+import dev.baton.bench.timing.Trail;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Instant;
@@ -52,6 +53,9 @@ public final class ReportText {
     timeline("delivery", Second::deliveryMs);
     if (report.latency().newcomer().count() > 0) {
       timeline("newcomer's", Second::newcomerMs);
+    }
+    if (!report.hosts().isEmpty()) {
+      out.printf("%n%s", HostCounters.table("Hosts of the load", report.hosts()));
     }
     incidents();
     out.println();
@@ -116,6 +120,16 @@ public final class ReportText {
     out.printf(
         "  %-24s %9s on %s, due at %s%n",
         "slowest " + kind, duration(worst.waitMs()), worst.partition(), when(worst.dueAtEpochMs()));
+    for (Trail.Span span : worst.stages()) {
+      out.printf(
+          "%36s   %s%s%s%s, from %s%n",
+          duration(span.ms()),
+          span.stage().label,
+          span.node() == Trail.NO_NODE ? "" : " to node " + span.node(),
+          span.cause().isEmpty() ? "" : " after " + span.cause(),
+          span.times() == 1 ? "" : ", " + span.times() + " times",
+          duration(span.fromMs()));
+    }
   }
 
   private void latencies() {

@@ -41,9 +41,11 @@ public record Results(
     List<Incident> errors,
     List<Incident> rebalances,
     List<Violation> violations,
+    List<HostCounters> hosts,
     List<Second> timeline) {
 
-  private static final int NAMED_PARTITIONS = 3;
+  /** How many of the longest waits a report names, with their stages. */
+  public static final int NAMED_PARTITIONS = 3;
 
   /** One partition's longest waits. */
   public record Partition(Worst ack, Worst delivery) {
@@ -64,6 +66,8 @@ public record Results(
     long fromEpochMs = all.stream().mapToLong(Results::timedFromEpochMs).min().orElseThrow();
     Map<String, Long> counts = new TreeMap<>();
     all.forEach(each -> each.counts.forEach((key, count) -> counts.merge(key, count, Long::sum)));
+    Map<String, HostCounters> hosts = new TreeMap<>(); // The workers of a host all tell of it.
+    joined(all, Results::hosts).forEach(each -> hosts.putIfAbsent(each.host(), each));
     Function<Function<Distributions, Encoded>, Encoded> merged =
         kind -> Latencies.merge(all.stream().map(Results::latencies).map(kind).toList()).encode();
     return new Results(
@@ -84,6 +88,7 @@ public record Results(
         Incidents.merge(joined(all, Results::errors)),
         Incidents.merge(joined(all, Results::rebalances)),
         Violations.merge(joined(all, Results::violations)),
+        List.copyOf(hosts.values()),
         mergeTimelines(all, fromEpochMs));
   }
 
@@ -121,6 +126,7 @@ public record Results(
         counts,
         Stream.concat(errors.stream(), rebalances.stream()).toList(),
         violations,
+        hosts,
         timeline);
   }
 

@@ -22,6 +22,12 @@ record ClientFactory(Load load, String bootstrap) {
     return Admin.create(settings(Map.of()));
   }
 
+  Admin adminWithoutRetries() {
+    Map<String, Object> settings = settings(Map.of());
+    settings.put(CommonClientConfigs.RETRIES_CONFIG, 0);
+    return Admin.create(settings);
+  }
+
   Producer<byte[], byte[]> producer() {
     return producer(
         Map.of(

@@ -14,23 +14,21 @@ import dev.baton.bench.light.CrowdPlan;
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Plan;
 import dev.baton.bench.load.Share;
+import dev.baton.bench.report.HostCounters;
 import dev.baton.bench.report.Progress;
 import dev.baton.bench.report.Results;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +40,6 @@ final class LocalPart implements Part {
   /** With thousands of groups, auditing each in every round would be a load of its own. */
   private static final int LIGHT_AUDITS_A_ROUND = 50;
 
-  private static final int TOPICS_A_REQUEST = 100;
   private static final int MAX_FILLERS = 4;
   private static final int NAMED_GROUPS = 5;
 
@@ -61,6 +58,8 @@ final class LocalPart implements Part {
   private volatile @Nullable Thread auditing;
   private volatile boolean closed;
   private @Nullable Long stoppedAtNanos;
+  private volatile Optional<HostCounters> hostAtTiming = Optional.empty();
+  private List<HostCounters> hostWhileTimed = List.of();
   private int readBacks;
 
   LocalPart(Job job) {
@@ -134,6 +133,7 @@ final class LocalPart implements Part {
   public void startTiming() {
     recorder.clock.startTiming();
     recorder.meters.start();
+    hostAtTiming = HostCounters.read();
   }
 
   @Override
@@ -161,7 +161,8 @@ final class LocalPart implements Part {
     if (closed) {
       throw new BenchException("the bench was closed before it had checked the run");
     }
-    return new Tally(plan, recorder).results(job.run(), job.share(), stoppedAtNanos);
+    return new Tally(plan, recorder)
+        .results(job.run(), job.share(), stoppedAtNanos, hostWhileTimed);
   }
 
   @Override
@@ -197,23 +198,17 @@ final class LocalPart implements Part {
     short replicas = (short) plan.load().topics().replicas();
     var options =
         new CreateTopicsOptions().timeoutMs(Math.clamp(patience.toMillis(), 1, Integer.MAX_VALUE));
-    List<List<NewTopic>> requests =
+    List<NewTopic> topics =
         recorder.topics.stream()
             .map(topic -> new NewTopic(topic.name(), topic.partitions().size(), replicas))
             .map(topic -> topic.configs(plan.load().topics().configs()))
-            .gather(Gatherers.windowFixed(TOPICS_A_REQUEST))
             .toList();
-    for (List<NewTopic> topics : requests) {
-      for (KafkaFuture<Void> created : admin.createTopics(topics, options).values().values()) {
-        try {
-          created.get();
-        } catch (ExecutionException e) {
-          // The names are this run's own, so only the client's retry can find one taken.
-          if (!(e.getCause() instanceof TopicExistsException)) {
-            throw new KafkaException(e);
-          }
-        }
-      }
+    Admin once = factory.adminWithoutRetries();
+    try {
+      new TopicCreation(some -> once.createTopics(some, options).values(), recorder, patience)
+          .create(topics);
+    } finally {
+      once.close(Duration.ZERO);
     }
   }
 
@@ -231,6 +226,9 @@ final class LocalPart implements Part {
       recorder.add(Count.BACKLOG_UNREAD, backlogGroup.lag());
     }
     recorder.meters.stop(recorder::add);
+    hostWhileTimed =
+        hostAtTiming.flatMap(start -> HostCounters.read().map(now -> now.since(start))).stream()
+            .toList();
     if (crowd != null) {
       crowd.stopSendingAt(stopAtNanos);
     }

@@ -5,6 +5,7 @@ import dev.baton.bench.client.Group;
 import dev.baton.bench.client.Recorder;
 import dev.baton.bench.load.Plan;
 import dev.baton.bench.load.Share;
+import dev.baton.bench.report.HostCounters;
 import dev.baton.bench.report.Progress;
 import dev.baton.bench.report.Report.Second;
 import dev.baton.bench.report.Report.Traffic;
@@ -13,8 +14,10 @@ import dev.baton.bench.report.Results;
 import dev.baton.bench.timing.Latencies;
 import dev.baton.bench.timing.WaitMeter;
 import dev.baton.bench.timing.WaitMeter.Wait;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Sums up what the recorder holds. */
@@ -31,8 +34,10 @@ public record Tally(Plan plan, Recorder recorder) {
         recorder.violations.count());
   }
 
-  public Results results(String run, Share share, long stoppedAtNanos) {
+  public Results results(String run, Share share, long stoppedAtNanos, List<HostCounters> hosts) {
     long timedNanos = recorder.clock.timedNanosAt(stoppedAtNanos);
+    List<Worst> acks = worstOnEach(recorder.ackWaits);
+    List<Worst> deliveries = worstOnEach(recorder.deliveryWaits);
     return new Results(
         run,
         List.of(share),
@@ -40,11 +45,8 @@ public record Tally(Plan plan, Recorder recorder) {
         TimeUnit.NANOSECONDS.toMillis(timedNanos),
         traffic(timedNanos),
         recorder.counts(),
-        recorder.partitions.stream()
-            .map(
-                each ->
-                    new Results.Partition(
-                        worst(each, recorder.ackWaits), worst(each, recorder.deliveryWaits)))
+        IntStream.range(0, acks.size())
+            .mapToObj(n -> new Results.Partition(acks.get(n), deliveries.get(n)))
             .toList(),
         new Results.Distributions(
             recorder.ackWaits.latencies().encode(),
@@ -56,6 +58,7 @@ public record Tally(Plan plan, Recorder recorder) {
         recorder.errors.list(),
         recorder.rebalances.list(),
         recorder.violations.list(),
+        hosts,
         timeline(timedNanos));
   }
 
@@ -76,12 +79,25 @@ public record Tally(Plan plan, Recorder recorder) {
         timedNanos == 0 ? 0 : Math.round(recorder.achieved.sum() * 1e9 / timedNanos));
   }
 
-  private Worst worst(PartitionLedger partition, WaitMeter meter) {
+  /** Only those that a report may name keep their stages. */
+  private List<Worst> worstOnEach(WaitMeter meter) {
+    long namedNanos =
+        recorder.partitions.stream()
+            .map(each -> meter.worstOn(each.index()).nanos())
+            .sorted(Comparator.reverseOrder())
+            .limit(Results.NAMED_PARTITIONS)
+            .toList()
+            .getLast();
+    return recorder.partitions.stream().map(each -> worst(each, meter, namedNanos)).toList();
+  }
+
+  private Worst worst(PartitionLedger partition, WaitMeter meter, long namedNanos) {
     Wait wait = meter.worstOn(partition.index());
     return new Worst(
         partition.name().toString(),
         recorder.clock.toEpochMs(wait.dueNanos()),
-        Latencies.toMs(wait.nanos()));
+        Latencies.toMs(wait.nanos()),
+        wait.nanos() < namedNanos ? List.of() : wait.stages());
   }
 
   private List<Second> timeline(long timedNanos) {

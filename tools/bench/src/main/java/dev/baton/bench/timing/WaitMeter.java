@@ -1,10 +1,12 @@
 package dev.baton.bench.timing;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
 
 /**
  * Waits from a message's intended send to one kind of outcome: their distribution, the worst on
@@ -12,7 +14,7 @@ import java.util.concurrent.atomic.LongAccumulator;
  * not wait for each other here.
  */
 public final class WaitMeter {
-  public record Wait(long dueNanos, long nanos) {
+  public record Wait(long dueNanos, long nanos, List<Trail.Span> stages) {
     public Wait longer(Wait other) {
       return other.nanos > nanos ? other : this;
     }
@@ -27,18 +29,28 @@ public final class WaitMeter {
     this.clock = clock;
     worstByPartition = new AtomicReferenceArray<>(partitions);
     for (int partition = 0; partition < partitions; partition++) {
-      worstByPartition.set(partition, new Wait(0, 0));
+      worstByPartition.set(partition, new Wait(0, 0, List.of()));
     }
   }
 
-  /** Ignores messages that were due during the warm-up. */
   public void record(int partition, long dueNanos, long waitNanos) {
+    record(partition, dueNanos, waitNanos, List::of);
+  }
+
+  /**
+   * Ignores messages that were due during the warm-up.
+   *
+   * @param stages are asked for only if this is the partition's longest wait so far
+   */
+  public void record(
+      int partition, long dueNanos, long waitNanos, Supplier<List<Trail.Span>> stages) {
     if (!clock.isTimed(dueNanos)) {
       return;
     }
     latencies.record(waitNanos);
     if (waitNanos > worstOn(partition).nanos()) {
-      worstByPartition.accumulateAndGet(partition, new Wait(dueNanos, waitNanos), Wait::longer);
+      worstByPartition.accumulateAndGet(
+          partition, new Wait(dueNanos, waitNanos, stages.get()), Wait::longer);
     }
     long second = TimeUnit.NANOSECONDS.toSeconds(clock.timedNanosAt(dueNanos));
     worstBySecond

@@ -1,6 +1,7 @@
 package dev.baton.bench.light;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.baton.bench.check.Violations.Violation;
 import dev.baton.bench.client.Count;
@@ -16,6 +17,8 @@ import dev.baton.bench.light.CrowdPlan.GroupPlan;
 import dev.baton.bench.light.CrowdPlan.Habit;
 import dev.baton.bench.light.ToyBroker.Flaw;
 import dev.baton.bench.timing.Latencies;
+import dev.baton.bench.timing.Stage;
+import dev.baton.bench.timing.Trail;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +37,7 @@ class CrowdTest {
   private static final int PRODUCERS = 6;
 
   private final Recorder recorder = new Recorder(Map.of(ToyBroker.TOPIC, 1));
+  private int pipeline;
 
   @Test
   void aSoundBrokerPassesAStormWithScheduledMessages() throws Exception {
@@ -46,6 +50,26 @@ class CrowdTest {
     assertThat(count(Count.RETRIES)).isGreaterThanOrEqualTo(count(Count.STORM_BATCHES));
     assertThat(recorder.lateness.summary().count()).isEqualTo(count(Count.SCHEDULED)).isPositive();
     assertThat(recorder.read.sum()).isEqualTo(2 * (recorder.sent.sum() - count(Count.DISTANT)));
+  }
+
+  @Test
+  void aWriteThatAStormCutsOffTellsItsStages() throws Exception {
+    run(Flaw.NONE, Delays.NONE, true);
+
+    var slowest = recorder.ackWaits.worstOn(0);
+    assertThat(slowest.stages()).extracting(Trail.Span::stage).contains(Stage.IN_FLIGHT);
+    assertThat(slowest.stages().stream().mapToDouble(Trail.Span::ms).sum())
+        .isCloseTo(Latencies.toMs(slowest.nanos()), within(0.1));
+  }
+
+  @Test
+  void aProducerWithAFullPipelineSkipsMessages() throws Exception {
+    pipeline = 1;
+    run(Flaw.NONE, Delays.NONE, true);
+
+    assertThat(count(Count.SKIPPED)).isPositive();
+    assertThat(recorder.violations.list()).isEmpty();
+    assertThat(recorder.acknowledged.sum()).isEqualTo(recorder.sent.sum());
   }
 
   @ParameterizedTest
@@ -105,6 +129,7 @@ class CrowdTest {
         probes,
         "lz4",
         5,
+        pipeline,
         groups,
         1);
   }

@@ -7,6 +7,7 @@ import dev.baton.bench.client.Recorder;
 import dev.baton.bench.client.Schedule;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -35,13 +36,13 @@ class StockRulesTest {
   @Test
   void aHintNeedsAHigherEpochAKnownBrokerAndTheRightError() {
     routes.update(metadata(1, 5));
-    assertThat(routes.hint(route, Errors.NOT_LEADER_OR_FOLLOWER, 2, 6)).isFalse();
-    routes.addBroker(2, "localhost", 2);
-    assertThat(routes.hint(route, Errors.NOT_LEADER_OR_FOLLOWER, 2, 5)).isFalse();
-    assertThat(routes.hint(route, Errors.UNKNOWN_TOPIC_ID, 2, 6)).isFalse();
+    assertThat(routes.hint(route, Errors.NOT_LEADER_OR_FOLLOWER, new Wire.Hint(2, 6))).isFalse();
+    routes.addBroker(new Node(2, "localhost", 2));
+    assertThat(routes.hint(route, Errors.NOT_LEADER_OR_FOLLOWER, new Wire.Hint(2, 5))).isFalse();
+    assertThat(routes.hint(route, Errors.UNKNOWN_TOPIC_ID, new Wire.Hint(2, 6))).isFalse();
     assertThat(route.leader).isEqualTo(1);
 
-    assertThat(routes.hint(route, Errors.NOT_LEADER_OR_FOLLOWER, 2, 6)).isTrue();
+    assertThat(routes.hint(route, Errors.NOT_LEADER_OR_FOLLOWER, new Wire.Hint(2, 6))).isTrue();
     assertThat(route.leader).isEqualTo(2);
   }
 

@@ -1,0 +1,94 @@
+package dev.baton.bench.report;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * What a Linux host has counted that makes clients wait and is no broker's doing: since it started,
+ * or between two readings.
+ *
+ * @param ticks of all its cores' time
+ * @param stolenTicks those that a virtual machine's host gave to others
+ * @param listenOverflows connections that were dropped because an accept queue was full
+ */
+public record HostCounters(
+    String host,
+    long ticks,
+    long stolenTicks,
+    long synRetransmits,
+    long listenOverflows,
+    long retransmits) {
+  /** Of the first line of /proc/stat. Guests' time comes after it, and is counted twice. */
+  private static final int STEAL_COLUMN = 8;
+
+  private static final String ROW = "%-26s %7s %16s %17s %12s%n";
+
+  /** Empty where there is no such file system. */
+  public static Optional<HostCounters> read() {
+    return read(Path.of("/proc"));
+  }
+
+  static Optional<HostCounters> read(Path proc) {
+    try {
+      String[] cpu = Files.readAllLines(proc.resolve("stat")).getFirst().split(" +", -1);
+      List<String> tcp = Files.readAllLines(proc.resolve("net/snmp"));
+      List<String> extended = Files.readAllLines(proc.resolve("net/netstat"));
+      return Optional.of(
+          new HostCounters(
+              Files.readString(proc.resolve("sys/kernel/hostname")).strip(),
+              Arrays.stream(cpu, 1, STEAL_COLUMN + 1).mapToLong(Long::parseLong).sum(),
+              Long.parseLong(cpu[STEAL_COLUMN]),
+              counter(extended, "TCPSynRetrans"),
+              counter(extended, "ListenOverflows"),
+              counter(tcp, "RetransSegs")));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** One row for each, from the host that lost most of its cores. */
+  public static String table(String heading, List<HostCounters> hosts) {
+    return ROW.formatted(heading, "stolen", "SYN retransmits", "listen overflows", "retransmits")
+        + hosts.stream()
+            .sorted(Comparator.comparingDouble(HostCounters::stolenPercent).reversed())
+            .map(HostCounters::row)
+            .collect(Collectors.joining());
+  }
+
+  public HostCounters since(HostCounters earlier) {
+    return new HostCounters(
+        host,
+        ticks - earlier.ticks,
+        stolenTicks - earlier.stolenTicks,
+        synRetransmits - earlier.synRetransmits,
+        listenOverflows - earlier.listenOverflows,
+        retransmits - earlier.retransmits);
+  }
+
+  private double stolenPercent() {
+    return 100.0 * stolenTicks / Math.max(1, ticks);
+  }
+
+  private String row() {
+    String stolen = String.format(Locale.ROOT, "%.1f%%", stolenPercent());
+    return ROW.formatted("  " + host, stolen, synRetransmits, listenOverflows, retransmits);
+  }
+
+  /** In these files a line of names is followed by a line of their values. */
+  private static long counter(List<String> lines, String name) {
+    for (int n = 0; n + 1 < lines.size(); n += 2) {
+      int column = List.of(lines.get(n).split(" ", -1)).indexOf(name);
+      if (column >= 0) {
+        return Long.parseLong(lines.get(n + 1).split(" ", -1)[column]);
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.baton.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HostCountersTest {
+  @Test
+  void readsTheKernelsFiles(@TempDir Path proc) throws IOException {
+    assertThat(HostCounters.read(proc)).isEmpty();
+    Files.createDirectories(proc.resolve("net"));
+    Files.createDirectories(proc.resolve("sys/kernel"));
+    Files.writeString(proc.resolve("sys/kernel/hostname"), "a1\n");
+    Files.writeString(proc.resolve("stat"), "cpu  10 0 20 40 0 0 5 25 7 0\ncpu0 1 1 1\n");
+    Files.writeString(proc.resolve("net/snmp"), "Ip: A\nIp: 1\nTcp: B RetransSegs\nTcp: -1 9\n");
+    Files.writeString(
+        proc.resolve("net/netstat"), "TcpExt: ListenOverflows TCPSynRetrans\nTcpExt: 3 4\n");
+
+    HostCounters counters = HostCounters.read(proc).orElseThrow();
+
+    assertThat(counters).isEqualTo(new HostCounters("a1", 100, 25, 4, 3, 9));
+    assertThat(HostCounters.table("Hosts", List.of(counters)))
+        .containsPattern("a1 +25.0% +4 +3 +9");
+  }
+}
