@@ -10,8 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaFuture;
@@ -19,7 +21,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Asks the brokers for end offsets and committed offsets, and records their answers. Each question
- * has at most one request in flight, so a stalled coordinator holds up only its own groups.
+ * has at most one request in flight, so a stalled coordinator holds up only the questions about its
+ * own groups.
  */
 public final class Auditor implements AutoCloseable {
   private static final Duration RETRY = Duration.ofMillis(20);
@@ -30,13 +33,16 @@ public final class Auditor implements AutoCloseable {
   private volatile boolean closed;
   private int turn;
 
-  public Auditor(Admin admin, List<Group> groups, Recorder recorder) {
+  /** A question is about all end offsets, or about the commits of so many groups. */
+  public Auditor(Admin admin, List<Group> groups, int groupsAQuestion, Recorder recorder) {
     this.admin = admin;
     this.recorder = recorder;
     this.questions =
         Stream.concat(
                 Stream.of(new Question(this::askEnds)),
-                groups.stream().map(group -> new Question(() -> askCommits(group))))
+                groups.stream()
+                    .gather(Gatherers.windowFixed(groupsAQuestion))
+                    .map(some -> new Question(() -> askCommits(some))))
             .toList();
   }
 
@@ -94,14 +100,26 @@ public final class Auditor implements AutoCloseable {
                     recorder.partition(name).record(new Event.EndAudited(end.offset()))));
   }
 
-  private CompletableFuture<Boolean> askCommits(Group group) {
-    List<PartitionLedger> partitions = group.partitions();
-    partitions.forEach(partition -> partition.record(new Event.CommitAuditBegan(group.name())));
+  private CompletableFuture<Boolean> askCommits(List<Group> groups) {
+    Map<String, ListConsumerGroupOffsetsSpec> asked = new HashMap<>();
+    for (Group group : groups) {
+      group.partitions().forEach(each -> each.record(new Event.CommitAuditBegan(group.name())));
+      asked.put(group.name(), new ListConsumerGroupOffsetsSpec());
+    }
+    var answers = admin.listConsumerGroupOffsets(asked);
+    return groups.stream()
+        .map(group -> onCommits(group, answers.partitionsToOffsetAndMetadata(group.name())))
+        .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+        .orElseThrow();
+  }
+
+  private CompletableFuture<Boolean> onCommits(
+      Group group, KafkaFuture<Map<TopicPartition, OffsetAndMetadata>> answer) {
     return onAnswer(
         "commits of " + group.name(),
-        admin.listConsumerGroupOffsets(group.name()).partitionsToOffsetAndMetadata(),
+        answer,
         commits -> {
-          for (PartitionLedger partition : partitions) {
+          for (PartitionLedger partition : group.partitions()) {
             OffsetAndMetadata commit = commits.get(partition.name());
             long offset = commit == null ? Event.NO_COMMIT : commit.offset();
             partition.record(new Event.CommitAudited(group.name(), offset));

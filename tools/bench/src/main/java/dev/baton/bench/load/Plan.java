@@ -30,8 +30,12 @@ import org.jspecify.annotations.Nullable;
  * the topics in the order of {@link #partitionsByTopic}.
  *
  * @param run starts the name of every topic and group
+ * @param witnessed whether a stock producer and consumer run beside any light clients
  */
-public record Plan(String run, Load load) {
+public record Plan(String run, Load load, boolean witnessed) {
+  /** Stock clients cost a worker as much as 5,000 light messages a second, so most have none. */
+  private static final int WORKERS_A_WITNESS = 5;
+
   /** Among light clients, one stock producer and one stock group share so many of their topics. */
   private static final int WITNESSED_TOPICS = 8;
 
@@ -41,7 +45,16 @@ public record Plan(String run, Load load) {
   private static final int MAX_WITNESS_MESSAGES_A_SECOND = 20;
 
   public static Plan fresh(Load load) {
-    return new Plan("bench-%010x".formatted(ThreadLocalRandom.current().nextLong(1L << 40)), load);
+    return new Plan(
+        "bench-%010x".formatted(ThreadLocalRandom.current().nextLong(1L << 40)), load, true);
+  }
+
+  /** For one share of the whole load. */
+  public static Plan of(String run, Load whole, Share share) {
+    return new Plan(
+        share.count() == 1 ? run : run + "-p" + (share.index() + 1),
+        share.of(whole),
+        share.index() % WORKERS_A_WITNESS == 0);
   }
 
   /** The live topics, with the partitions spread evenly over them, and then the backlog's. */
@@ -63,7 +76,9 @@ public record Plan(String run, Load load) {
     Zipf keys = keys();
     SplittableRandom random = new SplittableRandom(load.seed());
     if (load.light() != null) {
-      return List.of(traffic(witnessed(topics), keys, witnessRate(), random.split()));
+      return witnessed
+          ? List.of(traffic(witnessed(topics), keys, witnessRate(), random.split()))
+          : List.of();
     }
     int count = load.producers().count();
     double rate = (double) load.producers().messagesPerSecond() / count;
@@ -83,7 +98,7 @@ public record Plan(String run, Load load) {
       for (int n = 0; n < spec.count(); n++) {
         groups.add(group("g" + n, n, share(live(topics), n, spec.count()), spec.members(), false));
       }
-    } else {
+    } else if (witnessed) {
       // The seed differs from part to part, so between them the witnesses have every kind.
       int kind = Math.floorMod(load.seed(), 4);
       groups.add(group("witness", kind, witnessed(topics), 1, false));
@@ -221,7 +236,9 @@ public record Plan(String run, Load load) {
   }
 
   private double witnessRate() {
-    return Math.min(MAX_WITNESS_MESSAGES_A_SECOND, load.producers().messagesPerSecond() / 10.0);
+    return !witnessed
+        ? 0
+        : Math.min(MAX_WITNESS_MESSAGES_A_SECOND, load.producers().messagesPerSecond() / 10.0);
   }
 
   private List<Topic> live(List<Topic> topics) {

@@ -13,7 +13,6 @@ import dev.baton.bench.light.Crowd;
 import dev.baton.bench.light.CrowdPlan;
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Plan;
-import dev.baton.bench.load.Share;
 import dev.baton.bench.report.HostCounters;
 import dev.baton.bench.report.Progress;
 import dev.baton.bench.report.Results;
@@ -38,7 +37,9 @@ final class LocalPart implements Part {
   private static final Duration AUDIT_INTERVAL = Duration.ofSeconds(1);
 
   /** With thousands of groups, auditing each in every round would be a load of its own. */
-  private static final int LIGHT_AUDITS_A_ROUND = 50;
+  private static final int LIGHT_QUESTIONS_A_ROUND = 5;
+
+  private static final int LIGHT_GROUPS_A_QUESTION = 10;
 
   private static final int MAX_FILLERS = 4;
   private static final int NAMED_GROUPS = 5;
@@ -65,9 +66,8 @@ final class LocalPart implements Part {
   LocalPart(Job job) {
     ClientLog.dropUnlessWritten();
     this.job = job;
-    Share share = job.share();
-    Load load = share.of(job.load());
-    plan = new Plan(share.count() == 1 ? job.run() : job.run() + "-p" + (share.index() + 1), load);
+    plan = Plan.of(job.run(), job.load(), job.share());
+    Load load = plan.load();
     patience = job.patience();
     recorder = new Recorder(plan.partitionsByTopic(), load.scheduling().clockSkewMs());
     factory = new ClientFactory(load, job.bootstrap());
@@ -85,7 +85,7 @@ final class LocalPart implements Part {
       light.groups().forEach(each -> groups.add(each.group()));
       recorder.add(Count.PROCESSES, 1);
     }
-    auditor = new Auditor(admin, groups, recorder);
+    auditor = auditorOn(admin);
     recorder.meters.add(Count.CPU_MS, LocalPart::cpuMs);
   }
 
@@ -169,7 +169,7 @@ final class LocalPart implements Part {
   public synchronized Results readBack(String bootstrap) throws InterruptedException {
     finish();
     ClientFactory fresh = new ClientFactory(plan.load(), bootstrap);
-    try (Auditor freshAuditor = new Auditor(fresh.admin(), groups, recorder)) {
+    try (Auditor freshAuditor = auditorOn(fresh.admin())) {
       audit(freshAuditor, "on " + bootstrap);
       var consumer = fresh.loneReader();
       try {
@@ -192,6 +192,10 @@ final class LocalPart implements Part {
     if (crowd != null) {
       crowd.close();
     }
+  }
+
+  private Auditor auditorOn(Admin client) {
+    return new Auditor(client, groups, crowd == null ? 1 : LIGHT_GROUPS_A_QUESTION, recorder);
   }
 
   private void createTopics() throws InterruptedException {
@@ -265,7 +269,7 @@ final class LocalPart implements Part {
   private void keepAuditing() {
     try {
       while (!closed) {
-        auditor.audit(crowd == null ? Integer.MAX_VALUE : LIGHT_AUDITS_A_ROUND);
+        auditor.audit(crowd == null ? Integer.MAX_VALUE : LIGHT_QUESTIONS_A_ROUND);
         Thread.sleep(AUDIT_INTERVAL);
       }
     } catch (InterruptedException _) {
