@@ -93,7 +93,7 @@ job_overload() {
   run_load peak "${flood[@]}" --producers "$FEW_PIPELINES" --rate 2000000 "$@"
   peak=$(report peak .traffic.achievedPerSecond)
   servers_anew
-  start_load other --light --topics 1 --partitions 12 --producers 12 --groups 1 --lagging-groups 0 --rate 200
+  start_load other --light --topics 1 --partitions 12 --producers 12 --groups 1 --lagging-groups 0 --rate 200 --warm-up 0s
   start_load flood "${flood[@]}" --producers "$MANY_PIPELINES" --rate $((3 * peak)) "$@"
   begin other flood
   fill_time

@@ -17,10 +17,27 @@
       <outputDirectory>libexec</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>../tools/bench/src/main/resources/dev/baton/bench/run/jvm.options</source>
+      <outputDirectory>bench</outputDirectory>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <excludes>
+        <exclude>dev.baton:baton-bench</exclude>
+        <exclude>*:jackson-datatype-jsr310</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- Kept off a node's class path. -->
+    <dependencySet>
+      <outputDirectory>bench</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>dev.baton:baton-bench</include>
+        <include>*:jackson-datatype-jsr310</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

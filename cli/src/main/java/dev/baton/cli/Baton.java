@@ -1,7 +1,6 @@
 package dev.baton.cli;
 
 import dev.baton.bench.Quantities;
-import dev.baton.bench.run.BenchException;
 import dev.baton.cli.command.fleet.FleetCommand;
 import dev.baton.cli.command.host.NodeCommand;
 import dev.baton.cli.command.host.OperatorCommand;
@@ -30,6 +29,7 @@ import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IExitCodeGenerator;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -43,32 +43,39 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Baton.Version.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class Baton {
-  private static final List<Class<?>> COMMANDS =
-      List.of(
-          DemoCommand.class,
-          LocalCommand.class,
-          FleetCommand.class,
-          NodeCommand.class,
-          InitCommand.class,
-          StatusCommand.class,
-          MoveCommand.class,
-          InspectionCommand.Verify.class,
-          RetireCommand.class,
-          RecoverCommand.class,
-          AbandonCommand.class,
-          SignpostCommand.class,
-          AuditCommand.class,
-          UserCommand.class,
-          OperatorCommand.class,
-          UpgradeCommand.class,
-          NodeDutyCommand.Drain.class,
-          NodeDutyCommand.Undrain.class,
-          NodeDutyCommand.SafeToStop.class,
-          NodeDutyCommand.Decommission.class,
-          TrainCommand.class,
-          TrainCommand.Cohost.class,
-          VersionCommand.class,
-          LocalBenchCommand.class);
+  /** These run without the bench on the class path. */
+  private static final List<Class<?>> NODE_COMMANDS =
+      List.of(NodeCommand.class, TrainCommand.Cohost.class);
+
+  /** In a class of its own, so that a node never loads them. */
+  private static final class All {
+    static final List<Class<?>> COMMANDS =
+        List.of(
+            DemoCommand.class,
+            LocalCommand.class,
+            FleetCommand.class,
+            NodeCommand.class,
+            InitCommand.class,
+            StatusCommand.class,
+            MoveCommand.class,
+            InspectionCommand.Verify.class,
+            RetireCommand.class,
+            RecoverCommand.class,
+            AbandonCommand.class,
+            SignpostCommand.class,
+            AuditCommand.class,
+            UserCommand.class,
+            OperatorCommand.class,
+            UpgradeCommand.class,
+            NodeDutyCommand.Drain.class,
+            NodeDutyCommand.Undrain.class,
+            NodeDutyCommand.SafeToStop.class,
+            NodeDutyCommand.Decommission.class,
+            TrainCommand.class,
+            TrainCommand.Cohost.class,
+            VersionCommand.class,
+            LocalBenchCommand.class);
+  }
 
   @Option(
       names = {"-h", "--help"},
@@ -88,16 +95,15 @@ public final class Baton {
 
   /** Picocli takes long to inspect a command, so it gets only the one that is asked for, if any. */
   static CommandLine commandLine(String... args) {
-    List<Class<?>> named =
-        COMMANDS.stream()
-            .filter(
-                type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
-            .toList();
+    List<Class<?>> named = named(NODE_COMMANDS, args);
+    if (named.isEmpty()) {
+      named = named(All.COMMANDS, args);
+    }
     var root = new CommandLine(new Baton());
     if (!List.of(args).equals(List.of("--version"))) {
-      (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+      (named.isEmpty() ? All.COMMANDS : named).forEach(root::addSubcommand);
     }
-    return root.registerConverter(Duration.class, Quantities::parseTime)
+    return root.registerConverter(Duration.class, text -> Quantities.parseTime(text))
         .registerConverter(Size.class, text -> new Size(Quantities.parseBytes(text)))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
@@ -105,6 +111,12 @@ public final class Baton {
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(Baton::onMistake)
         .setExecutionExceptionHandler(Baton::onFailure);
+  }
+
+  private static List<Class<?>> named(List<Class<?>> commands, String... args) {
+    return commands.stream()
+        .filter(type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+        .toList();
   }
 
   private static int onMistake(ParameterException mistake, String[] args) {
@@ -132,7 +144,8 @@ public final class Baton {
 
   private static boolean isBug(Exception failure) {
     return switch (failure) {
-      case Failure _, BenchException _, IllegalArgumentException _, UncheckedIOException _ -> false;
+      case Failure _, IExitCodeGenerator _, IllegalArgumentException _, UncheckedIOException _ ->
+          false;
       default -> failure instanceof RuntimeException;
     };
   }

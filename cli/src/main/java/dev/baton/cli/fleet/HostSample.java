@@ -12,8 +12,9 @@ import java.util.Optional;
 public record HostSample(long epochMs, HostCounters counters) {
   public static final String PREFIX = "host ";
 
-  public static Optional<HostSample> take() {
-    return HostCounters.read().map(now -> new HostSample(System.currentTimeMillis(), now));
+  public static Optional<HostSample> take(int firstNode) {
+    return HostCounters.read(String.valueOf(firstNode))
+        .map(now -> new HostSample(System.currentTimeMillis(), now));
   }
 
   public static HostSample parse(String line) {

@@ -27,6 +27,9 @@ class LocalIT {
     realm.up("main", 3, "--own-addresses");
     assertThat(pids()).isEqualTo(nodes.stream().map(NodeListing::pid).toList());
 
+    assertThat(Files.readString(Path.of("/proc/" + pids().getFirst() + "/cmdline")))
+        .doesNotContain(Path.of(System.getProperty("baton.home"), "bench").toString());
+
     realm.local("stop", 1002);
     assertThat(realm.node(1002).pid()).isNull();
     Program.run("rm", "-r", realm.node(1002).data());

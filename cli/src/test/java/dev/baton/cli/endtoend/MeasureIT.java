@@ -66,6 +66,16 @@ class MeasureIT {
         .contains("All still pending");
   }
 
+  @Test
+  void overloadsANodeBesideAnotherTopic() throws Exception {
+    assertThat(
+            measure(
+                Map.of("FEW_PIPELINES", "2", "MANY_PIPELINES", "20"),
+                "overload --topics 1 --partitions 2 --groups 1 --workers 1 --rate 5000 --warm-up 0s"))
+        .containsPattern("Slowest write, .* s: [a-z]")
+        .containsPattern("Result: [0-9]+% of the peak");
+  }
+
   /** A tiny young generation keeps the collector busy, which is when G1 wants a larger heap. */
   @Test
   void growsTheLoadsHeapInSmallSteps(@TempDir Path kept) throws Exception {

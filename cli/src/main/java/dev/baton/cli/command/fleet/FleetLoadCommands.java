@@ -90,7 +90,7 @@ final class FleetLoadCommands {
       List<LocalNode> nodes = RealmFolder.existing(dir).nodes();
       while (nodes.stream().anyMatch(node -> node.process().isRunning())) {
         nodes.forEach(node -> Sample.of(node).ifPresent(out::println));
-        HostSample.take().ifPresent(out::println);
+        HostSample.take(nodes.getFirst().id()).ifPresent(out::println);
         Thread.sleep(interval);
       }
       return ExitCode.OK;

@@ -30,19 +30,23 @@ public record HostCounters(
 
   private static final String ROW = "%-26s %7s %16s %17s %12s%n";
 
-  /** Empty where there is no such file system. */
-  public static Optional<HostCounters> read() {
-    return read(Path.of("/proc"));
+  /**
+   * Empty where there is no /proc.
+   *
+   * @param role follows the host's own name, which machines from one image may share
+   */
+  public static Optional<HostCounters> read(String role) {
+    return read(Path.of("/proc"), role);
   }
 
-  static Optional<HostCounters> read(Path proc) {
+  static Optional<HostCounters> read(Path proc, String role) {
     try {
       String[] cpu = Files.readAllLines(proc.resolve("stat")).getFirst().split(" +", -1);
       List<String> tcp = Files.readAllLines(proc.resolve("net/snmp"));
       List<String> extended = Files.readAllLines(proc.resolve("net/netstat"));
       return Optional.of(
           new HostCounters(
-              Files.readString(proc.resolve("sys/kernel/hostname")).strip(),
+              Files.readString(proc.resolve("sys/kernel/hostname")).strip() + "/" + role,
               Arrays.stream(cpu, 1, STEAL_COLUMN + 1).mapToLong(Long::parseLong).sum(),
               Long.parseLong(cpu[STEAL_COLUMN]),
               counter(extended, "TCPSynRetrans"),

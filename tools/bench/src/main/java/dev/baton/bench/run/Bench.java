@@ -71,7 +71,7 @@ public final class Bench implements AutoCloseable {
       shares.getFirst().requireFits(load);
       WorkerPart.requireMemoryFor(shares.size());
       for (Share each : shares) {
-        Part.Job job = new Part.Job(run, load, each, bootstrap, patience);
+        Part.Job job = new Part.Job(run, load, share.index(), each, bootstrap, patience);
         bench.parts.add(load.light() == null ? new LocalPart(job) : new WorkerPart(job));
       }
       bench.inEveryPart(Part::start);

@@ -1,7 +1,10 @@
 package dev.baton.bench.run;
 
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IExitCodeGenerator;
+
 /** The bench could not do its own job. The message is one line, fit to show to a user. */
-public final class BenchException extends RuntimeException {
+public final class BenchException extends RuntimeException implements IExitCodeGenerator {
   private static final long serialVersionUID = 1L;
 
   public BenchException(String message) {
@@ -10,6 +13,11 @@ public final class BenchException extends RuntimeException {
 
   private BenchException(String message, Throwable cause) {
     super(message, cause);
+  }
+
+  @Override
+  public int getExitCode() {
+    return ExitCode.SOFTWARE;
   }
 
   public static BenchException of(String action, Throwable cause) {

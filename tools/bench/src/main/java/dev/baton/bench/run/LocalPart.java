@@ -133,7 +133,7 @@ final class LocalPart implements Part {
   public void startTiming() {
     recorder.clock.startTiming();
     recorder.meters.start();
-    hostAtTiming = HostCounters.read();
+    hostAtTiming = readHost();
   }
 
   @Override
@@ -231,8 +231,7 @@ final class LocalPart implements Part {
     }
     recorder.meters.stop(recorder::add);
     hostWhileTimed =
-        hostAtTiming.flatMap(start -> HostCounters.read().map(now -> now.since(start))).stream()
-            .toList();
+        hostAtTiming.flatMap(start -> readHost().map(now -> now.since(start))).stream().toList();
     if (crowd != null) {
       crowd.stopSendingAt(stopAtNanos);
     }
@@ -298,6 +297,10 @@ final class LocalPart implements Part {
       return "; " + violations.getFirst().examples().getFirst().detail();
     }
     return errors.isEmpty() ? "" : "; " + errors.getLast().firstDetail();
+  }
+
+  private Optional<HostCounters> readHost() {
+    return HostCounters.read("part" + (job.host() + 1));
   }
 
   private static long cpuMs() {

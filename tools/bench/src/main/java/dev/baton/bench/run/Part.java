@@ -33,6 +33,7 @@ interface Part extends AutoCloseable {
    * All that a process needs to run a part.
    *
    * @param load the whole load, of which the part runs its share
+   * @param host which of those that share the load this is, from 0
    */
-  record Job(String run, Load load, Share share, String bootstrap, Duration patience) {}
+  record Job(String run, Load load, int host, Share share, String bootstrap, Duration patience) {}
 }

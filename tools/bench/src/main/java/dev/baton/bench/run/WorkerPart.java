@@ -10,6 +10,7 @@ import dev.baton.bench.report.Progress;
 import dev.baton.bench.report.Results;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -22,27 +23,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A share of a run in a {@link Worker} process that this one starts. Thread-safe. */
 final class WorkerPart implements Part {
-  /**
-   * A small young generation, touched beforehand, keeps pauses out of the waits. A worker's time
-   * goes to system calls and cache misses, so inlining gains little, and would keep its compiler
-   * busy.
-   */
-  private static final List<String> JVM_FLAGS =
+  /** Besides those of jvm.options. A small young generation keeps pauses short. */
+  private static final List<String> OWN_FLAGS =
       List.of(
-          "-XX:+UseG1GC",
           "-Xms384m",
           "-Xmx2g",
           "-Xmn128m",
-          "-XX:+AlwaysPreTouch",
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:G1ExpandByPercentOfAvailable=0", // Or one pause might double the heap and touch it.
-          "-XX:+UseTransparentHugePages",
-          "-XX:+UseCompactObjectHeaders",
-          "-XX:MaxInlineLevel=4",
-          "-XX:FreqInlineSize=70",
-          "-XX:InlineSmallCode=700",
-          "-XX:PerMethodTrapLimit=0", // Or the first storm would throw its compiled code away.
-          "-XX:PerBytecodeTrapLimit=0",
           "-XX:ActiveProcessorCount=4",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+DisplayVMOutputToStderr",
@@ -66,7 +52,8 @@ final class WorkerPart implements Part {
     // Linux shares the CPU among sessions first. In one, all workers would weigh as one broker.
     List<String> command = new ArrayList<>(List.of("setsid", "--wait"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JVM_FLAGS);
+    command.addAll(sharedFlags());
+    command.addAll(OWN_FLAGS);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));
     ClientLog.file().ifPresent(file -> command.add(file + "." + (job.share().index() + 1)));
     try {
@@ -127,6 +114,17 @@ final class WorkerPart implements Part {
   @Override
   public void close() {
     process.destroyForcibly();
+  }
+
+  private static List<String> sharedFlags() {
+    try (InputStream file = requireNonNull(WorkerPart.class.getResourceAsStream("jvm.options"))) {
+      return new String(file.readAllBytes(), UTF_8)
+          .lines()
+          .filter(it -> it.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw BenchException.of("cannot read the bench's JVM options", e);
+    }
   }
 
   private <T> T call(Worker.Verb verb, String argument, Class<T> type) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 class HostCountersTest {
   @Test
   void readsTheKernelsFiles(@TempDir Path proc) throws IOException {
-    assertThat(HostCounters.read(proc)).isEmpty();
+    assertThat(HostCounters.read(proc, "1001")).isEmpty();
     Files.createDirectories(proc.resolve("net"));
     Files.createDirectories(proc.resolve("sys/kernel"));
     Files.writeString(proc.resolve("sys/kernel/hostname"), "a1\n");
@@ -21,10 +21,10 @@ class HostCountersTest {
     Files.writeString(
         proc.resolve("net/netstat"), "TcpExt: ListenOverflows TCPSynRetrans\nTcpExt: 3 4\n");
 
-    HostCounters counters = HostCounters.read(proc).orElseThrow();
+    HostCounters counters = HostCounters.read(proc, "1001").orElseThrow();
 
-    assertThat(counters).isEqualTo(new HostCounters("a1", 100, 25, 4, 3, 9));
+    assertThat(counters).isEqualTo(new HostCounters("a1/1001", 100, 25, 4, 3, 9));
     assertThat(HostCounters.table("Hosts", List.of(counters)))
-        .containsPattern("a1 +25.0% +4 +3 +9");
+        .containsPattern("a1/1001 +25.0% +4 +3 +9");
   }
 }
