@@ -108,7 +108,7 @@ class AdminTest extends OnFakeRealm {
     "cleanup.policy, compact",
     "compression.type, gzip",
     "message.timestamp.type, LogAppendTime",
-    "min.insync.replicas, 3",
+    "min.insync.replicas, 4",
     "segment.ms, 1000",
     "retention.ms, soon",
     "retention.ms, -2"

@@ -1,5 +1,8 @@
 package dev.baton.kafka;
 
+import static dev.baton.core.proto.Records.Predecessor.NONE;
+import static dev.baton.core.proto.Records.Predecessor.REFUSED;
+import static dev.baton.core.proto.Records.Predecessor.UNKNOWN;
 import static dev.baton.kafka.Samples.BY_NAME;
 import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.batch;
@@ -10,7 +13,9 @@ import static dev.baton.kafka.Samples.records;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.wire.Limits;
@@ -58,6 +63,7 @@ class ProduceTest extends OnFakeRealm {
     "OUT_OF_SEQUENCE, 45",
     "STALE_PRODUCER_EPOCH, 47",
     "PRODUCER_FORGOTTEN, 59",
+    "TOO_FEW_COPIES, 20",
     "REFUSED, 87"
   })
   void reportsAFailureWithNoOffset(Status status, short code) throws IOException {
@@ -132,6 +138,30 @@ class ProduceTest extends OnFakeRealm {
     assertThat(retry.baseOffset()).isZero();
     assertThat(next.errorCode()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
     assertThat(next.logStartOffset()).isNotNegative();
+  }
+
+  @Test
+  void onlyADeletedTopicsProducerThatRetriesItsOldestBatchMayBeginPastZero() throws IOException {
+    realm.run(
+        () ->
+            realm.publish(
+                realm.topic(TOPIC).toBuilder()
+                    .addFormerProducers(ProducerRanges.only(7, 0))
+                    .build()));
+
+    assertThat(predecessors(7, 6, 7, 5, 6, 5))
+        .containsExactly(UNKNOWN, REFUSED, UNKNOWN, REFUSED, NONE);
+    assertThat(predecessors(8, 5, 5)).containsExactly(UNKNOWN, UNKNOWN);
+  }
+
+  /** What the partition is told with each batch. It refuses them all as gaps. */
+  private List<Predecessor> predecessors(long producer, int... sequences) throws IOException {
+    List<Predecessor> told = new ArrayList<>();
+    for (int sequence : sequences) {
+      write(client, 0, sentAt(1, producer, sequence));
+      told.add(realm.get(() -> realm.old.lastRequest.getWrite().getRecords().getPredecessor()));
+    }
+    return told;
   }
 
   private static MemoryRecords sentAt(long timestamp, long producer, int sequence) {

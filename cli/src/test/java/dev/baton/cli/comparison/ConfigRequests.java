@@ -28,7 +28,7 @@ record ConfigRequests(Session session, Topics topics) {
               new Config("cleanup.policy", "compact", true),
               new Config("segment.bytes", "10000000", true),
               new Config("message.timestamp.type", "LogAppendTime", true),
-              new Config("min.insync.replicas", "3", true)));
+              new Config("min.insync.replicas", "4", true)));
     }
     if (session.oneIn(4)) {
       session.mark("invalid config");

@@ -45,6 +45,7 @@ public final class Leadership {
   private long syncingIndex;
   private long syncedIndex;
   private long lastPlanIndex;
+  private int wantedCopies;
   private boolean sealing;
   private boolean ended;
   private boolean isNew = true;
@@ -66,6 +67,32 @@ public final class Leadership {
 
   public long lastIndex() {
     return ledger.log().lastIndex();
+  }
+
+  /** While this many members are in sync, an entry commits only once as many have it. */
+  public void commitAtCopies(int copies) {
+    wantedCopies = copies;
+    replica.flushSoon();
+  }
+
+  /** Those that are up and hold all that has committed, or have had no time to say. */
+  public int membersInSync() {
+    int count = 0;
+    for (Member member : ledger.leg().getMembersList()) {
+      int node = member.getNode();
+      boolean current = isNew || matchIndex(node) >= ledger.commitIndex();
+      count += node == host.node() || (current && host.directory().isUp(node)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** How many members have the entry on disk. */
+  public int copiesOf(long index) {
+    int count = 0;
+    for (Member member : ledger.leg().getMembersList()) {
+      count += matchIndex(member.getNode()) >= index ? 1 : 0;
+    }
+    return count;
   }
 
   public long uncommittedBytes() {
@@ -144,7 +171,15 @@ public final class Leadership {
    * An inherited seal may have committed and started the next leg, so it must be carried through.
    */
   void start() {
-    host.scheduler().after(NEW_FOR_MS, () -> isNew = false);
+    host.scheduler()
+        .after(
+            NEW_FOR_MS,
+            () -> {
+              isNew = false;
+              if (wantedCopies > 0) {
+                replica.flushSoon();
+              }
+            });
     Log log = ledger.log();
     sealing =
         log.slice(ledger.commitIndex(), log.lastIndex(), Long.MAX_VALUE).stream()
@@ -229,11 +264,13 @@ public final class Leadership {
   }
 
   private long quorumIndex() {
+    int copies = wantedCopies > 0 && membersInSync() >= wantedCopies ? wantedCopies : 0;
     long highest = 0;
     for (Member member : ledger.leg().getMembersList()) {
       long index = matchIndex(member.getNode());
       if (index > highest
           && index > ledger.commitIndex()
+          && (copies == 0 || copiesOf(index) >= copies)
           && Quorum.isReached(
               ledger.leg(), node -> matchIndex(node) >= index ? receiver(node) : null)) {
         highest = index;

@@ -11,6 +11,9 @@ public enum TopicSetting {
   /** The largest record batch. */
   MAX_MESSAGE_BYTES("max.message.bytes", 1_048_588, 0, 16 << 20);
 
+  /** It has no fixed default or range, as those depend on the number of replicas. */
+  public static final String MIN_INSYNC_REPLICAS = "min.insync.replicas";
+
   public final String key;
   public final long defaultValue;
   public final long min;
@@ -21,6 +24,11 @@ public enum TopicSetting {
     this.defaultValue = defaultValue;
     this.min = min;
     this.max = max;
+  }
+
+  /** Zero unless the topic sets it. */
+  public static int minInSyncReplicas(Topic topic) {
+    return Integer.parseInt(topic.getConfigsOrDefault(MIN_INSYNC_REPLICAS, "0"));
   }
 
   /** Configs are checked before they reach the catalog, so the text is a number. */

@@ -7,6 +7,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
@@ -14,6 +15,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CommitTable;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.ProducerTable;
@@ -33,6 +35,7 @@ final class DataService implements Service {
   private final Scales scales;
   private final ScheduleBudget scheduleBudget;
   private final ProducerAdmission admission;
+  private final MinInSync minInSync;
 
   DataService(
       Host host,
@@ -46,6 +49,7 @@ final class DataService implements Service {
     this.scheduleBudget = scheduleBudget;
     this.host = host;
     this.admission = new ProducerAdmission(host, replica, term, producerBudget);
+    this.minInSync = new MinInSync(replica, term);
     this.replica = replica;
     this.term = term;
     this.retention = retention;
@@ -53,6 +57,10 @@ final class DataService implements Service {
     this.scales = new Scales(host, replica, term);
     this.outOfOrder = new OutOfOrderBatches(host, replica.id(), this::append);
     term.whenEnded(outOfOrder::unparkAll);
+  }
+
+  void configure(Topic topic) {
+    minInSync.configure(TopicSetting.minInSyncReplicas(topic));
   }
 
   @Override
@@ -70,15 +78,19 @@ final class DataService implements Service {
 
   private void produce(Records records, Consumer<Reply> done) {
     scales.onProduced(records.getPayload().size());
+    boolean needsMore = minInSync.exceedsMajority() && !records.getAnyQuorum();
     Reply stored = replica.state().data().acknowledgeRetry(records);
-    if (stored != null) {
+    Reply tooFew = needsMore ? minInSync.refusal() : null;
+    if (stored != null && (!needsMore || minInSync.isMet())) {
       done.accept(stored);
+    } else if (tooFew != null) {
+      done.accept(tooFew);
     } else if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
       done.accept(Replies.of(Status.OVERLOADED, "the partition's members cannot keep up"));
     } else if (records.getScheduledCount() > 0 && !scheduleBudget.hasRoom(replica)) {
       done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));
     } else {
-      append(records, done);
+      append(records, needsMore ? reply -> done.accept(minInSync.confirm(reply)) : done);
     }
   }
 

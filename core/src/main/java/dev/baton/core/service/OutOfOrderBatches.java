@@ -23,7 +23,12 @@ import java.util.function.Consumer;
  * forwarded. Told "out of sequence", most clients would start a new epoch and store a batch twice.
  */
 final class OutOfOrderBatches {
-  private static final long PARK_MS = 500;
+  /**
+   * As long as clients wait before a retry. A longer stay could hold up the predecessor itself, as
+   * a connection's answers keep their order, and it has only five requests in flight.
+   */
+  private static final long PARK_MS = 100;
+
   private static final int MAX_PARKED_PER_PRODUCER = 16;
 
   /** A gap this old is real. The client has dropped a batch, and needs to hear so to recover. */
@@ -73,7 +78,8 @@ final class OutOfOrderBatches {
     }
     if (nowMs - gap.sinceMs() > REAL_GAP_MS) {
       done.accept(Replies.of(Status.OUT_OF_SEQUENCE, gapReply.getReason()));
-    } else if (gap.parked().size() == MAX_PARKED_PER_PRODUCER) {
+    } else if (records.getPredecessor() == Records.Predecessor.REFUSED
+        || gap.parked().size() == MAX_PARKED_PER_PRODUCER) {
       done.accept(gapReply);
     } else {
       host.observer().on(Observer.Event.BATCH_PARKED, partition);

@@ -18,6 +18,8 @@ import java.util.Map;
 
 /** Starts the right service whenever this node begins to lead a partition. */
 public final class Services {
+  private record Led(Retention retention, DataService service) {}
+
   private final Host host;
   private final Reader reader;
   private final ScheduleBudget scheduleBudget;
@@ -26,7 +28,7 @@ public final class Services {
   private final CatalogCopy catalog;
   private final Broker broker;
   private final GroupShard.CoordinatorFactory coordinators;
-  private final Map<PartitionId, Retention> retentions = new LinkedHashMap<>();
+  private final Map<PartitionId, Led> led = new LinkedHashMap<>();
   private final List<Runnable> awaitingCatalog = new ArrayList<>();
   private boolean catalogIsCurrent;
 
@@ -53,14 +55,16 @@ public final class Services {
     PartitionId partition = replica.id();
     if (partition.isData()) {
       var retention = new Retention(host, replica, term);
-      retentions.put(partition, retention);
-      term.whenEnded(() -> retentions.remove(partition));
-      configure(partition, retention);
       var courier = new Courier(host, replica, term, reader, retention);
-      calls.serve(
-          partition,
-          term,
-          new DataService(host, replica, term, retention, courier, scheduleBudget, producerBudget));
+      var parts =
+          new Led(
+              retention,
+              new DataService(
+                  host, replica, term, retention, courier, scheduleBudget, producerBudget));
+      led.put(partition, parts);
+      term.whenEnded(() -> led.remove(partition));
+      configure(partition, parts);
+      calls.serve(partition, term, parts.service());
       scheduleBudget.recountSoon();
     } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {
       calls.serve(partition, term, new LogService(term));
@@ -83,13 +87,17 @@ public final class Services {
   }
 
   public void onCatalogChanged() {
-    retentions.forEach(this::configure);
+    led.forEach(this::configure);
   }
 
-  private void configure(PartitionId partition, Retention retention) {
+  private void configure(PartitionId partition, Led parts) {
     Topic topic = catalog.topic(partition.topic());
-    if (catalogIsCurrent && topic != null) {
-      retention.configure(topic);
+    if (topic == null) {
+      return;
+    }
+    parts.service().configure(topic);
+    if (catalogIsCurrent) {
+      parts.retention().configure(topic);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;
@@ -132,7 +133,12 @@ public final class CatalogContent implements Content {
               change.getGrowTopic().getFirstLegs(0), () -> topics.grow(change.getGrowTopic()));
       case CONFIGURE_TOPIC -> topics.configure(change.getConfigureTopic());
       case DELETE_TOPIC -> topics.delete(change.getDeleteTopic());
-      case PURGE_TOPIC -> topics.purge(change.getPurgeTopic());
+      case PURGE_TOPIC ->
+          topics.purge(
+              change.getPurgeTopic(),
+              maintenance.featureLevel() >= FeatureLevel.FENCES
+                  ? change.getLastProducersList()
+                  : List.of());
       case JOIN -> join(change.getJoin());
       case ENLIST -> enlist(change.getEnlist());
       case SET_MOVE -> setMove(change.getSetMove());

@@ -90,6 +90,9 @@ public final class PartitionState {
     Route.Builder next = RouteFold.seal(route, seal);
     if (content instanceof DataContent data) {
       next.setSealOffset(data.endOffset());
+      if (!seal.hasNext()) {
+        next.addAllLastProducers(data.producers().everyone());
+      }
       boolean crosses =
           seal.hasNext() && !seal.getNext().getCluster().equals(route.getLeg().getCluster());
       // Only closed chunks are verified, and all that earlier members hold must be.

@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.ForgetProducers;
@@ -34,6 +35,7 @@ public final class ProducerTable {
           Status.PRODUCER_FORGOTTEN,
           "the partition may have forgotten this idle producer, which must start a new epoch");
 
+  private static final int MAX_RANGES = 1_024;
   private static final int LEGACY_MAX_PRODUCERS = 250_000;
   private static final int LEGACY_EVICTED_AT_ONCE = 5_000;
 
@@ -44,10 +46,11 @@ public final class ProducerTable {
   /** By producer id. See {@link Sequences}. */
   private final Long2ObjectHashMap<byte[]> rows = new Long2ObjectHashMap<>();
 
-  private final ForgottenProducers forgotten;
+  /** They may also cover producers that never wrote here, which lose nothing by a new epoch. */
+  private List<ProducerRange> forgotten;
 
   /** Those forgotten below feature level 4. Replicas differ in this, so the fold never reads it. */
-  private final ForgottenProducers unrecorded = new ForgottenProducers(List.of());
+  private List<ProducerRange> unrecorded = List.of();
 
   private boolean legacy;
   private int week;
@@ -59,7 +62,7 @@ public final class ProducerTable {
     week = state.getWeek();
     weekStartMs = state.getWeekStartMs();
     steadyMs = state.getSteadyMs();
-    forgotten = new ForgottenProducers(state.getForgottenList());
+    forgotten = state.getForgottenList();
     for (Producer stored : state.getProducersList()) {
       rows.put(stored.getId(), Sequences.of(stored).pack(Sequences.NO_ROW));
     }
@@ -72,12 +75,14 @@ public final class ProducerTable {
 
   /** Whether taking this batch could add a producer to the table. */
   public boolean isNewcomer(long id, int epoch) {
-    return !rows.containsKey(id) && !forgotten.mayInclude(id, epoch);
+    return !rows.containsKey(id) && !ProducerRanges.cover(forgotten, id, epoch);
   }
 
   /** Whether this replica saw the producer go, and the fold would take it for a new one. */
   public boolean hasUnrecordedLoss(long id, int epoch) {
-    return !unrecorded.isEmpty() && !rows.containsKey(id) && unrecorded.mayInclude(id, epoch);
+    return !unrecorded.isEmpty()
+        && !rows.containsKey(id)
+        && ProducerRanges.cover(unrecorded, id, epoch);
   }
 
   /**
@@ -126,7 +131,7 @@ public final class ProducerTable {
       long nowMs) {
     byte[] row = rows.get(id);
     Sequences known = row == null ? null : Sequences.of(row);
-    if (known == null && forgotten.mayInclude(id, epoch)) {
+    if (known == null && ProducerRanges.cover(forgotten, id, epoch)) {
       return FORGOTTEN;
     }
     if (known != null && epoch < known.epoch()) {
@@ -178,9 +183,18 @@ public final class ProducerTable {
     return gone > 0 ? Replies.OK : Replies.of(Status.NOT_YET, "no producer is idle");
   }
 
+  /** A few ranges that cover all who have written here, in any epoch. */
+  List<ProducerRange> everyone() {
+    int any = Short.MAX_VALUE;
+    return ProducerRanges.union(
+        forgotten.stream().map(range -> range.toBuilder().setEpoch(any).build()).toList(),
+        Arrays.stream(ids()).mapToObj(id -> ProducerRanges.only(id, any)).toList(),
+        ProducerRanges.FEW);
+  }
+
   void writeTo(DataState.Builder state) {
     state.setWeek(week).setWeekStartMs(weekStartMs).setSteadyMs(steadyMs);
-    state.addAllForgotten(forgotten.ranges());
+    state.addAllForgotten(forgotten);
     if (legacy) {
       for (long id : ids()) {
         state.addProducers(Sequences.of(row(id)).stored().setId(id));
@@ -277,14 +291,19 @@ public final class ProducerTable {
   }
 
   private ProducerRange remove(long id) {
-    return ForgottenProducers.only(id, Sequences.of(requireNonNull(rows.remove(id))).epoch());
+    return ProducerRanges.only(id, Sequences.of(requireNonNull(rows.remove(id))).epoch());
   }
 
   private void record(List<ProducerRange> gone) {
-    if (!gone.isEmpty()) {
-      (legacy ? unrecorded : forgotten).addAll(gone);
-      // A map never shrinks by itself, and a node's bound counts producers.
-      rows.compact();
+    if (gone.isEmpty()) {
+      return;
     }
+    if (legacy) {
+      unrecorded = ProducerRanges.union(unrecorded, gone, MAX_RANGES);
+    } else {
+      forgotten = ProducerRanges.union(forgotten, gone, MAX_RANGES);
+    }
+    // A map never shrinks by itself, and a node's bound counts producers.
+    rows.compact();
   }
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * are also a stored format:
  *
  * <pre>
- * row    length (2 bytes), epoch, next sequence, week, start, size, batches from the newest
+ * row    length (2 bytes), epoch, next sequence, week, node, 2 x size + resumed, if resumed: start,
+ *        and the batches from the newest
  * batch  2 x count + irregular, offset, second, fingerprint (4 bytes), if irregular: sequence, node
  * </pre>
  *
@@ -126,11 +127,14 @@ final class Sequences {
     out.write(epoch);
     out.write(next);
     out.write(week);
-    out.write(start);
-    out.write(size);
+    int node = size == 0 ? 0 : batches[size - 1].node;
+    out.write(node);
+    out.write(2L * size + (start == 0 ? 0 : 1));
+    if (start != 0) {
+      out.write(start);
+    }
     long offset = 0;
     int first = next;
-    int node = 0;
     int second = 0;
     for (int i = size - 1; i >= 0; i--) {
       Batch batch = batches[i];
@@ -163,11 +167,12 @@ final class Sequences {
     epoch = in.readInt();
     next = in.readInt();
     week = in.readInt();
-    start = in.readInt();
-    size = in.readInt();
+    int node = in.readInt();
+    int sizeAndFlag = in.readInt();
+    size = sizeAndFlag >> 1;
+    start = (sizeAndFlag & 1) == 0 ? 0 : in.readInt();
     long offset = 0;
     int first = next;
-    int node = 0;
     int second = 0;
     for (int i = size - 1; i >= 0; i--) {
       Batch batch = batches[i];

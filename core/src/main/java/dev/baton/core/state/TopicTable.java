@@ -1,18 +1,22 @@
 package dev.baton.core.state;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +25,20 @@ import org.jspecify.annotations.Nullable;
 public final class TopicTable {
   public static final int MAX_PARTITIONS = 200_000;
 
+  private static final int MAX_PURGED_NAMES = 1_000;
+
   private final Map<Integer, Topic> byNumber = new TreeMap<>();
   private final Map<String, Topic> byName = new HashMap<>();
+
+  /** What a topic that is created again takes over, by name and oldest first. */
+  private final SequencedMap<String, Topic> purged = new LinkedHashMap<>();
+
   private int nextNumber;
   private int partitions;
 
   TopicTable(CatalogState state) {
     state.getTopicsList().forEach(this::put);
+    state.getPurgedTopicsList().forEach(topic -> purged.put(topic.getName(), topic));
     nextNumber = state.getNextTopic();
   }
 
@@ -62,9 +73,13 @@ public final class TopicTable {
       String state = existing.getDeleting() ? "is still being deleted" : "already exists";
       return Replies.of(Status.ALREADY_EXISTS, "topic '" + topic.getName() + "' " + state);
     }
-    return existing != null
-        ? Replies.OK
-        : add(topic.toBuilder().setNumber(nextNumber++), topic.getFirstLegsCount());
+    if (existing != null) {
+      return Replies.OK;
+    }
+    Topic former = purged.getOrDefault(topic.getName(), Topic.getDefaultInstance());
+    Topic.Builder created = topic.toBuilder().setNumber(nextNumber++);
+    return add(
+        created.addAllFormerProducers(former.getFormerProducersList()), topic.getFirstLegsCount());
   }
 
   Reply grow(CatalogChange.Grow grow) {
@@ -98,17 +113,33 @@ public final class TopicTable {
     return topic == null ? Replies.OK : put(topic.toBuilder().setDeleting(true).build());
   }
 
-  Reply purge(int number) {
+  Reply purge(int number, List<ProducerRange> lastProducers) {
     Topic topic = byNumber.remove(number);
     if (topic != null) {
       byName.remove(topic.getName());
       partitions -= topic.getFirstLegsCount();
+      remember(
+          topic.getName(),
+          ProducerRanges.union(topic.getFormerProducersList(), lastProducers, ProducerRanges.FEW));
     }
     return Replies.OK;
   }
 
   void writeTo(CatalogState.Builder state) {
-    state.addAllTopics(byNumber.values()).setNextTopic(nextNumber);
+    state
+        .addAllTopics(byNumber.values())
+        .setNextTopic(nextNumber)
+        .addAllPurgedTopics(purged.values());
+  }
+
+  private void remember(String name, List<ProducerRange> producers) {
+    if (!producers.isEmpty()) {
+      purged.putLast(
+          name, Topic.newBuilder().setName(name).addAllFormerProducers(producers).build());
+    }
+    if (purged.size() > MAX_PURGED_NAMES) {
+      purged.pollFirstEntry();
+    }
   }
 
   private Reply change(int number, Function<Topic, Reply> change) {

@@ -2,6 +2,7 @@ package dev.baton.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.ForgetProducers;
@@ -172,25 +173,27 @@ class ProducerAgeingTest {
   @Property(tries = 20)
   void boundedRangesCoverAllTheForgottenButNoLaterIdOfABlock(@ForAll long seed) {
     var random = new Random(seed);
-    var forgotten = new ForgottenProducers(List.of());
+    List<ProducerRange> ranges = List.of();
     List<ProducerRange> all = new ArrayList<>();
     for (int round = 0; round < 5; round++) {
       List<ProducerRange> more =
           Stream.generate(
                   () ->
-                      ForgottenProducers.only(
+                      ProducerRanges.only(
                           ((long) random.nextInt(150) << 28) + random.nextInt(100_000),
                           random.nextInt(3)))
               .limit(1_000)
               .toList();
-      forgotten.addAll(more);
+      ranges = ProducerRanges.union(ranges, more, 1_024);
       all.addAll(more);
     }
 
-    assertThat(forgotten.ranges()).hasSizeLessThanOrEqualTo(ForgottenProducers.MAX_RANGES);
-    assertThat(all).allMatch(one -> forgotten.mayInclude(one.getFirstId(), one.getEpoch()));
+    List<ProducerRange> forgotten = ranges;
+    assertThat(forgotten).hasSizeLessThanOrEqualTo(1_024);
+    assertThat(all)
+        .allMatch(one -> ProducerRanges.cover(forgotten, one.getFirstId(), one.getEpoch()));
     assertThat(LongStream.range(0, 150))
-        .noneMatch(block -> forgotten.mayInclude((block << 28) + 100_000, 0));
+        .noneMatch(block -> ProducerRanges.cover(forgotten, (block << 28) + 100_000, 0));
   }
 
   private static ForgetProducers forget(long elapsedMs, int atMost) {

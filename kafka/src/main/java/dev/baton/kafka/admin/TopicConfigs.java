@@ -1,5 +1,7 @@
 package dev.baton.kafka.admin;
 
+import static dev.baton.core.model.TopicSetting.MIN_INSYNC_REPLICAS;
+
 import dev.baton.core.model.TopicSetting;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class TopicConfigs {
   record Config(String name, String value, ConfigType type, ConfigSource source) {}
 
-  private static final String MIN_INSYNC_REPLICAS = "min.insync.replicas";
   private static final List<Config> FIXED =
       List.of(
           preset("cleanup.policy", "delete", ConfigType.LIST),
@@ -25,10 +26,10 @@ final class TopicConfigs {
           preset("remote.storage.enable", "false", ConfigType.BOOLEAN),
           preset("unclean.leader.election.enable", "false", ConfigType.BOOLEAN));
 
-  private final int quorum;
+  private final int replicas;
 
   TopicConfigs(int replicas) {
-    this.quorum = replicas / 2 + 1;
+    this.replicas = replicas;
   }
 
   /** Every config, with the topic's own values in place of the defaults. */
@@ -56,7 +57,7 @@ final class TopicConfigs {
       }
     }
     if (name.equals(MIN_INSYNC_REPLICAS)) {
-      return number(name, value, 1, quorum);
+      return number(name, value, 1, replicas);
     }
     String given = value.strip();
     if (!config.value.equals(
@@ -88,7 +89,7 @@ final class TopicConfigs {
     Stream<Config> settings =
         Arrays.stream(TopicSetting.values())
             .map(setting -> preset(setting.key, "" + setting.defaultValue, typeOf(setting)));
-    Config insync = preset(MIN_INSYNC_REPLICAS, "" + quorum, ConfigType.INT);
+    Config insync = preset(MIN_INSYNC_REPLICAS, "" + (replicas / 2 + 1), ConfigType.INT);
     return Stream.concat(settings, Stream.concat(Stream.of(insync), FIXED.stream()));
   }
 

@@ -41,11 +41,13 @@ final class BatchChecker {
       };
 
   private final short version;
+  private final short acks;
   private final ScheduleSplitter splitter = new ScheduleSplitter();
   private final Fingerprint fingerprint = new Fingerprint();
   private long decompressedBytes;
 
-  BatchChecker(short version) {
+  BatchChecker(short version, short acks) {
+    this.acks = acks;
     this.version = version;
   }
 
@@ -83,7 +85,7 @@ final class BatchChecker {
   private Records check(byte[] bytes) {
     RecordBatch batch = MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).firstBatch();
     batch.ensureValid();
-    var records = Records.newBuilder().setCount(checkHeader(batch));
+    var records = Records.newBuilder().setCount(checkHeader(batch)).setAnyQuorum(acks >= 0);
     Contents contents = checkRecords(batch);
     if (contents.hasScheduled()) {
       try (var each = batch.streamingIterator(BUFFERS.get(), RECORD_BYTES)) {

@@ -3,11 +3,13 @@ package dev.baton.kafka.produce;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
@@ -20,6 +22,7 @@ import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.RefusedBatches;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
@@ -53,7 +56,7 @@ public final class ProduceApi {
   /** Checks and copies the batches on the client's loop, and gives the step that writes them. */
   public Runnable prepare(Exchange exchange, ProduceRequestData request) {
     var production = new Production(exchange, request.acks() != 0);
-    var checker = new BatchChecker(exchange.version());
+    var checker = new BatchChecker(exchange.version(), request.acks());
     for (var topic : request.topicData()) {
       var topicAnswer =
           new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
@@ -93,6 +96,7 @@ public final class ProduceApi {
       case PRODUCER_FORGOTTEN -> Errors.UNKNOWN_PRODUCER_ID;
       case REFUSED -> Errors.INVALID_RECORD;
       case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
+      case TOO_FEW_COPIES -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
       case OVERLOADED -> Errors.NOT_ENOUGH_REPLICAS;
       default -> Errors.NOT_LEADER_OR_FOLLOWER;
     };
@@ -164,18 +168,33 @@ public final class ProduceApi {
       if (bytes > maxBytes) {
         String cause = "The batch has " + bytes + " bytes, and max.message.bytes is " + maxBytes;
         fail(write.answer, Errors.MESSAGE_TOO_LARGE, cause);
+        exchange.client().refusedBatches().onRefused(partition, write.records());
       } else if (!shed(write, partition)) {
         gather.partStarted();
         if (write.records().hasProducerId()) {
-          call(write, partition);
+          call(write, partition, withPredecessor(write, topic, partition));
         } else {
-          traffic.admit(exchange.client(), partition, () -> call(write, partition));
+          traffic.admit(exchange.client(), partition, () -> call(write, partition, write.request));
         }
       }
     }
 
-    private void call(Write write, PartitionId partition) {
-      broker.call(partition, write.request, reply -> written(write, partition, reply));
+    /** Only a producer of a deleted topic has a reason to begin past sequence 0. */
+    private Request withPredecessor(Write write, Topic topic, PartitionId partition) {
+      Records batch = write.records();
+      Predecessor known = exchange.client().refusedBatches().onSent(partition, batch);
+      boolean tell =
+          known == Predecessor.NONE
+              ? ProducerRanges.cover(
+                  topic.getFormerProducersList(), batch.getProducerId(), batch.getProducerEpoch())
+              : known == Predecessor.REFUSED;
+      return tell
+          ? Requests.write(Entry.newBuilder().setRecords(batch.toBuilder().setPredecessor(known)))
+          : write.request;
+    }
+
+    private void call(Write write, PartitionId partition, Request request) {
+      broker.call(partition, request, reply -> written(write, partition, reply));
     }
 
     /** Refuses the batch, if its producer is due to move and can be sent on in that way. */
@@ -208,9 +227,12 @@ public final class ProduceApi {
     }
 
     private void answer(Write write, PartitionId partition, Reply reply) {
+      RefusedBatches refused = exchange.client().refusedBatches();
       if (Replies.isOk(reply)) {
+        refused.onStored(partition, write.records());
         write.answer.setBaseOffset(reply.getOffset()).setLogStartOffset(reply.getStartOffset());
       } else {
+        refused.onRefused(partition, write.records());
         Errors error = errorOf(reply.getStatus());
         fail(write.answer, error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(broker.route(partition));

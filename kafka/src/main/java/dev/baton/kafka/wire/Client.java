@@ -41,6 +41,7 @@ public final class Client {
   private final long id = ThreadLocalRandom.current().nextLong();
   private final double pace = ThreadLocalRandom.current().nextDouble();
   private final ClientProfile profile = new ClientProfile();
+  private final RefusedBatches refusedBatches = new RefusedBatches();
   private long connectedAtWallMs;
   private long connectedAtMs;
   private long lastBusyMs;
@@ -127,6 +128,10 @@ public final class Client {
   /** This client's own part of a span of time, which keeps clients from all acting at once. */
   public long jitterMs(long spanMs) {
     return (long) (pace * spanMs);
+  }
+
+  public RefusedBatches refusedBatches() {
+    return refusedBatches;
   }
 
   public long ageMs() {

@@ -7,21 +7,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
+import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
 import dev.baton.core.service.ProducerLimits;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -261,6 +267,114 @@ class ProducerStoriesTest extends Stories {
     assertThat(statusOf(new ScriptedProducer(scenario, partition), 0)).isEqualTo(Status.OVERLOADED);
     assertThat(first.store(0)).isZero();
     assertThat(tooNew.getAsBoolean()).isFalse();
+  }
+
+  @Test
+  void aTopicThatIsCreatedAgainKnowsWhoMayNumberOnEvenAfterTwoDeletionsAndARestart() {
+    start(3, 0);
+    var former = new ScriptedProducer(scenario, partition);
+    var stranger = new ScriptedProducer(scenario, partition);
+    IntStream.range(0, 3).forEach(former::store);
+
+    recreate();
+    recreate();
+    realm.machines().forEach(Machine::powerOff);
+    scenario.recover();
+    former.turnTo(partition);
+
+    assertThat(ProducerRanges.cover(topic().getFormerProducersList(), former.id(), 0)).isTrue();
+    assertThat(ProducerRanges.cover(topic().getFormerProducersList(), stranger.id(), 0)).isFalse();
+    assertThat(statusOf(former, 4)).isEqualTo(Status.SEQUENCE_GAP);
+    assertThat(former.send(3, leader(), it -> it.setPredecessor(Predecessor.NONE)))
+        .map(Reply::getStatus)
+        .contains(Status.OK);
+    assertThat(former.store(4)).isEqualTo(former.store(3) + 1);
+    assertThat(statusOf(former, 2)).isEqualTo(Status.OUT_OF_SEQUENCE);
+  }
+
+  @Test
+  void aBatchDoesNotWaitForAPredecessorThatItsConnectionWasRefused() {
+    start(3, 0);
+    var producer = new ScriptedProducer(scenario, partition);
+
+    var reply = producer.send(1, leader(), it -> it.setPredecessor(Predecessor.REFUSED));
+
+    assertThat(reply).map(Reply::getStatus).contains(Status.SEQUENCE_GAP);
+    assertThat(count(Event.BATCH_PARKED)).isZero();
+  }
+
+  @Test
+  void minInSyncOfThreeWaitsForAllThreeAndRefusesAcksAllWhileOneIsAway() {
+    start(3, 0);
+    requireInSync(3);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    Machine lost = follower(0);
+
+    lost.pause();
+
+    assertThat(statusOf(producer, 1)).isEqualTo(Status.TOO_FEW_COPIES);
+    assertThat(statusOf(producer, 1)).isEqualTo(Status.OVERLOADED);
+    assertThat(statusOf(producer, 2)).isEqualTo(Status.OVERLOADED);
+    assertThat(scenario.readAll(partition, () -> leader().process())).hasSize(2);
+    assertThat(producer.send(2, leader(), it -> it.setAnyQuorum(true)))
+        .map(Reply::getStatus)
+        .contains(Status.OK);
+
+    lost.resume();
+    scenario.runFor(3_000);
+    assertThat(List.of(producer.store(1), producer.store(3))).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void minInSyncOfThreeRefusesNothingInAMove() {
+    start(3, 3);
+    requireInSync(3);
+    var producer = new ScriptedProducer(scenario, partition);
+    scenario.startMove(OLD, NEW);
+
+    int sequence = 0;
+    while (!isOn(NEW) || route().getUnreleased()) {
+      producer.store(sequence++);
+    }
+
+    assertThat(scenario.readAll(partition)).hasSize(sequence);
+  }
+
+  @Test
+  void minInSyncRefusesAcksAllOnALegThatIsTooSmall() {
+    start(1, 0);
+    requireInSync(2);
+    var producer = new ScriptedProducer(scenario, partition);
+
+    assertThat(producer.send(0, leader()))
+        .map(Reply::getReason)
+        .contains("min.insync.replicas is 2, and 1 of the partition's 1 replicas are in sync");
+    assertThat(scenario.readAll(partition)).isEmpty();
+  }
+
+  private void requireInSync(int replicas) {
+    var config = Map.of(TopicSetting.MIN_INSYNC_REPLICAS, "" + replicas);
+    Topic topic = topic();
+    leader()
+        .process()
+        .run(
+            () ->
+                leader().process().broker().topics().configure(topic, config, List.of(), _ -> {}));
+    scenario.runFor(2_000);
+  }
+
+  private void recreate() {
+    Topic topic = topic();
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist("delete", (via, next) -> admin.delete(via, topic, next), Replies::isOk);
+    scenario.createTopic("orders", 1);
+    scenario.runFor(1_000);
+    partition = new PartitionId(topic().getNumber(), 0);
+  }
+
+  private Topic topic() {
+    return scenario.anyServer().broker().catalog().topic("orders");
   }
 
   private Status statusOf(ScriptedProducer producer, int sequence) {

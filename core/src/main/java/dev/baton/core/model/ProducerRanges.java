@@ -1,4 +1,4 @@
-package dev.baton.core.state;
+package dev.baton.core.model;
 
 import dev.baton.core.proto.ProducerRange;
 import java.util.ArrayList;
@@ -8,14 +8,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Covers every producer that a partition has forgotten, in bounded space: as ranges of ids, each
- * with the last epoch that may have written. Past the limit the closest ranges are joined, and then
- * also cover producers that never wrote here. Those lose nothing, as they start a new epoch.
- *
- * <p>Each node issues rising ids from a block of its own, so a new id lies beyond the ranges.
+ * Covers any set of producers in bounded space, as ranges of ids, each with the last epoch that may
+ * have written. Past the limit the closest ranges are joined, and then cover other producers too.
+ * Each node issues rising ids from a block of its own, so a new id mostly lies beyond them.
  */
-final class ForgottenProducers {
-  static final int MAX_RANGES = 1_024;
+public final class ProducerRanges {
+  /** For the producers of a deleted topic, which go into its routes and the catalog. */
+  public static final int FEW = 16;
 
   /**
    * Wider gaps lie between blocks. They count alike, so that the oldest blocks are joined first.
@@ -25,25 +24,13 @@ final class ForgottenProducers {
   private static final Comparator<ProducerRange> ORDER =
       Comparator.comparingInt(ProducerRange::getEpoch).thenComparingLong(ProducerRange::getFirstId);
 
-  private List<ProducerRange> ranges;
+  private ProducerRanges() {}
 
-  ForgottenProducers(List<ProducerRange> ranges) {
-    this.ranges = ranges;
-  }
-
-  static ProducerRange only(long id, int epoch) {
+  public static ProducerRange only(long id, int epoch) {
     return ProducerRange.newBuilder().setFirstId(id).setLastId(id).setEpoch(epoch).build();
   }
 
-  List<ProducerRange> ranges() {
-    return ranges;
-  }
-
-  boolean isEmpty() {
-    return ranges.isEmpty();
-  }
-
-  boolean mayInclude(long id, int epoch) {
+  public static boolean cover(List<ProducerRange> ranges, long id, int epoch) {
     for (int i = 0; i < ranges.size(); i++) {
       ProducerRange range = ranges.get(i);
       if (range.getFirstId() <= id && id <= range.getLastId() && epoch <= range.getEpoch()) {
@@ -53,14 +40,16 @@ final class ForgottenProducers {
     return false;
   }
 
-  void addAll(List<ProducerRange> more) {
-    List<ProducerRange> all = Stream.concat(ranges.stream(), more.stream()).sorted(ORDER).toList();
+  public static List<ProducerRange> union(
+      List<ProducerRange> some, List<ProducerRange> more, int maxRanges) {
+    List<ProducerRange> all = Stream.concat(some.stream(), more.stream()).sorted(ORDER).toList();
     long[] gaps = new long[all.size()];
     long reach = 0;
     for (int i = 0; i < all.size(); i++) {
       ProducerRange range = all.get(i);
       boolean sameEpoch = i > 0 && range.getEpoch() == all.get(i - 1).getEpoch();
-      // Joining epochs is the last resort: a producer starts them one by one until it is past.
+      // Joining epochs is the last resort: a refused producer starts them one by one until it is
+      // past.
       gaps[i] = sameEpoch ? Math.min(range.getFirstId() - reach, WIDE_GAP) : Long.MAX_VALUE;
       reach = sameEpoch ? Math.max(reach, range.getLastId()) : range.getLastId();
     }
@@ -68,13 +57,13 @@ final class ForgottenProducers {
     IntStream.range(1, all.size())
         .boxed()
         .sorted(Comparator.comparingLong(i -> gaps[i]))
-        .limit(Math.max(all.size() - MAX_RANGES, 0))
+        .limit(Math.max(all.size() - maxRanges, 0))
         .forEach(i -> joined[i] = true);
     List<ProducerRange> kept = new ArrayList<>();
     for (int i = 0; i < all.size(); i++) {
       kept.add(joined[i] || gaps[i] <= 1 ? join(kept.removeLast(), all.get(i)) : all.get(i));
     }
-    ranges = kept;
+    return kept;
   }
 
   private static ProducerRange join(ProducerRange one, ProducerRange next) {

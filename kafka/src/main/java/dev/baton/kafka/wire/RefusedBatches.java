@@ -1,0 +1,68 @@
+package dev.baton.kafka.wire;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Records.Predecessor;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * For each partition, the oldest idempotent batch that a connection was refused and has not sent
+ * again.
+ *
+ * <p>Clients retry a partition's batches from their oldest that has no answer, and answers keep
+ * their order. So when that batch comes again, with no earlier one before it, the producer has none
+ * earlier. And until it does, later batches have nothing to wait for.
+ */
+public final class RefusedBatches {
+  /** One that is forgotten only costs its producer another try. */
+  private static final int MAX_PARTITIONS = 1_024;
+
+  private record Refused(long producer, int epoch, int sequence) {
+    boolean isOf(Records batch) {
+      return producer == batch.getProducerId() && epoch == batch.getProducerEpoch();
+    }
+
+    /** Sequences wrap. */
+    boolean precedes(Records batch) {
+      return isOf(batch) && (batch.getFirstSequence() - sequence) << 1 > 0;
+    }
+  }
+
+  private final SequencedMap<PartitionId, Refused> oldest = new LinkedHashMap<>();
+
+  /** What the connection shows of the batch before this one. */
+  public Predecessor onSent(PartitionId partition, Records batch) {
+    Refused refused = oldest.isEmpty() ? null : oldest.get(partition);
+    if (refused == null) {
+      return Predecessor.UNKNOWN;
+    }
+    if (refused.precedes(batch)) {
+      return Predecessor.REFUSED;
+    }
+    oldest.remove(partition);
+    return refused.isOf(batch) && refused.sequence == batch.getFirstSequence()
+        ? Predecessor.NONE
+        : Predecessor.UNKNOWN;
+  }
+
+  public void onRefused(PartitionId partition, Records batch) {
+    Refused known = oldest.get(partition);
+    if (batch.hasProducerId() && (known == null || !known.precedes(batch))) {
+      oldest.put(
+          partition,
+          new Refused(batch.getProducerId(), batch.getProducerEpoch(), batch.getFirstSequence()));
+    }
+    if (oldest.size() > MAX_PARTITIONS) {
+      oldest.pollFirstEntry();
+    }
+  }
+
+  /** The refused batch may have been stored through another connection. */
+  public void onStored(PartitionId partition, Records batch) {
+    Refused refused = oldest.isEmpty() ? null : oldest.get(partition);
+    if (refused != null && refused.precedes(batch)) {
+      oldest.remove(partition);
+    }
+  }
+}
