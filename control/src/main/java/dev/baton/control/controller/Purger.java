@@ -6,18 +6,21 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.ProducerRange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.Floors;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -62,7 +65,9 @@ final class Purger {
   }
 
   private void purge(int topic) {
-    catalog.change(CatalogChange.newBuilder().setPurgeTopic(topic), _ -> answered(topic));
+    catalog.change(
+        CatalogChange.newBuilder().setPurgeTopic(topic).addAllLastProducers(producersOf(topic)),
+        _ -> answered(topic));
   }
 
   /** The bar stands in for the final seals, should the lost disks turn up again. */
@@ -100,6 +105,16 @@ final class Purger {
     return !Quorum.isReached(route.getLeg(), host.directory()::incarnation)
         && Routes.nodes(route.getLeg()).stream()
             .allMatch(node -> host.directory().isUp(node) && !Balancer.isWarmingUp(host, node));
+  }
+
+  private List<ProducerRange> producersOf(int number) {
+    Topic topic = catalog.content().topics().get(number);
+    List<ProducerRange> all = new ArrayList<>();
+    for (int index = 0; topic != null && index < topic.getFirstLegsCount(); index++) {
+      Route route = host.routes().get(new PartitionId(number, index));
+      all.addAll(route == null ? List.of() : route.getLastProducersList());
+    }
+    return ProducerRanges.union(List.of(), all, ProducerRanges.FEW);
   }
 
   private boolean isAll(Topic topic, Predicate<Route> condition) {
