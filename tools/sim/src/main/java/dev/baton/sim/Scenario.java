@@ -3,6 +3,7 @@ package dev.baton.sim;
 import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.api.MoveStatus;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
@@ -212,6 +213,15 @@ public final class Scenario {
       found.addAll(page.partitions());
     }
     return Optional.of(found);
+  }
+
+  /** The latest move, as some node sees it. */
+  public Optional<MoveStatus> moveStatus() {
+    return insist(
+        "move status",
+        (via, next) ->
+            via.ask("move status", (it, done) -> it.operator().moveStatus(done), _ -> {}, next),
+        _ -> true);
   }
 
   /** Repeats an operator's command until it is accepted. */

@@ -19,6 +19,7 @@ import dev.baton.sim.world.Violation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's run: storms and recoveries in turn, and sometimes the old cluster's retirement. */
@@ -90,11 +91,18 @@ public final class Simulation {
     }
     var bound = new FaultBound(realm, dice.fork(), false);
     boolean mayRetire = dice.chance(0.3);
+    Soak soak = dice.chance(0.1) ? new Soak(scenario) : null;
+    if (soak != null) {
+      soak.goOut(dice);
+    }
     for (int storms = dice.spread(1, 3); storms > 0; storms--) {
-      Workload workload = storm(bound, mayRetire);
+      Workload workload = storm(bound, soak == null ? it -> it.meddle(mayRetire) : _ -> {});
       workload.stop();
       committers.addAll(workload.committers());
       new Recovery(scenario).demand(workload.producers(), committers);
+    }
+    if (soak != null) {
+      soak.comeBack();
     }
     if (mayRetire && !realm.isRetired(NEW)) {
       retireTheOldCluster();
@@ -105,17 +113,17 @@ public final class Simulation {
   /** Partitions may stop for good, so nothing is demanded of them but that no check fails. */
   private void goBeyondTheBound() {
     realm.trace().count("run: beyond the fault bound");
-    storm(new FaultBound(realm, dice.fork(), true), false);
+    storm(new FaultBound(realm, dice.fork(), true), it -> it.meddle(false));
     scenario.runFor(AFTERMATH_MS);
   }
 
-  private Workload storm(FaultBound bound, boolean mayRetire) {
+  private Workload storm(FaultBound bound, Consumer<Workload> operators) {
     var workload = new Workload(scenario.clients());
     var storm = new Storm(realm, dice.fork(), bound);
     workload.start();
     scenario.runFor(dice.spread(1, 1_500));
     scenario.clients().setFlaky(true);
-    workload.meddle(mayRetire);
+    operators.accept(workload);
     storm.rage(dice.between(1_000, 10_000));
     scenario.clients().setFlaky(false);
     realm.heal();

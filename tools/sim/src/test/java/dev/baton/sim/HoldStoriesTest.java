@@ -4,13 +4,20 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.Digests;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.sim.client.NodeAdmin;
+import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +80,22 @@ class HoldStoriesTest extends OperatorStories {
     assertThat(route().getStandbys().getNodesList()).containsExactlyInAnyOrder(1, 2, 3);
   }
 
+  /** Together they are more than a leader keeps, and the member would be sent a snapshot. */
+  @Test
+  void aStandbyThatIsStuckLeavesAMemberItsRoomToFallBehind() {
+    goOutHeld(3, 3);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    wires.drop((from, _, message) -> from < 10 && isOurs(message) && message.hasAck());
+    writeMegabytes(26);
+    long snapshots = count(Event.SNAPSHOT_INSTALLED);
+
+    wires.stall(List.of(follower(0)), List.of(leader()), 450);
+    writeMegabytes(10);
+    scenario.runFor(2_000);
+
+    assertThat(count(Event.SNAPSHOT_INSTALLED)).isEqualTo(snapshots);
+  }
+
   @Test
   void aLaterWaveNeitherReleasesAnEarlierOneNorForgetsToHold() {
     start(3, 3, 20);
@@ -111,6 +134,27 @@ class HoldStoriesTest extends OperatorStories {
     scenario.write(partition, 20);
     finish(start(held(0)));
     assertThat(route().getStandbys().getCluster()).isEqualTo(OLD);
+  }
+
+  private void writeMegabytes(int count) {
+    var payload = ByteString.copyFrom(new byte[1 << 20]);
+    var records =
+        Records.newBuilder().setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
+    var replies = new ArrayList<Reply>();
+    Incarnation server = leader().process();
+    for (int i = 1; i <= count; i++) {
+      int sent = i;
+      server.run(
+          () ->
+              server
+                  .broker()
+                  .call(
+                      partition,
+                      Requests.write(Entry.newBuilder().setRecords(records)),
+                      replies::add));
+      scenario.runUntil("an answer", () -> replies.size() == sent);
+    }
+    assertThat(replies).allMatch(Replies::isOk);
   }
 
   private Reply release() {
