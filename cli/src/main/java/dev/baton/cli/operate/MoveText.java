@@ -25,7 +25,7 @@ public final class MoveText {
     text.add(
         """
         Move from %s to %s: %,d partitions%s
-        History: %s to copy, counting every replica
+        History: %s to copy%s
         Writes have moved after about %s, and the source is %s after about %s\
         """
             .formatted(
@@ -36,6 +36,7 @@ public final class MoveText {
                     ? ""
                     : " (" + of(plan.counts(), "; %,d more are there already") + ")",
                 plan.replicaBytes() == 0 ? "nothing" : Sizes.text(plan.replicaBytes()),
+                plan.replicaBytes() == 0 ? "" : ", counting every replica",
                 time(plan.handoffSeconds()),
                 plan.hold() ? "held" : "released",
                 time(plan.seconds())));

@@ -248,7 +248,7 @@ final class MoveWatch {
         withoutQuorum.add(item);
       }
       withStandbys += item.route().hasStandbys() ? 1 : 0;
-      if (back.isToTake(item)) {
+      if (back.isToTake(item) && !catalog.content().isRetired(back.move().getTo())) {
         returning++;
         returningLeaders.add(item.route().getLeader());
       }

@@ -2,8 +2,8 @@ package dev.baton.sim;
 
 import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.api.Inspection;
-import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;

@@ -44,6 +44,7 @@ class HoldStoriesTest extends OperatorStories {
     finish(release());
     assertThat(route().hasStandbys()).isFalse();
     retireTheOldCluster();
+    assertThat(scenario.moveStatus().orElseThrow().wayBack().partitions()).isZero();
     assertThat(scenario.readAll(partition)).hasSize(60);
   }
 
