@@ -60,6 +60,7 @@ class ProduceTest extends OnFakeRealm {
     "NOT_FOUND, 6",
     "OUTCOME_UNKNOWN, 7",
     "OVERLOADED, 19",
+    "DISK_FULL, 56",
     "OUT_OF_SEQUENCE, 45",
     "STALE_PRODUCER_EPOCH, 47",
     "PRODUCER_FORGOTTEN, 59",

@@ -57,7 +57,7 @@ record Recovery(
                 info(),
                 text(config.seeds()),
                 text(config.link()),
-                config.checkpointBytes(),
+                Math.min(config.checkpointBytes(), storage.maxCheckpointBytes()),
                 Relaying.DEFAULT,
                 ProducerLimits.forHeap(Runtime.getRuntime().maxMemory())),
             new Node.Ports(
@@ -69,6 +69,7 @@ record Recovery(
                 new Coordinators(),
                 observer));
     storage.replay(node::recover);
+    storage.watchSpace(node::setDiskSpace);
     LOG.info(
         "Replayed {} bytes of journal in {} ms, as disk {} and incarnation {}",
         storage.journal().position() - storage.journal().startPosition(),

@@ -21,7 +21,6 @@ import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -51,7 +50,6 @@ final class RunningNode implements AutoCloseable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(BatonServer.class);
-  private static final long DISK_CHECK_MS = 500;
   private static final long STOP_TIMEOUT_MS = 1_000;
 
   /** Enough to shed the slowest stock client, and less than Kubernetes waits before it kills. */
@@ -182,7 +180,6 @@ final class RunningNode implements AutoCloseable {
     // The loop runs tasks in order, so the core has started before either port is bound.
     loop.execute(() -> node.setClientKinds(kafka::clientKinds));
     loop.execute(node::start);
-    var _ = adminLoop.scheduleAtFixedRate(() -> measureDisk(node), 0, DISK_CHECK_MS, MILLISECONDS);
     InetSocketAddress peerAddress = config.peer().listen();
     awaitBound(
         "peer.listen", peerAddress, peers.bind(peerAddress, node::receive, node::connectionLost));
@@ -211,13 +208,6 @@ final class RunningNode implements AutoCloseable {
         config.peer().advertise(),
         config.admin().advertise(),
         Sockets.transportName());
-  }
-
-  private void measureDisk(Node node) {
-    File folder = config.dataDir().toFile();
-    long freeBytes = folder.getUsableSpace();
-    long totalBytes = folder.getTotalSpace();
-    loop.execute(() -> node.setDiskSpace(freeBytes, totalBytes));
   }
 
   private Node recover(Recovery recovery) throws IOException {

@@ -1,5 +1,6 @@
 package dev.baton.storage;
 
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.JournalRecord;
@@ -69,7 +70,8 @@ public final class NodeStorage implements AutoCloseable {
     var resources = LocalResources.acquire(dataDir);
     try {
       StorageHost host = resources.host(protocolLoop, fatal);
-      NodeStorage storage = open(disk, nodeId, cluster, format, StorageSettings.DEFAULT, host);
+      var settings = StorageSettings.fitting(disk.space(), Runtime.getRuntime().maxMemory());
+      NodeStorage storage = open(disk, nodeId, cluster, format, settings, host);
       storage.resources = resources;
       return storage;
     } catch (IOException | RuntimeException refused) {
@@ -141,6 +143,20 @@ public final class NodeStorage implements AutoCloseable {
     LOG.warn("Starting as a blank disk. {} in {} is unused now and may be deleted", setAside, disk);
   }
 
+  /**
+   * Tells the listener of the disk's room, at once and whenever it changes. Call it on the loop.
+   */
+  public void watchSpace(Consumer<DiskSpace> listener) throws IOException {
+    var watch = new SpaceWatch(disk, workers, store::unwrittenBytes, listener);
+    store.onWritten(watch::measure);
+    watch.start();
+  }
+
+  /** The most journal that this disk has room for between checkpoints. */
+  public long maxCheckpointBytes() throws IOException {
+    return disk.space().reserveBytes() / 8;
+  }
+
   /** In a real folder, gives how long each of the journal's syncs took, on the writer's thread. */
   public void onJournalSync(LongConsumer nanos) {
     if (resources instanceof LocalResources local) {
@@ -173,7 +189,7 @@ public final class NodeStorage implements AutoCloseable {
 
   private FileJournal openJournal() throws IOException {
     Disk folder = disk.folder(identity.journalFolder());
-    return new FileJournal(folder, identity.diskId(), settings, workers, store::isOverBudget);
+    return new FileJournal(folder, identity.diskId(), settings, workers, store::backlog);
   }
 
   private static Identity startBlank(

@@ -97,7 +97,7 @@ class DamagedFilesTest {
     append(node, node.random.nextInt(30));
     long checkpoint = node.journal().position();
     List<JournalRecord> durable = append(node, 1 + node.random.nextInt(30));
-    node.journal().discardBefore(checkpoint);
+    node.journal().discardBefore(checkpoint, () -> {});
     node.settle();
     MemoryDisk folder = node.disk.folder("journal-" + Long.toHexString(node.storage.diskId()));
     String closingHeader = closingHeader(contents(folder), node.journal().position());

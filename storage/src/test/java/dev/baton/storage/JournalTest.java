@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.host.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -39,7 +41,7 @@ class JournalTest {
       } else if (choice < 68 && !positions.isEmpty()) {
         long position = positions.get(Math.max(0, positions.size() - 1 - node.random.nextInt(30)));
         discardLimit = Math.max(discardLimit, position);
-        node.journal().discardBefore(position);
+        node.journal().discardBefore(position, () -> {});
       } else if (choice < 98) {
         node.run(node.random.nextInt(8));
         assertThat(node.failures).isEmpty();
@@ -142,7 +144,7 @@ class JournalTest {
     for (int round = 0; round < 100; round++) {
       long checkpoint = node.journal().position();
       appendDurably(node, 50);
-      node.journal().discardBefore(checkpoint);
+      node.journal().discardBefore(checkpoint, () -> {});
       node.settle();
       assertThat(node.journal().startPosition()).isEqualTo(checkpoint);
     }
@@ -162,6 +164,29 @@ class JournalTest {
     node.backgroundStalled = false;
     node.settle();
     assertThat(acknowledged).isEqualTo(1);
+  }
+
+  @Example
+  void aJournalThatOutgrowsItsCheckpointHoldsBackItsAnswersAndThenTakesNoMore() throws IOException {
+    var node = started(1);
+    long limit = 8L * StorageSettings.TINY.journalFileBytes();
+    var due = new AtomicBoolean();
+    node.journal().whenLongerThan(limit / 2, () -> due.set(true));
+    while (acknowledged == appended.size()) {
+      assertThat(due.get()).isEqualTo(node.journal().position() > limit / 2);
+      appendDurably(node, 1);
+    }
+    assertThat(node.journal().position()).isBetween(limit, limit + 400);
+    while (!node.journal().isOverrun()) {
+      appendDurably(node, 1);
+    }
+    assertThat(node.disk.usedBytes()).isLessThan(limit * 3 / 2);
+
+    node.journal().discardBefore(node.journal().position(), () -> {});
+    node.settle();
+
+    assertThat(acknowledged).isEqualTo(appended.size());
+    assertThat(node.journal().isOverrun()).isFalse();
   }
 
   /** What a replay gave counts as acknowledged from then on. */

@@ -173,7 +173,7 @@ class StorageBenchmark {
       int index = sent++;
       long start = System.nanoTime();
       if (index % 200_000 == 0) {
-        journal.discardBefore(journal.position());
+        journal.discardBefore(journal.position(), () -> {});
       }
       journal.append(RECORD);
       journal.whenDurable(

@@ -21,15 +21,7 @@ public final class HealthGate {
   /** Why no handoff starts, and what an operator can do about it. */
   public record Closure(String cause, String remedy) {}
 
-  private static final long MAX_RESERVE_BYTES = 2L << 30;
-  private static final int RESERVE_PERCENT = 5;
-
   private HealthGate() {}
-
-  /** The part of a disk that a move leaves to live traffic. */
-  public static long reserveBytes(long diskBytes) {
-    return Math.min(diskBytes / 100 * RESERVE_PERCENT, MAX_RESERVE_BYTES);
-  }
 
   public static Optional<Closure> check(Host host, Move move, List<Survey.Item> items) {
     Directory directory = host.directory();

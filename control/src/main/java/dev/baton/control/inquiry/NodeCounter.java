@@ -1,6 +1,5 @@
 package dev.baton.control.inquiry;
 
-import dev.baton.control.controller.HealthGate;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
@@ -8,6 +7,7 @@ import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Slices;
@@ -17,7 +17,6 @@ import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.History;
 import java.util.List;
@@ -31,8 +30,7 @@ public final class NodeCounter {
   private final CatalogCopy catalog;
   private final Meter copied;
   private Supplier<List<ClientKind>> clients = List::of;
-  private long diskFreeBytes;
-  private long diskBytes;
+  private DiskSpace disk = new DiskSpace(0, 0);
   private long latestMoveId;
   private long copiedBeforeMove;
 
@@ -47,16 +45,8 @@ public final class NodeCounter {
     this.clients = clients;
   }
 
-  public void setDiskSpace(long freeBytes, long totalBytes) {
-    diskFreeBytes = freeBytes;
-    diskBytes = totalBytes;
-    Standing standing = host.directory().standing();
-    boolean low = freeBytes < HealthGate.reserveBytes(totalBytes);
-    if (low != standing.getDiskLow()) {
-      host.directory().setStanding(standing.toBuilder().setDiskLow(low));
-      host.observer()
-          .log(low ? "the disk is nearly full, so moves' copies wait" : "the disk has room again");
-    }
+  public void setDiskSpace(DiskSpace space) {
+    disk = space;
   }
 
   public void onCatalogChanged() {
@@ -71,8 +61,8 @@ public final class NodeCounter {
     Move move = asked.getMove();
     NodeCount.Builder count =
         NodeCount.newBuilder()
-            .setDiskFreeBytes(diskFreeBytes)
-            .setDiskBytes(diskBytes)
+            .setDiskFreeBytes(disk.freeBytes())
+            .setDiskBytes(disk.totalBytes())
             .addAllClients(asked.getForPlan() ? clients.get() : List.of());
     // After a move back, the source may still be copying for the move before.
     if (host.cluster().equals(move.getTo())) {

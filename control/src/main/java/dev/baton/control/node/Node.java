@@ -40,6 +40,7 @@ import dev.baton.core.leg.Relaying;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Directory;
@@ -100,6 +101,7 @@ public final class Node {
   private final Host host;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
+  private final DiskWatch diskWatch;
   private final Calls calls;
   private final SharedState shared;
   private final CatalogCopy catalog;
@@ -141,6 +143,7 @@ public final class Node {
             routes);
     replicas = new Replicas(host, config.relaying(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
+    diskWatch = new DiskWatch(scheduler, host.journal(), directory, peers, host.observer());
     calls = new Calls(host);
     shared = new SharedState(host, replicas, calls);
     catalog = new CatalogCopy(replicas, shared);
@@ -204,7 +207,7 @@ public final class Node {
       replicas.start();
       replicas.all().forEach(this::onAdvanced);
       checkpointer.start();
-      new DiskWatch(host.scheduler(), host.journal(), host.peers(), host.observer()).start();
+      diskWatch.start();
       new Scrubber(host.scheduler(), replicas, keeper).start();
       host.peers().start();
     }
@@ -242,8 +245,9 @@ public final class Node {
   }
 
   /** Until the host reports it, the disk is taken to have room. */
-  public void setDiskSpace(long freeBytes, long totalBytes) {
-    counter.setDiskSpace(freeBytes, totalBytes);
+  public void setDiskSpace(DiskSpace space) {
+    diskWatch.setSpace(space);
+    counter.setDiskSpace(space);
   }
 
   /** The supplier is asked, on the protocol loop, when an operator plans a move. */
@@ -252,9 +256,7 @@ public final class Node {
   }
 
   private long pacedCopyBytesPerSecond() {
-    return host.directory().standing().getDiskLow()
-        ? 0
-        : MoveScope.copyBytesPerSecond(catalog.content());
+    return MoveScope.copyBytesPerSecond(catalog.content());
   }
 
   public Audit audit() {

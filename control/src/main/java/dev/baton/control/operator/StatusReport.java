@@ -107,7 +107,13 @@ public final class StatusReport {
         unavailable.size(),
         lacking.size() + degraded.size() + tooFew.size(),
         moving,
-        Stream.of(unavailable, lacking, degraded, tooFew)
+        Stream.of(
+                DiskProblems.full(host.directory()),
+                unavailable,
+                lacking,
+                degraded,
+                tooFew,
+                DiskProblems.warnings(host.directory()))
             .flatMap(List::stream)
             .limit(MAX_PROBLEMS)
             .toList());

@@ -3,9 +3,9 @@ package dev.baton.control.operator;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.baton.control.controller.HealthGate;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Sizes;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
@@ -80,8 +80,7 @@ final class TargetRoom {
             count ->
                 Math.max(
                     0,
-                    count.getDiskFreeBytes()
-                        - HealthGate.reserveBytes(count.getDiskBytes())
+                    new DiskSpace(count.getDiskFreeBytes(), count.getDiskBytes()).bytesForCopies()
                         - count.getMissingBytes()));
   }
 

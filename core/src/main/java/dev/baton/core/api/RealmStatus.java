@@ -13,7 +13,8 @@ import java.util.List;
  * @param degraded partitions with a member that is down, not yet renewed, or short of history, or
  *     with too few members
  * @param moving partitions that are sealed or draining at full strength, which is no problem
- * @param problems the first 100 unavailable and degraded partitions, the unavailable ones first
+ * @param problems the first 100 of: full disks, unavailable partitions, degraded ones, and disks
+ *     that are filling up
  */
 public record RealmStatus(
     int node,
@@ -48,6 +49,9 @@ public record RealmStatus(
       String build,
       int maxFeatureLevel) {}
 
-  /** {@code remedy} says what an operator can do, and is empty if Baton needs no help. */
+  /**
+   * {@code partition} may also name a node, as in "node 3". {@code remedy} says what an operator
+   * can do, and is empty if Baton needs no help.
+   */
   public record Problem(String partition, String cause, String remedy) {}
 }

@@ -215,10 +215,10 @@ public final class Calls {
     if (pending.heldForMs > 0) {
       host.observer().timed(Observer.Timing.HOLD, pending.heldForMs);
     }
-    boolean untouched =
-        reply.getStatus() == Status.NO_LEADER || reply.getStatus() == Status.OVERLOADED;
     pending.done.accept(
-        untouched && pending.mayHaveRun ? Replies.of(Status.OUTCOME_UNKNOWN) : reply);
+        Replies.hadNoEffect(reply) && pending.mayHaveRun
+            ? Replies.of(Status.OUTCOME_UNKNOWN)
+            : reply);
   }
 
   private static boolean isRepeatable(Request request) {

@@ -41,6 +41,7 @@ final class Copier {
 
   private final Deque<Job> paced = new ArrayDeque<>();
   private int reading;
+  private boolean awaitingRoom;
 
   Copier(Host host, HistoryPeers peers, Verifier verifier, LongSupplier pacedBytesPerSecond) {
     this.host = host;
@@ -83,7 +84,7 @@ final class Copier {
   }
 
   private void next() {
-    while (reading < READS_AT_ONCE) {
+    while (reading < READS_AT_ONCE && hasRoom()) {
       Job job =
           urgent.isEmpty() && !paced.isEmpty() && pace.allows() ? paced.poll() : urgent.poll();
       if (job == null) {
@@ -97,6 +98,22 @@ final class Copier {
         read(job, hole);
       }
     }
+  }
+
+  /** Even urgent history waits, as a full disk would stop all of the node's partitions. */
+  private boolean hasRoom() {
+    boolean low = host.directory().standing().getDiskLow();
+    if (low && !awaitingRoom) {
+      awaitingRoom = true;
+      host.scheduler()
+          .after(
+              RETRY_MS,
+              () -> {
+                awaitingRoom = false;
+                next();
+              });
+    }
+    return !low;
   }
 
   /** A paced read is paid for in advance, or one allowance would let all the reads go at once. */

@@ -5,6 +5,7 @@ import dev.baton.core.port.Observer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the journal, and so the time that recovery takes. It writes every replica afresh, waits
@@ -12,7 +13,6 @@ import java.util.Iterator;
  * partitions are rewritten too, none pins an old file.
  */
 public final class Checkpointer {
-  private static final long CHECK_INTERVAL_MS = 250;
   private static final int PARTITIONS_PER_TURN = 32;
 
   /** Keeps checkpoints to a small share of the journal where the state is large. */
@@ -20,12 +20,25 @@ public final class Checkpointer {
 
   private record Waiter(long position, Runnable done) {}
 
+  /** What a checkpoint has written, and how much of it is uncommitted entries. */
+  private static final class Written {
+    long bytes;
+    long tailBytes;
+
+    /** Uncommitted entries are a passing burst, but cannot commit while they hold back answers. */
+    long journalBytesNeeded() {
+      return Math.max((bytes - tailBytes) * MIN_JOURNAL_PER_STATE, bytes + bytes / 4);
+    }
+  }
+
   private final Host host;
   private final Replicas replicas;
   private final long intervalBytes;
   private final Deque<Waiter> waiters = new ArrayDeque<>(0);
-  private long lastStart;
-  private long lastSize;
+  private boolean running;
+
+  /** How long the latest checkpoint has let the journal grow. */
+  private long allowedBytes;
 
   public Checkpointer(Host host, Replicas replicas, long intervalBytes) {
     this.host = host;
@@ -34,51 +47,61 @@ public final class Checkpointer {
   }
 
   public void start() {
-    lastStart = host.journal().startPosition();
-    checkLater();
+    allow(intervalBytes);
   }
 
   /** Runs the action once no restart would replay any record that has been appended so far. */
   public void forgetAll(Runnable done) {
     waiters.add(new Waiter(host.journal().position(), done));
+    host.scheduler().soon(this::checkpoint);
   }
 
-  private void checkLater() {
-    host.scheduler().after(CHECK_INTERVAL_MS, this::checkpointIfDue);
+  private void allow(long bytes) {
+    allowedBytes = bytes;
+    host.journal().whenLongerThan(bytes, this::checkpoint);
   }
 
-  private void checkpointIfDue() {
-    while (!waiters.isEmpty() && waiters.getFirst().position() <= host.journal().startPosition()) {
-      waiters.removeFirst().done().run();
+  private void checkpoint() {
+    if (!running) {
+      running = true;
+      writeSome(replicas.partitions().iterator(), host.journal().position(), new Written());
     }
-    long position = host.journal().position();
-    boolean wanted = !waiters.isEmpty() && waiters.getLast().position() > lastStart;
-    if (!wanted
-        && position - lastStart < Math.max(intervalBytes, lastSize * MIN_JOURNAL_PER_STATE)) {
-      checkLater();
-      return;
-    }
-    lastStart = position;
-    lastSize = 0;
-    writeSome(replicas.partitions().iterator());
   }
 
-  private void writeSome(Iterator<PartitionId> partitions) {
+  private void writeSome(Iterator<PartitionId> partitions, long start, Written written) {
     long before = host.journal().position();
     for (int i = 0; i < PARTITIONS_PER_TURN && partitions.hasNext(); i++) {
-      replicas.checkpoint(partitions.next());
+      PartitionId partition = partitions.next();
+      replicas.checkpoint(partition);
+      written.tailBytes += tailBytes(replicas.get(partition));
     }
-    lastSize += host.journal().position() - before;
+    written.bytes += host.journal().position() - before;
+    long bytes = Math.max(intervalBytes, written.journalBytesNeeded());
+    allow(Math.max(bytes, allowedBytes));
     if (partitions.hasNext()) {
-      host.scheduler().after(1, () -> writeSome(partitions));
+      host.scheduler().after(1, () -> writeSome(partitions, start, written));
     } else {
-      host.store().flush(() -> host.journal().whenDurable(this::finish));
+      host.store().flush(() -> host.journal().discardBefore(start, () -> finish(start, bytes)));
     }
   }
 
-  private void finish() {
-    host.journal().discardBefore(lastStart);
+  private static long tailBytes(@Nullable Replica replica) {
+    if (replica == null) {
+      return 0;
+    }
+    Log log = replica.ledger().log();
+    return log.bytes(replica.ledger().commitIndex(), log.lastIndex());
+  }
+
+  private void finish(long start, long bytes) {
+    running = false;
+    allow(bytes);
     host.observer().on(Observer.Event.CHECKPOINTED, PartitionId.control(host.cluster()));
-    checkLater();
+    while (!waiters.isEmpty() && waiters.getFirst().position() <= start) {
+      waiters.removeFirst().done().run();
+    }
+    if (!waiters.isEmpty()) {
+      checkpoint();
+    }
   }
 }

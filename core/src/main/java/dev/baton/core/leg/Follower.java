@@ -1,6 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.model.Ballot;
+import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Entry;
@@ -72,7 +73,7 @@ final class Follower {
       }
       replica.stepDown();
     }
-    boolean continues = takeFacts(append);
+    boolean continues = !declines(append) && takeFacts(append);
     settledIndex = Math.max(settledIndex, append.getSettledIndex());
     relay.onAppend(from, sender, append);
     if (sender.term() != 0 && leg == ledger.legNumber() && replica.mayTakePart()) {
@@ -107,10 +108,42 @@ final class Follower {
     }
     long factsEnd = Math.min(append.getCommitIndex(), previous + entries.size());
     if (factsEnd > ledger.commitIndex()) {
+      long lastHeld = ledger.log().lastIndex();
       ledger.add(previous, entries.subList(0, (int) Math.max(factsEnd - previous, 0)), factsEnd);
-      replica.commit(factsEnd);
+      if (factsEnd > lastHeld && replica.host().directory().standing().getDiskFull()) {
+        commitWithoutRoom(lastHeld, factsEnd);
+      } else {
+        replica.commit(factsEnd);
+      }
     }
     return true;
+  }
+
+  /**
+   * No leader stops for a full shadow, and a full member may have much to catch up on. What
+   * committed without this node is held by others, so it leaves a hole here, as a snapshot would.
+   */
+  private void commitWithoutRoom(long lastHeld, long factsEnd) {
+    if (replica.id().isData()) {
+      replica.report(Observer.Event.SKIPPED_FOR_DISK);
+      replica.noteChange();
+    }
+    ledger.withoutStoringAfter(lastHeld, () -> replica.commit(factsEnd));
+  }
+
+  /**
+   * The refusal leaves only once the journal has caught up, and then has the entries sent again.
+   */
+  private boolean declines(Append append) {
+    boolean declined =
+        replica.host().journal().isOverrun()
+            && replica.id().isData()
+            && append.getEntriesCount() > 0
+            && !append.getQuiet();
+    if (declined) {
+      replica.report(Observer.Event.ENTRIES_DECLINED);
+    }
+    return declined;
   }
 
   private Ack.Builder asMember(Member from, Append append, boolean continues) {

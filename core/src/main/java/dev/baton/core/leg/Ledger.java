@@ -46,6 +46,9 @@ final class Ledger {
   private long term;
   private boolean isMember;
 
+  /** The records of later entries are folded in without being stored. */
+  private long storeThrough = Long.MAX_VALUE;
+
   Ledger(Host host, Log.Usage usage, Snapshot snapshot) {
     this.host = host;
     this.id = Routes.partition(snapshot.getRoute());
@@ -155,6 +158,13 @@ final class Ledger {
     }
   }
 
+  /** Runs a commit that leaves a hole in the store, in place of the records after an index. */
+  void withoutStoringAfter(long index, Runnable commit) {
+    storeThrough = index;
+    commit.run();
+    storeThrough = Long.MAX_VALUE;
+  }
+
   /** Skips ahead to a later state. The records in between become a hole in the store. */
   void install(Snapshot snapshot) {
     skipTo(snapshot);
@@ -245,7 +255,7 @@ final class Ledger {
     while (commitIndex() < Math.min(through, log.lastIndex())) {
       long index = commitIndex() + 1;
       Entry entry = log.entry(index);
-      Reply reply = state.apply(entry, toStore);
+      Reply reply = state.apply(entry, index <= storeThrough ? toStore : (_, _) -> {});
       // A leg or a term begins only with an entry of another kind.
       if (!entry.hasRecords() && !entry.hasCommit()) {
         derive();

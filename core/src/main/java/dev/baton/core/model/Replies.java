@@ -30,4 +30,10 @@ public final class Replies {
   public static boolean isOk(Reply reply) {
     return reply.getStatus() == Status.OK;
   }
+
+  /** Whether the request was turned away untouched, and may be sent again. */
+  public static boolean hadNoEffect(Reply reply) {
+    Status status = reply.getStatus();
+    return status == Status.NO_LEADER || status == Status.OVERLOADED || status == Status.DISK_FULL;
+  }
 }

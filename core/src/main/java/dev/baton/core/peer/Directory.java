@@ -5,6 +5,7 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Standing;
@@ -39,6 +40,7 @@ public final class Directory {
   private @Nullable Set<String> addresses;
   private Runnable fitnessListener = () -> {};
   private int linksUp;
+  private int peersWithFullDisks;
   private long lastStranger;
 
   public Directory(Member self, NodeInfo selfInfo, Scheduler scheduler, Observer observer) {
@@ -138,6 +140,19 @@ public final class Directory {
   public @Nullable Standing standing(int node) {
     Link link = links.get(node);
     return node == self.getNode() ? standing : link != null && link.up ? link.standing : null;
+  }
+
+  /** A member that is up and whose disk is full, or zero. */
+  public int memberWithFullDisk(Leg leg) {
+    if (peersWithFullDisks > 0 || standing.getDiskFull()) {
+      for (Member member : leg.getMembersList()) {
+        Standing stands = standing(member.getNode());
+        if (stands != null && stands.getDiskFull()) {
+          return member.getNode();
+        }
+      }
+    }
+    return 0;
   }
 
   /** The standings of a cluster's nodes that are up. */
@@ -246,6 +261,7 @@ public final class Directory {
   void setStanding(Link link, Standing latest) {
     Standing before = link.standing;
     link.standing = latest;
+    peersWithFullDisks += Boolean.compare(latest.getDiskFull(), before.getDiskFull());
     compare(before, latest);
   }
 

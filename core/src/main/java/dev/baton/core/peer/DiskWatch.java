@@ -1,12 +1,15 @@
 package dev.baton.core.peer;
 
+import dev.baton.core.model.DiskSpace;
+import dev.baton.core.model.Sizes;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Standing;
 
 /**
- * Takes a node off its links while its journal is stuck. Such a node would go on answering
- * heartbeats, and its peers would wait for it for ever instead of going on without it.
+ * Tells a node's peers how much room its disk has, and takes it off its links while its journal is
+ * stuck. Such a node would go on answering heartbeats, and they would wait for it for ever.
  */
 public final class DiskWatch {
   private static final long CHECK_MS = 500;
@@ -14,13 +17,16 @@ public final class DiskWatch {
 
   private final Scheduler scheduler;
   private final Journal journal;
+  private final Directory directory;
   private final Peers peers;
   private final Observer observer;
 
   /** Counted in checks rather than time, so that a paused process does not blame its disk. */
   private int checksWaited;
 
-  public DiskWatch(Scheduler scheduler, Journal journal, Peers peers, Observer observer) {
+  public DiskWatch(
+      Scheduler scheduler, Journal journal, Directory directory, Peers peers, Observer observer) {
+    this.directory = directory;
     this.scheduler = scheduler;
     this.journal = journal;
     this.peers = peers;
@@ -35,6 +41,28 @@ public final class DiskWatch {
       peers.setAside(true);
     }
     scheduler.after(CHECK_MS, this::start);
+  }
+
+  public void setSpace(DiskSpace space) {
+    Standing before = directory.standing();
+    boolean full = space.isFull(before.getDiskFull());
+    directory.setStanding(
+        before.toBuilder()
+            .setDiskFilling(space.isFilling())
+            .setDiskLow(space.isLow())
+            .setDiskFull(full));
+    if (full != before.getDiskFull()) {
+      peers.announceStanding();
+      warn(space, full ? "is full, so records are refused" : "has room for records again");
+    } else if (space.isLow() != before.getDiskLow()) {
+      warn(space, space.isLow() ? "is nearly full, so copies wait" : "has room for copies again");
+    }
+  }
+
+  private void warn(DiskSpace space, String news) {
+    observer.warn(
+        "the disk %s: %s of %s is free"
+            .formatted(news, Sizes.text(space.freeBytes()), Sizes.text(space.totalBytes())));
   }
 
   private void onAnswered() {

@@ -15,6 +15,21 @@ public interface Journal {
   /** The place of the first record that a restart would replay. */
   long startPosition();
 
-  /** Lets the journal forget the records before a position. It may keep some of them. */
-  void discardBefore(long position);
+  /**
+   * Lets the journal forget the records before a position, once all that are appended so far are
+   * durable. It may keep some of them.
+   */
+  void discardBefore(long position, Runnable done);
+
+  /**
+   * Says how long the journal may grow before it needs a checkpoint, in place of any earlier call.
+   * The action runs whenever it is found to be longer. At twice that, durable actions may wait.
+   */
+  void whenLongerThan(long bytes, Runnable action);
+
+  /**
+   * Whether the journal or the store has grown well past its limit although durable actions wait,
+   * as on a node that its quorums do without. The node must take no more records for now.
+   */
+  boolean isOverrun();
 }

@@ -38,6 +38,9 @@ public interface Observer {
     DELIVERED,
     SCRUBBED,
     DAMAGE_FOUND,
+    REFUSED_FOR_DISK,
+    SKIPPED_FOR_DISK,
+    ENTRIES_DECLINED,
     CHECKPOINTED
   }
 

@@ -29,6 +29,7 @@ final class Courier {
   private static final int MAX_MESSAGES = 1_000;
   private static final int MAX_BYTES = 4 << 20;
   private static final long RETRY_MS = 100;
+  private static final long FULL_DISK_RETRY_MS = 500;
 
   /** Long waits are taken in steps, in case the wall clock is set meanwhile. */
   private static final long MAX_WAIT_MS = 10_000;
@@ -81,6 +82,8 @@ final class Courier {
         replica.state().data().schedule().due(host.scheduler().wallClockMs(), MAX_MESSAGES);
     if (due.isEmpty()) {
       resume();
+    } else if (host.directory().memberWithFullDisk(replica.route().getLeg()) != 0) {
+      wakeAt(host.scheduler().wallClockMs() + FULL_DISK_RETRY_MS);
     } else {
       busy = true;
       new Round(due).start();

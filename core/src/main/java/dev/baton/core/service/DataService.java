@@ -8,6 +8,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.TopicSetting;
+import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
@@ -81,11 +82,15 @@ final class DataService implements Service {
     boolean needsMore = minInSync.exceedsMajority() && !records.getAnyQuorum();
     Reply stored = replica.state().data().acknowledgeRetry(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;
+    int full = host.directory().memberWithFullDisk(replica.route().getLeg());
     if (stored != null && (!needsMore || minInSync.isMet())) {
       done.accept(stored);
     } else if (tooFew != null) {
       done.accept(tooFew);
-    } else if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
+    } else if (full != 0) {
+      host.observer().on(Observer.Event.REFUSED_FOR_DISK, replica.id());
+      done.accept(Replies.of(Status.DISK_FULL, "the disk of node " + full + " is full"));
+    } else if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES || host.journal().isOverrun()) {
       done.accept(Replies.of(Status.OVERLOADED, "the partition's members cannot keep up"));
     } else if (records.getScheduledCount() > 0 && !scheduleBudget.hasRoom(replica)) {
       done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));

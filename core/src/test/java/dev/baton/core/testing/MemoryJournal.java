@@ -28,5 +28,15 @@ public record MemoryJournal(Scheduler scheduler, List<JournalRecord> records) im
   }
 
   @Override
-  public void discardBefore(long position) {}
+  public void discardBefore(long position, Runnable done) {
+    scheduler.soon(done);
+  }
+
+  @Override
+  public void whenLongerThan(long bytes, Runnable action) {}
+
+  @Override
+  public boolean isOverrun() {
+    return false;
+  }
 }

@@ -97,6 +97,7 @@ public final class ProduceApi {
       case REFUSED -> Errors.INVALID_RECORD;
       case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
       case TOO_FEW_COPIES -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
+      case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
       case OVERLOADED -> Errors.NOT_ENOUGH_REPLICAS;
       default -> Errors.NOT_LEADER_OR_FOLLOWER;
     };

@@ -1,5 +1,6 @@
 package dev.baton.storage.disk;
 
+import dev.baton.core.model.DiskSpace;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -36,5 +37,5 @@ public interface Disk {
 
   void syncNames() throws IOException;
 
-  long freeBytes() throws IOException;
+  DiskSpace space() throws IOException;
 }

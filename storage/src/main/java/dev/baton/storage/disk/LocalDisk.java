@@ -4,9 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.baton.core.model.DiskSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,8 +20,10 @@ public final class LocalDisk implements Disk {
   private static final int MAX_HEAP_TRANSFER_BYTES = 512 << 10;
 
   private final Path path;
+  private final FileStore store;
 
-  private LocalDisk(Path path) {
+  private LocalDisk(Path path) throws IOException {
+    store = Files.getFileStore(path);
     this.path = path;
   }
 
@@ -82,8 +86,8 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public long freeBytes() {
-    return path.toFile().getUsableSpace();
+  public DiskSpace space() throws IOException {
+    return new DiskSpace(store.getUsableSpace(), store.getTotalSpace());
   }
 
   @Override

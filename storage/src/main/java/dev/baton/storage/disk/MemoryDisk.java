@@ -1,5 +1,6 @@
 package dev.baton.storage.disk;
 
+import dev.baton.core.model.DiskSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -34,6 +35,7 @@ public final class MemoryDisk implements Disk {
     final SplittableRandom random;
     long changesLeft = Long.MAX_VALUE;
     long capacityBytes = Long.MAX_VALUE;
+    long totalBytes = Long.MAX_VALUE;
     boolean failNextSync;
 
     Device(long seed) {
@@ -106,6 +108,12 @@ public final class MemoryDisk implements Disk {
 
   /** Fails the writes that would take the files past this size. {@code Long.MAX_VALUE} lifts it. */
   public void limitTo(long capacityBytes) {
+    limitTo(capacityBytes, capacityBytes);
+  }
+
+  /** The same, on a larger disk of which others use the rest. */
+  public void limitTo(long capacityBytes, long totalBytes) {
+    device.totalBytes = totalBytes;
     device.capacityBytes = capacityBytes;
   }
 
@@ -183,8 +191,8 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public long freeBytes() {
-    return device.freeBytes();
+  public DiskSpace space() {
+    return new DiskSpace(device.freeBytes(), device.totalBytes);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.baton.storage.host;
 
+import dev.baton.core.model.DiskSpace;
+
 /**
  * File sizes and memory limits. They may differ from one run of a node to the next.
  *
@@ -20,9 +22,6 @@ public record StorageSettings(
     long runBytes,
     long packBytes,
     long flushGapMs) {
-  public static final StorageSettings DEFAULT =
-      new StorageSettings(32 << 20, 32 << 20, 32 << 20, 64 << 10, 64 << 20, 4L << 30, 250);
-
   /** Small enough that a short simulation rolls, evicts, merges and holds back. */
   public static final StorageSettings TINY =
       new StorageSettings(16 << 10, 16 << 10, 4 << 10, 256, 2 << 10, 64 << 10, 20);
@@ -37,5 +36,21 @@ public record StorageSettings(
     if (cacheBytes < 0 || flushGapMs < 0) {
       throw new IllegalArgumentException("the cache size and the flush gap must not be negative");
     }
+  }
+
+  /**
+   * Whatever can grow after a disk counts as full takes only a share of its reserve. Memory grows
+   * with the heap, so that a slow write does not hold back the answers of a large node.
+   */
+  public static StorageSettings fitting(DiskSpace disk, long heapBytes) {
+    long reserve = disk.reserveBytes();
+    return new StorageSettings(
+        Math.clamp(reserve / 32, 64 << 10, 32 << 20),
+        Math.clamp(Math.min(reserve / 8, heapBytes / 16), 1 << 20, 256 << 20),
+        Math.clamp(heapBytes / 32, 8 << 20, 128 << 20),
+        64 << 10,
+        Math.clamp(reserve / 16, 1 << 20, 64 << 20),
+        Math.clamp(reserve / 3, 1 << 20, 4L << 30),
+        250);
   }
 }

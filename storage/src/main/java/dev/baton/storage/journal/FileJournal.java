@@ -5,6 +5,7 @@ import dev.baton.core.port.Journal;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
+import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import java.io.Closeable;
@@ -14,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public final class FileJournal implements Journal, Closeable {
   private static final int LINGER_BYTES = 256 << 10;
   private static final int LINGER_MS = 100;
 
+  /** Frequent checkpoints do not lower the limit, as each takes a while however little it frees. */
+  private static final int MIN_FILES_IN_LIMIT = 8;
+
   /** Takes replayed records. */
   public interface Reader {
     void accept(JournalRecord record) throws IOException;
@@ -35,7 +39,8 @@ public final class FileJournal implements Journal, Closeable {
 
   private final JournalFolder folder;
   private final Workers workers;
-  private final BooleanSupplier holdBack;
+  private final Supplier<Backlog> storeBacklog;
+  private final long minLimitBytes;
   private final List<JournalRecord> lingering = new ArrayList<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable JournalWriter writer;
@@ -48,20 +53,26 @@ public final class FileJournal implements Journal, Closeable {
   private long awaitedPosition;
   private boolean turnScheduled;
   private boolean lingerScheduled;
+  private long checkpointBytes = Long.MAX_VALUE / 4;
+  private Runnable onCheckpointDue = () -> {};
+
+  /** They do not queue with the other waiters, which may be held back until they have run. */
+  private final Queue<Waiter> discards = new ArrayDeque<>();
 
   /**
-   * @param holdBack while it is true no waiting action runs; call {@link #resume} when it turns
-   *     false
+   * @param storeBacklog while it is over its limit no waiting action runs; call {@link #resume}
+   *     when it may have fallen
    */
   public FileJournal(
       Disk folder,
       long diskId,
       StorageSettings settings,
       Workers workers,
-      BooleanSupplier holdBack) {
+      Supplier<Backlog> storeBacklog) {
     this.folder = new JournalFolder(folder, diskId, settings.journalFileBytes());
     this.workers = workers;
-    this.holdBack = holdBack;
+    this.storeBacklog = storeBacklog;
+    minLimitBytes = (long) MIN_FILES_IN_LIMIT * settings.journalFileBytes();
   }
 
   /** Makes an empty journal in an empty folder. */
@@ -118,17 +129,29 @@ public final class FileJournal implements Journal, Closeable {
     return startPosition;
   }
 
-  /** Takes effect once all records appended so far, which replace the discarded, are durable. */
   @Override
-  public void discardBefore(long newStart) {
+  public void discardBefore(long newStart, Runnable done) {
     Invariants.check(newStart <= position, "only appended records are discarded", newStart);
-    whenDurable(
-        () ->
-            workers.inBackground(
-                () -> {
-                  folder.discardBefore(newStart);
-                  workers.onLoop(() -> startPosition = Math.max(startPosition, newStart));
-                }));
+    Workers.Task task =
+        () -> {
+          folder.discardBefore(newStart);
+          workers.onLoop(() -> discarded(newStart, done));
+        };
+    discards.add(new Waiter(position, () -> workers.inBackground(task)));
+    awaitedPosition = position;
+    scheduleTurn();
+  }
+
+  @Override
+  public void whenLongerThan(long bytes, Runnable action) {
+    checkpointBytes = bytes;
+    onCheckpointDue = action;
+    scheduleTurn();
+  }
+
+  @Override
+  public boolean isOverrun() {
+    return backlog() == Backlog.OVERRUN || storeBacklog.get() == Backlog.OVERRUN;
   }
 
   /** Runs the actions that were held back. */
@@ -143,6 +166,21 @@ public final class FileJournal implements Journal, Closeable {
     if (writer != null) {
       writer.close();
     }
+  }
+
+  private Backlog backlog() {
+    long limitBytes = Math.max(2 * checkpointBytes, minLimitBytes);
+    return Backlog.of(position - startPosition, limitBytes, limitBytes + limitBytes / 8);
+  }
+
+  private boolean isHoldingBack() {
+    return backlog() != Backlog.WITHIN_LIMIT || storeBacklog.get() != Backlog.WITHIN_LIMIT;
+  }
+
+  private void discarded(long newStart, Runnable done) {
+    startPosition = Math.max(startPosition, newStart);
+    done.run();
+    resume();
   }
 
   private void scheduleTurn() {
@@ -180,8 +218,14 @@ public final class FileJournal implements Journal, Closeable {
 
   /** Leaves actions that are added meanwhile to a later turn, so that none can starve the loop. */
   private void runWaiters() {
+    while (!discards.isEmpty() && discards.element().position() <= durablePosition) {
+      discards.remove().action().run();
+    }
+    if (position - startPosition > checkpointBytes) {
+      onCheckpointDue.run();
+    }
     for (int left = waiters.size(); left > 0; left--) {
-      if (waiters.element().position() > durablePosition || holdBack.getAsBoolean()) {
+      if (waiters.element().position() > durablePosition || isHoldingBack()) {
         return;
       }
       waiters.remove().action().run();

@@ -24,7 +24,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class JournalFolder {
   private static final String MANIFEST = "manifest";
   private static final int DOUBLINGS = 5;
-  private static final int MAX_RECYCLED_FILES = 8;
+
+  /** Files are kept for reuse until there are this many in all. */
+  private static final int MAX_KEPT_FILES = 9;
+
   private static final int ZEROS_BYTES = 256 << 10;
 
   /** Zeros are synced in steps, since a large sync holds up the writer's small ones. */
@@ -72,6 +75,11 @@ final class JournalFolder {
     return manifest;
   }
 
+  /** A frame is larger only if it has just one record. So files keep close to their size. */
+  int maxFrameBytes() {
+    return fullFileBytes / 8;
+  }
+
   DiskFile open(JournalFile file) throws IOException {
     return folder.open(file.name());
   }
@@ -111,8 +119,12 @@ final class JournalFolder {
     long oldFirstFile = manifest.firstFile();
     save(new Manifest(first.getValue(), manifest.lastFile(), first.getKey(), position));
     fileByPosition.headMap(first.getKey()).clear();
+    long filesInUse = manifest.lastFile() - manifest.firstFile() + 1;
     for (long number = oldFirstFile; number < manifest.firstFile(); number++) {
-      if (recycled.size() < MAX_RECYCLED_FILES) {
+      if (recycled.size() + filesInUse < MAX_KEPT_FILES) {
+        try (DiskFile file = folder.open(JournalFile.name(number))) {
+          file.truncate(fullFileBytes);
+        }
         recycled.add(JournalFile.name(number));
       } else {
         folder.delete(JournalFile.name(number));

@@ -16,9 +16,6 @@ import java.util.function.LongConsumer;
 
 /** Group commit: each write and sync takes all the records that arrived during the last one. */
 final class JournalWriter implements Closeable {
-  /** A frame is larger only if it has just one record. */
-  private static final int MAX_FRAME_BODY_BYTES = 4 << 20;
-
   private final JournalFolder folder;
   private final Workers workers;
   private final LongConsumer onDurable;
@@ -27,6 +24,7 @@ final class JournalWriter implements Closeable {
   // Shared with the protocol loop, under this object's lock.
   private final Queue<JournalRecord> queue = new ArrayDeque<>();
   private boolean writing;
+  private boolean awaitingFile;
 
   // Used by one task of the journal writer at a time.
   private JournalFile current;
@@ -69,6 +67,9 @@ final class JournalWriter implements Closeable {
   }
 
   private void writeFrame() throws IOException {
+    if (mustAwaitNextFile()) {
+      return;
+    }
     List<JournalRecord> records = takeRecords();
     int bodyBytes = 0;
     for (JournalRecord record : records) {
@@ -98,7 +99,10 @@ final class JournalWriter implements Closeable {
     file.write(filePosition, Frame.encode(buffer, position, records, current.salt(filePosition)));
   }
 
-  /** If the next file is not ready, the full one grows: that is slower, but better than waiting. */
+  /**
+   * If the next file is not ready, the full one grows a little: that is slower, but better than
+   * waiting.
+   */
   private void rollIfFull() throws IOException {
     if (filePosition >= current.preparedBytes() && !prepared.isEmpty()) {
       file.close();
@@ -112,7 +116,24 @@ final class JournalWriter implements Closeable {
   private void prepareNextIfHalfFull() {
     if (!nextFileOrdered && filePosition >= current.preparedBytes() / 2) {
       nextFileOrdered = true;
-      workers.inBackground(() -> prepared.add(folder.prepareNext()));
+      workers.inBackground(() -> onPrepared(folder.prepareNext()));
+    }
+  }
+
+  /** A file that grew without limit would take space beside the spare ones, and be freed late. */
+  private synchronized boolean mustAwaitNextFile() {
+    awaitingFile =
+        nextFileOrdered
+            && prepared.isEmpty()
+            && filePosition >= current.preparedBytes() + folder.maxFrameBytes();
+    return awaitingFile;
+  }
+
+  private synchronized void onPrepared(JournalFile next) {
+    prepared.add(next);
+    if (awaitingFile) {
+      awaitingFile = false;
+      workers.onJournalWriter(this::writeFrame);
     }
   }
 
@@ -121,7 +142,7 @@ final class JournalWriter implements Closeable {
     long bodyBytes = 0;
     while (!queue.isEmpty()) {
       bodyBytes += Frame.bytesOf(queue.element());
-      if (bodyBytes > MAX_FRAME_BODY_BYTES && !records.isEmpty()) {
+      if (bodyBytes > folder.maxFrameBytes() && !records.isEmpty()) {
         break;
       }
       records.add(queue.remove());

@@ -3,7 +3,7 @@ package dev.baton.storage.packs;
 import dev.baton.storage.run.Rest;
 import java.io.IOException;
 
-/** Holds one merge below a rate, which it asks for afresh now and then. */
+/** Holds one merge below a rate, which it asks for afresh now and then, and within its room. */
 final class MergePace {
   private static final long STEP_BYTES = 1 << 20;
   private static final int STEPS_AT_ONE_RATE = 16;
@@ -12,13 +12,19 @@ final class MergePace {
     long bytesPerSecond() throws IOException;
   }
 
+  interface Room {
+    boolean isLeft() throws IOException;
+  }
+
   private final Rest rest;
+  private final Room room;
   private final Rate rate;
   private long bytesPerSecond;
   private long bytesInStep;
   private long steps;
 
-  MergePace(Rest rest, Rate rate) {
+  MergePace(Rest rest, Rate rate, Room room) {
+    this.room = room;
     this.rest = rest;
     this.rate = rate;
   }
@@ -33,6 +39,6 @@ final class MergePace {
       bytesPerSecond = rate.bytesPerSecond();
     }
     bytesInStep -= STEP_BYTES;
-    return rest.take(STEP_BYTES * 1000 / bytesPerSecond) && after(0);
+    return room.isLeft() && rest.take(STEP_BYTES * 1000 / bytesPerSecond) && after(0);
   }
 }

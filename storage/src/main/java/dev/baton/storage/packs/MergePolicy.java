@@ -1,5 +1,6 @@
 package dev.baton.storage.packs;
 
+import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.run.RunFile;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,6 +31,11 @@ final class MergePolicy {
       return liveBytes < totalBytes / 2;
     }
 
+    /** A deleted topic may be a small part of every pack, and a full disk needs that back. */
+    boolean isWorthRewriting(DiskSpace space) {
+      return space.isLow() ? liveBytes < totalBytes - totalBytes / 16 : isMostlyRemoved();
+    }
+
     boolean mayGrow(long fullBytes) {
       return liveBytes < fullBytes / 2;
     }
@@ -42,12 +48,12 @@ final class MergePolicy {
    * none waits for ever.
    *
    * @param packs from oldest to newest, so that a merge joins records of about the same age
-   * @param roomBytes the most that the merged pack may take
    */
-  static List<RunFile> choose(List<Usage> packs, long fullBytes, long roomBytes) {
+  static List<RunFile> choose(List<Usage> packs, long fullBytes, DiskSpace space) {
+    long roomBytes = space.freeBytes() / 2;
     Stream<List<RunFile>> rewrites =
         packs.stream()
-            .filter(usage -> usage.isMostlyRemoved() && usage.liveBytes() <= roomBytes)
+            .filter(usage -> usage.isWorthRewriting(space) && usage.liveBytes() <= roomBytes)
             .map(usage -> List.of(usage.pack()));
     return Stream.concat(dueTiers(packs, fullBytes, roomBytes).stream(), rewrites)
         .min(Comparator.comparingLong(inputs -> inputs.getFirst().number()))
@@ -58,7 +64,7 @@ final class MergePolicy {
    * Merges share the disk with the journal, so they go only as fast as what they are for demands:
    * fewer runs, and free space. Falling behind speeds them up until they keep up.
    */
-  static long bytesPerSecond(List<Usage> packs, long fullBytes, long freeBytes) {
+  static long bytesPerSecond(List<Usage> packs, long fullBytes, DiskSpace space) {
     long rate = MIN_BYTES_PER_SECOND;
     long waitingBytes = 0;
     for (Usage usage : packs) {
@@ -71,7 +77,9 @@ final class MergePolicy {
       }
     }
     // A merge holds its records twice until it ends.
-    return freeBytes < 2 * Math.min(waitingBytes, fullBytes) ? Long.MAX_VALUE : rate;
+    return space.isLow() || space.freeBytes() < 2 * Math.min(waitingBytes, fullBytes)
+        ? Long.MAX_VALUE
+        : rate;
   }
 
   private static List<List<RunFile>> dueTiers(List<Usage> packs, long fullBytes, long roomBytes) {

@@ -1,5 +1,6 @@
 package dev.baton.storage.packs;
 
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.DamagedFileException;
@@ -84,9 +85,12 @@ public final class PackFiles extends RecordFiles {
       }
     }
     List<MergePolicy.Usage> live = usage().stream().filter(it -> it.liveBytes() > 0).toList();
-    List<RunFile> inputs = MergePolicy.choose(live, settings.packBytes(), folder.freeBytes() / 2);
+    DiskSpace space = folder.space();
+    List<RunFile> inputs = MergePolicy.choose(live, settings.packBytes(), space);
     if (!inputs.isEmpty()) {
-      merge(Set.copyOf(inputs), new MergePace(rest, this::mergeBytesPerSecond));
+      // Live writes, or another node on the same disk, may take the room that it counted on.
+      MergePace.Room room = () -> folder.space().freeBytes() >= space.freeBytes() / 4;
+      merge(Set.copyOf(inputs), new MergePace(rest, this::mergeBytesPerSecond, room));
     }
     return !inputs.isEmpty();
   }
@@ -101,7 +105,7 @@ public final class PackFiles extends RecordFiles {
   }
 
   private long mergeBytesPerSecond() throws IOException {
-    return MergePolicy.bytesPerSecond(usage(), settings.packBytes(), folder.freeBytes());
+    return MergePolicy.bytesPerSecond(usage(), settings.packBytes(), folder.space());
   }
 
   private void delete(MergePolicy.Usage unused, Rest rest) throws IOException {

@@ -6,6 +6,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
+import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.BatchView;
@@ -67,8 +68,17 @@ public final class BufferedStore implements RecordStore {
     writeBehind.start(onRoom);
   }
 
-  public boolean isOverBudget() {
-    return writeBehind.isOverBudget();
+  public Backlog backlog() {
+    return writeBehind.backlog();
+  }
+
+  public long unwrittenBytes() {
+    return writeBehind.unwrittenBytes();
+  }
+
+  /** The listener hears, on the protocol loop, whenever the files have grown or shrunk. */
+  public void onWritten(Runnable listener) {
+    writeBehind.onWritten(listener);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.baton.storage.store;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
+import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.run.DamagedRecordsException;
@@ -46,6 +47,7 @@ final class WriteBehind {
 
   private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
   private Runnable onRoom = () -> {};
+  private Runnable onWritten = () -> {};
   private List<Removal> removals = new ArrayList<>();
   private List<Cut> cuts = new ArrayList<>();
   private boolean removalsDue;
@@ -85,8 +87,12 @@ final class WriteBehind {
     }
   }
 
-  boolean isOverBudget() {
-    return unwrittenBytes() > budgetBytes;
+  void onWritten(Runnable listener) {
+    onWritten = listener;
+  }
+
+  Backlog backlog() {
+    return Backlog.of(unwrittenBytes(), budgetBytes, 2 * budgetBytes);
   }
 
   void whenRoom(Runnable action) {
@@ -121,7 +127,7 @@ final class WriteBehind {
     passIfDue();
   }
 
-  private long unwrittenBytes() {
+  long unwrittenBytes() {
     return buffer.openBytes() + bytesLeftInPass.get();
   }
 
@@ -200,6 +206,7 @@ final class WriteBehind {
     passing = false;
     changedSinceTidy = true;
     finishWriting();
+    onWritten.run();
     passIfDue();
     tidyIfDue();
     madeRoom();

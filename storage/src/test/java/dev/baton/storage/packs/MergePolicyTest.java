@@ -2,6 +2,7 @@ package dev.baton.storage.packs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.packs.MergePolicy.Usage;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ class MergePolicyTest {
   private static final long MIB = 1 << 20;
   private static final long FULL = 4096 * MIB;
   private static final int RUNS = 1200;
-  private static final long ROOM = Long.MAX_VALUE;
+  private static final DiskSpace ROOM = new DiskSpace(1L << 40, 1L << 40);
 
   @Test
   void smallPacksMergeInEights() {
@@ -32,7 +33,19 @@ class MergePolicyTest {
   void aMostlyRemovedPackIsRewrittenOnlyIfThereIsRoom() {
     var packs = List.of(new Usage(Pack.file(0), 1000 * MIB, FULL, 1));
     assertThat(MergePolicy.choose(packs, FULL, ROOM)).containsExactly(Pack.file(0));
-    assertThat(MergePolicy.choose(packs, FULL, 999 * MIB)).isEmpty();
+    assertThat(MergePolicy.choose(packs, FULL, new DiskSpace(1998 * MIB, 2 * FULL))).isEmpty();
+  }
+
+  @Test
+  void aDiskThatIsLowGetsBackEvenASmallPartOfAPack() {
+    var packs = List.of(new Usage(Pack.file(0), 27 * MIB, 30 * MIB, 1));
+    assertThat(MergePolicy.choose(packs, 30 * MIB, ROOM)).isEmpty();
+    assertThat(MergePolicy.choose(packs, 30 * MIB, new DiskSpace(90 * MIB, 500 * MIB))).hasSize(1);
+  }
+
+  @Test
+  void aMergeGivesUpOnceItsRoomIsGone() throws IOException {
+    assertThat(new MergePace(_ -> true, () -> MIB, () -> false).after((int) MIB)).isFalse();
   }
 
   @Test
@@ -52,21 +65,22 @@ class MergePolicyTest {
 
   @Test
   void aMergeOnANearlyFullDiskIsNotPaced() {
-    assertThat(rate(packs(8, 16 * MIB), 200 * MIB)).isEqualTo(Long.MAX_VALUE);
+    assertThat(rate(packs(8, 16 * MIB), new DiskSpace(200 * MIB, 400 * MIB)))
+        .isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
   void aMergeRestsForAsLongAsItsBytesTakeAtTheRate() throws IOException {
     var rests = new ArrayList<Long>();
-    var pace = new MergePace(rests::add, () -> 100 * MIB);
+    var pace = new MergePace(rests::add, () -> 100 * MIB, () -> true);
     for (int block = 0; block < 1000; block++) {
       assertThat(pace.after((int) (block % 2 == 0 ? MIB / 2 : 3 * MIB / 2))).isTrue();
     }
     assertThat(rests.stream().mapToLong(ms -> ms).sum()).isEqualTo(10_000);
   }
 
-  private static long rate(List<Usage> packs, long freeBytes) {
-    return MergePolicy.bytesPerSecond(packs, FULL, freeBytes);
+  private static long rate(List<Usage> packs, DiskSpace space) {
+    return MergePolicy.bytesPerSecond(packs, FULL, space);
   }
 
   private static List<Usage> packs(int count, long bytes) {

@@ -45,7 +45,7 @@ class MigrationStoriesTest extends OperatorStories {
     start(3, 3);
     scenario.write(partition, 20);
     long bytes = scenario.readAll(partition).stream().mapToLong(b -> b.getPayload().size()).sum();
-    realm.machine(12).process().reportDiskSpace(GB / 20 + bytes - 1, GB);
+    realm.machine(12).process().reportDiskSpace(GB / 5 * 5 / 4 + bytes - 1, GB);
 
     MovePlan plan = ask((operator, done) -> operator.planMove(request(0, false), done, _ -> {}));
 

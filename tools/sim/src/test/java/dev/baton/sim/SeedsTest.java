@@ -14,7 +14,7 @@ class SeedsTest {
   @Test
   void theQuickSetKeepsEveryPromiseAndReachesTheMainSteps() {
     List<Outcome> outcomes =
-        LongStream.rangeClosed(1, 60)
+        LongStream.rangeClosed(1, 100)
             .parallel()
             .mapToObj(seed -> Simulation.run(seed, null))
             .toList();
@@ -41,6 +41,7 @@ class SeedsTest {
             "DIGEST_MISMATCH",
             "DAMAGE_FOUND",
             "SCRUBBED",
+            "REFUSED_FOR_DISK",
             "REBALANCED",
             "client: batches found by time",
             "client: commits acknowledged",

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -70,6 +71,19 @@ public final class Disks {
     }
   }
 
+  /** The size of a running node's journal, whose files come and go meanwhile. */
+  public static long journalBytes(Node node) {
+    return children(node.data().toFile())
+        .filter(folder -> folder.getName().startsWith("journal-"))
+        .flatMap(Disks::children)
+        .mapToLong(File::length)
+        .sum();
+  }
+
+  private static Stream<File> children(File folder) {
+    return Stream.ofNullable(folder.listFiles()).flatMap(Stream::of);
+  }
+
   /** Flips a bit of a byte that is not zero, and so was written. Returns that byte's position. */
   public static Optional<Integer> flipBit(Path file, RandomGenerator random) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
@@ -93,6 +107,12 @@ public final class Disks {
     backUp(node);
     Shell.run("mount", "-t", "tmpfs", "-o", ROOMY, "tmpfs", node.data());
     restore(node);
+  }
+
+  /** Like {@link #mount}, for a node that is stopped, with a disk of this size. */
+  public static void mount(Node node, long bytes) throws IOException, InterruptedException {
+    mount(node);
+    Shell.run("mount", "-o", "remount,size=" + bytes, node.data());
   }
 
   /** Undoes {@link #mount}, and keeps the data. */

@@ -82,6 +82,7 @@ public final class Scenarios {
             "a node whose store has flipped bits leads, on each store format",
             SMALL.with(Storage.BUSY),
             Scenarios::rottenLeader));
+    all.add(Flood.scenario());
     all.add(UpgradeFaults.scenario());
     return all;
   }

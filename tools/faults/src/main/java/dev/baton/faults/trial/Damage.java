@@ -116,10 +116,11 @@ final class Damage {
     trial.realm.kill(victims);
   }
 
+  /** A node whose reserve is taken from it refuses writes, and halts if it must write even so. */
   void fill(List<Node> victims) throws Exception {
     for (Node node : victims) {
       try (var _ = Disks.fill(node)) {
-        if (halts(node)) {
+        if (halts(node) || trial.watch.ask(trial.watch::fullDisks).contains("node " + node)) {
           unfelt.remove(Fault.FILL_DISK);
         }
         trial.realm.kill(List.of(node));

@@ -142,6 +142,15 @@ public final class Trial {
     log.note("healed");
   }
 
+  /** Restarts a node on a disk of this size. */
+  public void shrinkDisk(Node node, long bytes) throws IOException, InterruptedException {
+    realm.kill(List.of(node));
+    Disks.mount(node, bytes);
+    mounted.add(node);
+    realm.start(List.of(node));
+    watch.awaitClean();
+  }
+
   /** Copies the disks of running nodes, as snapshots of their volumes would. */
   public void backUp(List<Node> nodes) throws IOException, InterruptedException {
     log.note("back up " + nodes);

@@ -109,7 +109,16 @@ public final class Watch {
     return (int)
         status.problems().stream()
             .filter(problem -> !problem.cause().startsWith("history is being copied"))
+            .filter(problem -> !problem.cause().equals("its disk is filling up"))
             .count();
+  }
+
+  /** The nodes whose disks status shows as full, as in "node 3". */
+  public List<String> fullDisks() throws AdminException {
+    return realm.admin(realm.awake()).status().problems().stream()
+        .filter(problem -> problem.cause().startsWith("its disk is full"))
+        .map(RealmStatus.Problem::partition)
+        .toList();
   }
 
   /**

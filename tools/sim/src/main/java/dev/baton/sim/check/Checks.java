@@ -31,7 +31,8 @@ public final class Checks {
   private final LookupsFindTheFirst lookups = new LookupsFindTheFirst(order);
   private final NeverEarly timers = new NeverEarly();
   private final List<Witness> ofLogs =
-      List.of(new OneEntryAtEachIndex(), new OneLeaderForEachTerm(), new NothingAfterTheSeal());
+      List.of(
+          new OneEntryAtEachIndex(), new OneLeaderForEachTerm(), new NothingAfterTheSeal(), errors);
   private final List<Witness> ofRecords;
 
   public Checks(LongSupplier nowMs) {

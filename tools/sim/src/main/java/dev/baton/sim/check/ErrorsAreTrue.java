@@ -3,12 +3,19 @@ package dev.baton.sim.check;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.world.Violation;
+import dev.baton.sim.world.Witness;
 import java.util.HashSet;
 import java.util.Set;
 
 /** Answers that make a client skip, rewind or resend are given only when they are so. */
-public final class ErrorsAreTrue {
+public final class ErrorsAreTrue implements Witness {
   private final Set<Integer> doomedTopics = new HashSet<>();
+  private boolean diskWasLimited;
+
+  @Override
+  public void diskLimited() {
+    diskWasLimited = true;
+  }
 
   public void deletionAsked(int topic) {
     doomedTopics.add(topic);
@@ -46,6 +53,7 @@ public final class ErrorsAreTrue {
     boolean plausible =
         switch (status) {
           case NO_LEADER, OUTCOME_UNKNOWN, OVERLOADED -> true;
+          case DISK_FULL -> diskWasLimited;
           case NOT_FOUND -> isDoomed(partition);
           default -> false;
         };

@@ -103,7 +103,7 @@ public final class Errands {
             return;
           }
           checks.errors.refused(partition, status, batch);
-          if (status == Status.NO_LEADER || status == Status.OVERLOADED) {
+          if (Replies.hadNoEffect(reply)) {
             checks.refused(batch);
             parcel.scheduled().forEach(timed -> checks.refused(timed.message()));
           }

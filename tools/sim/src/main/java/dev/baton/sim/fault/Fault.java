@@ -15,6 +15,7 @@ public enum Fault {
   SLOW_DISK,
   FAILING_DISK,
   FULL_DISK,
+  SMALL_DISK,
   KILL,
   POWER_LOSS,
   LONG_OUTAGE,

@@ -15,6 +15,9 @@ final class Saboteur {
   /** With the few seconds of a run, this stays well short of the default retention. */
   private static final int MAX_CLOCK_SKEW_MS = 24 * 3_600_000;
 
+  /** Its reserve is to the largest checkpoint interval as that of a real disk is. */
+  private static final int SMALL_DISK_BYTES = 10 << 20;
+
   private final Realm realm;
   private final Wires wires;
   private final Dice dice;
@@ -58,6 +61,7 @@ final class Saboteur {
           forAWhile(() -> target.drive().slowDown(dice.spread(5, 2_000)), target.drive()::heal);
       case FAILING_DISK -> failDisk(target);
       case FULL_DISK -> fillDisk(target);
+      case SMALL_DISK -> shrinkDisks(dice.nextBoolean() ? alone : someMachines());
       case KILL -> forAWhile(target::kill, target::start);
       case POWER_LOSS -> forAWhile(target::powerOff, target::start);
       case LONG_OUTAGE -> longOutage(target);
@@ -125,6 +129,14 @@ final class Saboteur {
     target.drive().fill(dice.spread(1, 20_000));
     later(target::start);
     mendDiskLater(target);
+  }
+
+  /** The load itself takes the last of the room, and no node may stop for it. */
+  private void shrinkDisks(List<Machine> machines) {
+    for (Machine machine : machines) {
+      machine.drive().shrink(SMALL_DISK_BYTES, dice.spread(1, 20_000));
+      mendDiskLater(machine);
+    }
   }
 
   private void mendDiskLater(Machine target) {

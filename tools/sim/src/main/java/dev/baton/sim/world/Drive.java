@@ -1,5 +1,6 @@
 package dev.baton.sim.world;
 
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine's disk: what it holds, how slow it is, and what has been done to it. */
 public final class Drive {
+  private final Realm realm;
   private final Dice dice;
   private final Trace trace;
   private final String name;
@@ -16,11 +18,14 @@ public final class Drive {
   private int maxStallMs;
   private boolean failing;
   private boolean corrupt;
+  private boolean exhausted;
+  private long totalBytes = Long.MAX_VALUE;
   private long capacityBytes = Long.MAX_VALUE;
   private @Nullable Predicate<PartitionId> garbleNext;
   private boolean garbled;
 
   Drive(Realm realm, Dice dice, int node) {
+    this.realm = realm;
     this.dice = dice;
     trace = realm.trace();
     name = "n" + node + "'s disk";
@@ -51,8 +56,28 @@ public final class Drive {
   public void fill(int freeBytes) {
     trace.headline("fill " + name + " but for " + freeBytes + " bytes");
     failing = true;
+    exhausted = true;
+    limit(freeBytes, contents.usedBytes() + freeBytes);
+  }
+
+  /**
+   * Makes it a disk of this size, with this much room beside the node's reserve. The node must not
+   * run out of space on it.
+   */
+  public void shrink(long totalBytes, long roomBytes) {
+    trace.headline("shrink " + name + " to " + roomBytes + " bytes beside its reserve");
+    limit(new DiskSpace(0, totalBytes).reserveBytes() + roomBytes, totalBytes);
+  }
+
+  public DiskSpace space() {
+    return contents.space();
+  }
+
+  private void limit(long freeBytes, long totalBytes) {
+    realm.witnesses().forEach(Witness::diskLimited);
+    this.totalBytes = totalBytes;
     capacityBytes = contents.usedBytes() + freeBytes;
-    contents.limitTo(capacityBytes);
+    contents.limitTo(capacityBytes, totalBytes);
   }
 
   /** Spoils the next batch to be stored under a matching key. See {@link Garbling}. */
@@ -68,6 +93,8 @@ public final class Drive {
 
   /** Ends slowness and failures, and makes room. Lost contents stay lost. */
   public void heal() {
+    exhausted = false;
+    totalBytes = Long.MAX_VALUE;
     capacityBytes = Long.MAX_VALUE;
     contents.limitTo(capacityBytes);
     maxStallMs = 0;
@@ -110,7 +137,7 @@ public final class Drive {
   MemoryDisk mount() {
     failing = isFull();
     contents.heal();
-    contents.limitTo(capacityBytes);
+    contents.limitTo(capacityBytes, totalBytes);
     return contents;
   }
 
@@ -119,7 +146,7 @@ public final class Drive {
   }
 
   boolean isFull() {
-    return capacityBytes != Long.MAX_VALUE;
+    return exhausted;
   }
 
   boolean garblesNow(PartitionId key) {

@@ -7,6 +7,7 @@ import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
@@ -38,6 +39,7 @@ public final class Incarnation {
   private final Member member;
   private final Node node;
   private Stage stage = Stage.STARTING;
+  private boolean diskSpaceIsFaked;
   private @Nullable GroupApi groups;
 
   private Incarnation(
@@ -105,6 +107,7 @@ public final class Incarnation {
         process = new Incarnation(realm, machine, loop, dice, storage, id);
         storage.replay(process.node::recover);
       }
+      storage.watchSpace(process::measuredDisk);
       return process;
     } catch (IOException e) {
       loop.stop();
@@ -147,7 +150,9 @@ public final class Incarnation {
   }
 
   public void reportDiskSpace(long freeBytes, long totalBytes) {
-    run(() -> node.setDiskSpace(freeBytes, totalBytes));
+    diskSpaceIsFaked = true;
+    realm.witnesses().forEach(Witness::diskLimited);
+    run(() -> node.setDiskSpace(new DiskSpace(freeBytes, totalBytes)));
   }
 
   public Operator operator() {
@@ -211,6 +216,12 @@ public final class Incarnation {
           realm.trace().note(id(), null, () -> "lost its connection from n" + peer.getNode());
           node.connectionLost(peer);
         });
+  }
+
+  private void measuredDisk(DiskSpace space) {
+    if (!diskSpaceIsFaked) {
+      node.setDiskSpace(space);
+    }
   }
 
   private <T> T await(Consumer<Consumer<T>> question) {

@@ -28,4 +28,7 @@ public interface Witness {
   default void received(int node, Envelope envelope) {}
 
   default void on(Member at, Observer.Event event, PartitionId partition) {}
+
+  /** Some disk has only so much room from now on. */
+  default void diskLimited() {}
 }

@@ -1,0 +1,140 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import dev.baton.sim.client.Producer;
+import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Machine;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that runs out of space on a shrunken disk is a violation, so none of these does. */
+class FullDiskStoriesTest extends Stories {
+  private static final long DISK_BYTES = 1 << 20;
+  private static final long ROOM_BYTES = 150_000;
+
+  @ParameterizedTest
+  @ValueSource(strings = {OLD, NEW})
+  void aTopicThatFillsEveryDiskCanBeReadAndDeletedAfterARestart(String cluster) {
+    startOn(cluster);
+    PartitionId other = scenario.createTopic("other", 1);
+    members().forEach(machine -> machine.drive().shrink(DISK_BYTES, ROOM_BYTES));
+    writeUntilRefused();
+    int stored = scenario.readAll(partition).size();
+
+    members().stream().toList().forEach(Machine::powerOff);
+    realm.machines().forEach(Machine::start);
+    assertThat(scenario.readAll(partition)).hasSizeGreaterThanOrEqualTo(stored);
+    Topic topic = leader().process().broker().catalog().topic(partition.topic());
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist("delete", (via, next) -> admin.delete(via, topic, next), Replies::isOk);
+
+    scenario.write(other, 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {OLD, NEW})
+  void oneFullFollowerStopsWritesUntilRetentionHasMadeRoom(String cluster) {
+    startOn(cluster);
+    Machine full = follower(0);
+    full.drive().shrink(DISK_BYTES, ROOM_BYTES);
+    scenario.runFor(1_000);
+    assertThat(problems()).containsExactly("node " + full.id() + ": its disk is filling up");
+
+    Producer producer = writeUntilRefused();
+    assertThat(producer.toString()).contains("DISK_FULL");
+    assertThat(problems()).singleElement().asString().contains("its disk is full");
+
+    limitRetention(TopicSetting.RETENTION_MS, 1_000);
+    scenario.drain(List.of(producer));
+  }
+
+  @Test
+  void aFullMemberCatchesUpWithoutStoringAndCopiesOnceItHasRoom() {
+    start(3, 0);
+    Machine full = follower(0);
+    full.kill();
+    full.drive().shrink(DISK_BYTES, -1);
+    scenario.write(partition, 50);
+    full.start();
+    scenario.runFor(5_000);
+    assertThat(count(Event.HISTORY_COPIED)).isZero();
+    assertThat(readFrom(full)).hasSize(50);
+
+    scenario.recover();
+    assertThat(count(Event.HISTORY_COPIED)).isPositive();
+  }
+
+  @Test
+  void aMoveRelievesAFullSourceWhichStoresNothingAsAShadow() {
+    start(3, 3);
+    members().forEach(machine -> machine.drive().shrink(DISK_BYTES, ROOM_BYTES));
+    Producer producer = writeUntilRefused();
+    drainIf(Change.HANDOFF);
+
+    scenario.drain(List.of(producer));
+    scenario.write(partition, 3_000);
+
+    assertThat(count(Event.SKIPPED_FOR_DISK)).isPositive();
+  }
+
+  @Test
+  void aFollowerWhoseDiskIsSlowDeclinesEntriesInsteadOfGrowingItsJournal() {
+    start(3, 0);
+    Machine slow = follower(0);
+    slow.drive().slowDown(2_000);
+    var producers =
+        Stream.generate(() -> new Producer(scenario.clients(), partition)).limit(8).toList();
+    scenario.runUntil(
+        "entries are declined",
+        () -> {
+          producers.forEach(producer -> producer.produce(1));
+          return count(Event.ENTRIES_DECLINED) > 0;
+        });
+
+    scenario.drain(producers);
+    scenario.recover();
+    assertThat(readFrom(slow)).isEqualTo(readFrom(leader()));
+  }
+
+  private void startOn(String cluster) {
+    start(3, 3);
+    if (cluster.equals(NEW)) {
+      scenario.startMove(OLD, NEW);
+      new Recovery(scenario).demandThatTheMoveEnds();
+    }
+  }
+
+  /** Goes on until the disk stays full, as a merge may only be holding some records twice. */
+  private Producer writeUntilRefused() {
+    var producer = new Producer(scenario.clients(), partition);
+    do {
+      long refusals = count(Event.REFUSED_FOR_DISK);
+      scenario.runUntil(
+          "a write is refused",
+          () -> {
+            producer.produce(1);
+            return count(Event.REFUSED_FOR_DISK) > refusals;
+          });
+      scenario.runFor(2_000);
+    } while (producer.isDrained());
+    return producer;
+  }
+
+  private List<String> problems() {
+    RealmStatus status = leader().process().status();
+    return status.problems().stream().map(it -> it.partition() + ": " + it.cause()).toList();
+  }
+}
