@@ -209,6 +209,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public boolean isSlow() {
+    return false;
+  }
+
+  @Override
   public boolean isDraining() {
     return false;
   }

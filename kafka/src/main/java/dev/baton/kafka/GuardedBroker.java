@@ -175,6 +175,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public boolean isSlow() {
+    return core.isSlow();
+  }
+
+  @Override
   public boolean isDraining() {
     return core.isDraining();
   }

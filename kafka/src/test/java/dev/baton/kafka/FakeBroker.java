@@ -114,6 +114,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public boolean isSlow() {
+    return false;
+  }
+
+  @Override
   public boolean isDraining() {
     return false;
   }

@@ -31,6 +31,10 @@ public final class StatusText {
       text.add("%,d scheduled messages are pending".formatted(realm.scheduled()));
     }
     realm.clusters().forEach(cluster -> text.add(of(cluster)));
+    realm.clusters().stream()
+        .flatMap(cluster -> cluster.nodes().stream())
+        .filter(node -> !node.slow().isEmpty())
+        .forEach(node -> text.add("Node %d is slow: %s".formatted(node.id(), node.slow())));
     if (!realm.problems().isEmpty()) {
       Table problems = new Table("PARTITION", "PROBLEM", "REMEDY");
       realm.problems().forEach(each -> problems.add(each.partition(), each.cause(), each.remedy()));

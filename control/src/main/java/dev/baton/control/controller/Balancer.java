@@ -52,13 +52,17 @@ final class Balancer {
 
   /** Whether the balancer will treat the node differently as time passes. */
   static boolean isWarmingUp(Host host, int node) {
-    return host.directory().isUp(node) && backForMs(host, node) < WARM_AFTER_MS;
+    return host.directory().isUp(node)
+        && !host.directory().isSlow(node)
+        && backForMs(host, node) < WARM_AFTER_MS;
   }
 
   private static long backForMs(Host host, int node) {
     return Math.min(
         host.directory().upForMs(node) - SETTLED_AFTER_MS,
-        host.directory().duties().backForMs(node));
+        Math.min(
+            host.directory().duties().backForMs(node),
+            host.directory().slowNodes().wellForMs(node)));
   }
 
   /** Begins a round, of which there is one in each such interval. */
@@ -152,7 +156,10 @@ final class Balancer {
   }
 
   private boolean isFit(int node) {
-    return isUp(node) && isSettled(host, node) && !host.directory().isDraining(node);
+    return isUp(node)
+        && isSettled(host, node)
+        && !host.directory().isDraining(node)
+        && !host.directory().isSlow(node);
   }
 
   private boolean mayTakeSeats(int node) {

@@ -223,6 +223,8 @@ public final class Controller {
     } else if (outdatedPlan || (unaware && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
       steering.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
+    } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
+      steering.plan(item, route.getMoveId(), placer.seat(route.getPlanned().getNodesList()));
     } else if (!standIns.consider(item, placer)) {
       repairer.repair(item, placer);
       standbys.tend(item);

@@ -79,7 +79,6 @@ public final class Drainer {
       }
     }
     var placer = new Placer(host.cluster(), host.directory());
-    host.routes().all().forEach(placer::count);
     long together =
         host.directory().nodesOf(host.cluster()).stream()
             .filter(node -> host.directory().isDraining(node.getId()))
@@ -88,7 +87,7 @@ public final class Drainer {
         Math.max(
             Math.ceilDiv(HANDOFFS_PER_TURN, together), led.size() * TURN_MS / LONGEST_ROUND_MS);
     // A whole cluster's signals come at once, and the pause lets its nodes hear of each other's.
-    host.scheduler().after(IDLE_TURN_MS, () -> turn(placer, perTurn));
+    placer.countAll(host, () -> host.scheduler().after(IDLE_TURN_MS, () -> turn(placer, perTurn)));
   }
 
   /** Drains for the rest of this run, and answers when waiting longer would help nobody. */
@@ -147,7 +146,8 @@ public final class Drainer {
         members.stream()
             .filter(this::mayLead)
             .min(
-                Comparator.comparing((Integer node) -> !Balancer.isSettled(host, node))
+                Comparator.comparing((Integer node) -> host.directory().isSlow(node))
+                    .thenComparing(node -> !Balancer.isSettled(host, node))
                     .thenComparingInt(placer::leads));
     if (heir.isPresent()) {
       withoutHeir.remove(replica);

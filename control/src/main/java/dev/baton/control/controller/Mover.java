@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,6 +163,7 @@ final class Mover {
     return steering.awaits(item)
         || (route.getMoveId() >= move.getId()
             && Routes.isPlannedOn(route, host.cluster())
+            && !host.directory().slowNodes().wouldLead(route.getPlanned())
             && route.getPlanned().getNodesList().stream()
                 .noneMatch(node -> Repairer.isDead(host, node)));
   }
@@ -181,7 +183,10 @@ final class Mover {
         placer.choose(
             count,
             List.of(),
-            Routes.otherHolders(item.route()),
+            Stream.concat(
+                    Routes.otherHolders(item.route()).stream(),
+                    item.route().getPlanned().getNodesList().stream())
+                .toList(),
             node -> host.directory().participant(node, item.id()) != null);
     if (nodes.size() < count) {
       return false;

@@ -1,8 +1,10 @@
 package dev.baton.control.controller;
 
+import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Directory;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
@@ -41,8 +43,9 @@ public final class Placer {
   private static final long COST_OF_SHARED_HOST = 1L << 36;
   private static final long COST_OF_A_FULL_DISK = 1L << 35;
   private static final long COST_OF_BEING_DOWN = 1L << 34;
-  private static final long COST_OF_COPYING = 1L << 33;
-  private static final long COST_OF_DISTANCE = 1L << 32;
+  private static final long COST_OF_BEING_SLOW = 1L << 33;
+  private static final long COST_OF_COPYING = 1L << 32;
+  private static final long COST_OF_DISTANCE = 1L << 31;
 
   private final String cluster;
   private final Directory directory;
@@ -72,6 +75,11 @@ public final class Placer {
     nodes.stream()
         .sorted(aroundRing)
         .forEach(node -> ringPlaces.put(node.getId(), ringPlaces.size()));
+  }
+
+  /** Counts every partition, a few in each turn of the loop. */
+  void countAll(Host host, Runnable done) {
+    Slices.run(host.scheduler(), List.copyOf(host.routes().all()).iterator(), this::count, done);
   }
 
   /** Counts a partition where it is, or where it is planned to be. */
@@ -145,6 +153,7 @@ public final class Placer {
         Collections.min(
             chosen,
             Comparator.comparing((Integer node) -> !directory.isUp(node))
+                .thenComparing(directory::isSlow)
                 .thenComparing(directory::isDraining)
                 .thenComparingInt(this::leads)));
   }
@@ -236,6 +245,7 @@ public final class Placer {
               + (!holders.contains(id) && HealthGate.isDiskLow(directory, id)
                   ? COST_OF_A_FULL_DISK
                   : 0)
+              + (directory.isSlow(id) ? COST_OF_BEING_SLOW : 0)
               + (directory.isUp(id) && !directory.isStopping(id) ? 0 : COST_OF_BEING_DOWN);
       if (cost < bestCost && inZone < perZone && !ids.contains(id) && fit.test(id)) {
         best = node;

@@ -72,7 +72,8 @@ final class Reseater {
     return isUp(item, node)
         && Balancer.isSettled(host, node)
         && !host.directory().isStopping(node)
-        && (ofALeavingNode || !HealthGate.isDiskLow(host.directory(), node));
+        && (ofALeavingNode
+            || !(HealthGate.isDiskLow(host.directory(), node) || host.directory().isSlow(node)));
   }
 
   private boolean isUp(Survey.Item item, int node) {

@@ -40,6 +40,7 @@ import dev.baton.core.leg.Relaying;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.leg.SlowPeers;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -47,6 +48,7 @@ import dev.baton.core.peer.Directory;
 import dev.baton.core.peer.DiskWatch;
 import dev.baton.core.peer.HandoffTimes;
 import dev.baton.core.peer.Peers;
+import dev.baton.core.peer.Probes;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
@@ -114,6 +116,7 @@ public final class Node {
   private final Watches watches;
   private final FirstLegs firstLegs;
   private final Controller controller;
+  private final Probes probes;
   private final Lifecycle lifecycle;
   private final Services services;
   private final Broker broker;
@@ -127,7 +130,7 @@ public final class Node {
   public Node(Config config, Ports ports) {
     Scheduler scheduler = ports.scheduler();
     var directory = new Directory(config.self(), config.info(), scheduler, ports.observer());
-    directory.setStanding(Standing.newBuilder().setBranches(config.relaying().branches()));
+    directory.setStanding(Standing.newBuilder().setBranches(true));
     List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
     var peers = new Peers(directory, greet, ports.network(), scheduler, new FromPeers());
     var routes = new RouteTable(directory, peers, scheduler);
@@ -163,7 +166,13 @@ public final class Node {
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
     firstLegs = new FirstLegs(host, replicas);
     controller = new Controller(host, replicas, catalog, calls);
-    directory.onFitnessChanged(controller::wake);
+    probes = new Probes(directory, peers, scheduler, ports.journal());
+    var slowPeers = new SlowPeers(host, replicas);
+    directory.onFitnessChanged(
+        () -> {
+          slowPeers.reconsider();
+          controller.wake();
+        });
     lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);
     var reader = new Reader(host, replicas, calls, historyPeers);
     broker =
@@ -209,6 +218,7 @@ public final class Node {
       checkpointer.start();
       diskWatch.start();
       new Scrubber(host.scheduler(), replicas, keeper).start();
+      probes.start();
       host.peers().start();
     }
   }
@@ -332,6 +342,8 @@ public final class Node {
         case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());
         case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
         case HISTORY_COPIED -> earlyCopies.onCopied(from, partition, message.getHistoryCopied());
+        case PROBE -> probes.onProbe(from, message.getProbe());
+        case PROBE_REPLY -> probes.onReply(from, message.getProbeReply());
         case INQUIRY -> inquiries.onInquiry(from, partition, message.getInquiry());
         case FINDING -> inquiries.onFinding(from, message.getFinding());
         // Introductions end at the link, and a later version's news can be done without.

@@ -88,7 +88,12 @@ record NodeBroker(
 
   @Override
   public boolean isDraining() {
-    return host.directory().standing().getDrain() != Standing.Drain.UNDRAINED;
+    return host.directory().standing().getDrain() != Standing.Drain.UNDRAINED || isSlow();
+  }
+
+  @Override
+  public boolean isSlow() {
+    return host.directory().isSlow(host.node());
   }
 
   @Override
@@ -166,11 +171,18 @@ record NodeBroker(
     }
   }
 
+  /** No client is sent to a slow node. */
+  private Standing.Drain asClientsSeeIt(int node, Standing.Drain drain) {
+    return IN_SERVICE.contains(drain) && host.directory().isSlow(node)
+        ? Standing.Drain.SHEDDING
+        : drain;
+  }
+
   private boolean serves(NodeInfo node, Set<Standing.Drain> drains) {
     Standing standing = host.directory().standing(node.getId());
     return standing != null
         && standing.getStage() == Standing.Stage.SERVING
-        && drains.contains(standing.getDrain())
+        && drains.contains(asClientsSeeIt(node.getId(), standing.getDrain()))
         && node(node.getId()) != null;
   }
 }

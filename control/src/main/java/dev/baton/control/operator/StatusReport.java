@@ -243,7 +243,8 @@ public final class StatusReport {
         seats.getOrDefault(id, 0),
         duty(id),
         node.getBuild(),
-        node.getMaxFeatureLevel());
+        node.getMaxFeatureLevel(),
+        host.directory().slowNodes().reason(id));
   }
 
   private String duty(int node) {

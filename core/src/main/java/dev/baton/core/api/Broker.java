@@ -84,6 +84,9 @@ public interface Broker {
   /** Whether this node alone is to lose its clients, so that it can stop. */
   boolean isDraining();
 
+  /** Whether it drains because its peers find it slow, so that every request here waits. */
+  boolean isSlow();
+
   /** Whether this node's clients must leave it, and may stay with that one. */
   default boolean isSuccessor(int id) {
     if (!isVacating()) {

@@ -1,6 +1,7 @@
 package dev.baton.core.api;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The realm as one node sees it.
@@ -35,7 +36,8 @@ public record RealmStatus(
 
   /**
    * {@code stage} is a node's own, or "down". {@code duty} is empty for a node in service, and
-   * otherwise draining, drained, leaving or removed.
+   * otherwise draining, drained, leaving or removed. {@code slow} says why its peers keep it from
+   * leading, and is empty if they do not.
    */
   public record NodeStatus(
       int id,
@@ -47,7 +49,13 @@ public record RealmStatus(
       int seats,
       String duty,
       String build,
-      int maxFeatureLevel) {}
+      int maxFeatureLevel,
+      String slow) {
+    /** A node of release 0.1.0 leaves {@code slow} out of its answer. */
+    public NodeStatus {
+      slow = Objects.requireNonNullElse(slow, "");
+    }
+  }
 
   /**
    * {@code partition} may also name a node, as in "node 3". {@code remedy} says what an operator

@@ -1,7 +1,5 @@
 package dev.baton.core.leg;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Directory;
@@ -87,10 +85,12 @@ final class Audience {
    * branch follows from its id, so a node that comes or goes disturbs no other.
    */
   private void divide(List<Integer> nodes) {
-    int fanOut = isEveryone(replica.id()) ? replica.relaying().fanOut() : 0;
+    int fanOut = replica.relaying().fanOut();
     var branches = new TreeMap<Integer, List<Integer>>();
     for (int node : nodes) {
-      if (fanOut == 0 || nodes.size() <= fanOut || Routes.names(replica.route(), node)) {
+      if (!isEveryone(replica.id())
+          || nodes.size() <= fanOut
+          || Routes.names(replica.route(), node)) {
         chosen.put(node, List.of());
       } else {
         // With this node's id in the hash, the branch's relay divides it afresh.
@@ -107,14 +107,18 @@ final class Audience {
   }
 
   private int relayAmong(List<Integer> cluster) {
-    int first = cluster.getFirst();
+    int first =
+        cluster.stream()
+            .filter(node -> !directory.isSlow(node))
+            .findFirst()
+            .orElse(cluster.getFirst());
     return Routes.names(replica.route(), first) ? first : steadiest(cluster).orElse(first);
   }
 
-  /** A node that has just started or flapped is likely to lag, and would hold up its branch. */
+  /** A node that is slow, or has just started or flapped, would hold up its branch. */
   private Optional<Integer> steadiest(List<Integer> nodes) {
     return nodes.stream()
-        .filter(node -> requireNonNull(directory.standing(node)).getBranches())
+        .filter(node -> !directory.isSlow(node))
         .min(Comparator.comparingLong(directory::changedAtMs));
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Ack;
@@ -15,6 +16,7 @@ import dev.baton.core.proto.VoteRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * waiting    --turn, and a quorum up--> pre-vote   changes nothing, so it cannot disturb a leader
  * pre-vote   --quorum-->                vote       in the next term
  * vote       --quorum-->                leading
+ * following  --leader stays slow-->     vote       with no pre-vote, as it is meant to disturb
  * any        --an Append-->             following
  * any        --no outcome in time-->    pre-vote
  * </pre>
@@ -36,6 +39,12 @@ final class Election {
   private static final long RANK_DELAY_MS = 40;
   private static final long FIRST_RETRY_MS = 100;
   private static final long LAST_RETRY_MS = 1_600;
+
+  /** A slow leader has this long to hand over, which leaves no write's outcome in doubt. */
+  private static final long HANDOVER_MS = 400;
+
+  /** How much longer a slow member waits for its turn, and each later rival to depose one. */
+  private static final long SLOW_TURN_MS = 500;
 
   private static final class Campaign {
     final long term;
@@ -130,6 +139,29 @@ final class Election {
     }
   }
 
+  /** The members that could lead in place of a slow one, the likeliest first. */
+  List<Integer> successors() {
+    Directory directory = host.directory();
+    return line().stream().filter(node -> isPrompt(node) && !directory.isDraining(node)).toList();
+  }
+
+  void deposeIfSlow() {
+    long slowForMs = leader == null ? -1 : host.directory().slowNodes().slowForMs(leader.getNode());
+    if (slowForMs < HANDOVER_MS || !replica.mayTakePart() || replica.leadership() != null) {
+      return;
+    }
+    int place = successors().indexOf(host.node());
+    if (place >= 0
+        && slowForMs >= HANDOVER_MS + place * SLOW_TURN_MS
+        && Quorum.isReached(
+            ledger.leg(), node -> isPrompt(node) ? replica.participant(node) : null)) {
+      replica.report(Observer.Event.DEPOSED);
+      settleOn(null);
+      ledger.enterTerm(ledger.term() + 1, host.self());
+      canvass(new Campaign(ledger.term(), false));
+    }
+  }
+
   void onResign(Member from, Resign resign) {
     if (from.equals(leader) && resign.getTerm() >= ledger.term()) {
       loseLeader(0);
@@ -153,7 +185,7 @@ final class Election {
                         .setPreVote(request.getPreVote())
                         .setGranted(granted)));
     host.journal().whenDurable(() -> host.peers().send(from, reply));
-    if (order < 0 && leader == null && campaign == null) {
+    if (order < 0 && leader == null && campaign == null && isPrompt(host.node())) {
       stand();
     }
   }
@@ -209,25 +241,32 @@ final class Election {
     cancelTurn();
     if (replica.mayTakePart()) {
       long jitterMs = host.random().nextLong(delayMs / 2 + 1);
-      turn =
-          host.scheduler()
-              .after(delayMs + jitterMs + rank(host.node()) * RANK_DELAY_MS, this::stand);
+      long placeMs = isPrompt(host.node()) ? rank(host.node()) * RANK_DELAY_MS : SLOW_TURN_MS;
+      turn = host.scheduler().after(delayMs + jitterMs + placeMs, this::stand);
     }
   }
 
-  /**
-   * A node's place among the members that are up. Many partitions have the same members in the same
-   * order, so each turns its followers round by a hash of its id. They then share a dead leader's
-   * work.
-   */
+  /** A node's place among the members that are up. The slow ones come last. */
   private int rank(int node) {
+    return (int)
+        line().stream()
+            .takeWhile(member -> member != node || host.directory().isSlow(node))
+            .filter(this::isPrompt)
+            .count();
+  }
+
+  private boolean isPrompt(int node) {
+    return replica.participant(node) != null && !host.directory().isSlow(node);
+  }
+
+  /**
+   * Many partitions have the same members in the same order, so each turns its followers round by a
+   * hash of its id. They then share a dead leader's work.
+   */
+  private List<Integer> line() {
     var line = new ArrayList<>(Routes.nodes(ledger.leg()));
     Collections.rotate(line.subList(1, line.size()), Hashing.hash(replica.id().packed()));
-    return (int)
-        line.stream()
-            .takeWhile(member -> member != node)
-            .filter(member -> replica.participant(member) != null)
-            .count();
+    return line;
   }
 
   /** With too few members up it waits, at no cost, for a link to be reset. */

@@ -1,5 +1,6 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.peer.Throttle;
 import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.Member;
 import java.util.List;
@@ -8,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** What a replica knows of one other that it sends its log to. */
 final class Feed {
   final int node;
+  final Throttle throttle;
+
+  /** It waits for room in the throttle. */
+  boolean heldBack;
 
   /** A member gets a leader's whole log. A shadow gets only what has committed. */
   boolean toMember;
@@ -55,8 +60,9 @@ final class Feed {
 
   List<Ack.Relayed> relayed = List.of();
 
-  Feed(int node, long sentIndex, long windowStart, long round) {
+  Feed(int node, Throttle throttle, long sentIndex, long windowStart, long round) {
     this.node = node;
+    this.throttle = throttle;
     this.sentIndex = sentIndex;
     this.windowStart = windowStart;
     this.rewoundInRound = round;

@@ -90,7 +90,13 @@ final class Feeds {
     audience.forEach(
         (node, relayTo) -> {
           long sentIndex = leads(node) ? log.lastIndex() : ledger.commitIndex();
-          feeds.add(new Feed(node, sentIndex, log.baseIndex(), ++round));
+          feeds.add(
+              new Feed(
+                  node,
+                  replica.host().directory().throttle(node),
+                  sentIndex,
+                  log.baseIndex(),
+                  ++round));
           assign(feeds.getLast(), relayTo);
         });
   }
@@ -185,7 +191,7 @@ final class Feeds {
     long snapshotsInFlight = isCrowd() ? feeds.stream().filter(f -> f.awaitsSnapshot).count() : 0;
     for (int i = 0; i < feeds.size(); i++) {
       Feed feed = feeds.get(i);
-      if (mustWait(feed)) {
+      if (mustWait(feed) || (feed.throttle.isOn() && HoldBack.applies(replica, feed))) {
         continue;
       }
       long sentBefore = feed.sentIndex;

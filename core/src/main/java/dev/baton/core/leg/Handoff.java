@@ -1,23 +1,26 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Directory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader seals its leg, and for whom: the planned nodes, or else the same nodes if
- * one has restarted and must be named anew. A leader that is being drained renews its leg with an
+ * one has restarted and must be named anew. A leader that is drained or slow renews its leg with an
  * heir in first place, and leaves any plan to that one.
  *
  * <p>The next members run laps. Each lap ends when all of them have stored what had committed at
- * its start. A short lap shows that little is left to travel with the seal.
+ * its start. A short lap shows that little is left to travel with the seal. A slow minority is not
+ * waited for, just as one that is down is not. The release still waits for every member.
  */
 final class Handoff {
   private static final long SHORT_LAP_MS = 100;
@@ -42,8 +45,16 @@ final class Handoff {
   /** To be called whenever the route or a link has changed. */
   void reconsider() {
     Route route = replica.route();
+    Directory directory = host.directory();
     Leg wanted = heir == 0 ? null : renewalLedBy(heir);
-    if (wanted == null && route.hasPlanned() && !route.getCopyFirst()) {
+    if (wanted == null && directory.isSlow(host.node())) {
+      List<Integer> successors = replica.election().successors();
+      wanted = successors.isEmpty() ? null : renewalLedBy(successors.getFirst());
+    }
+    if (wanted == null
+        && route.hasPlanned()
+        && !route.getCopyFirst()
+        && !directory.slowNodes().wouldLead(route.getPlanned())) {
       wanted = legOn(route.getPlanned());
     }
     if (wanted == null && hasRestartedMember(route.getLeg())) {
@@ -79,14 +90,26 @@ final class Handoff {
   }
 
   private boolean isLapOver(Leg leg) {
-    for (Member member : leg.getMembersList()) {
-      if (member.getNode() != host.node()
-          && replica.participant(member.getNode()) != null
-          && replica.feeds().storedIndex(member) < lapIndex) {
-        return false;
+    boolean skipsSlow = false;
+    for (int i = 0; i < leg.getMembersCount(); i++) {
+      Member member = leg.getMembers(i);
+      if (replica.participant(member.getNode()) != null && !hasRunLap(member)) {
+        if (i == 0 || !host.directory().isSlow(member.getNode())) {
+          return false;
+        }
+        skipsSlow = true;
       }
     }
-    return true;
+    return !skipsSlow || Quorum.isReached(leg, this::finisher);
+  }
+
+  private @Nullable Member finisher(int node) {
+    Member present = replica.participant(node);
+    return present != null && hasRunLap(present) ? present : null;
+  }
+
+  private boolean hasRunLap(Member member) {
+    return member.getNode() == host.node() || replica.feeds().storedIndex(member) >= lapIndex;
   }
 
   private @Nullable Leg renewalLedBy(int leader) {

@@ -1,6 +1,8 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Route;
 import org.agrona.collections.IntHashSet;
 
@@ -28,21 +30,26 @@ final class Neighbours {
 
   private void update() {
     due = false;
-    var nodes = new IntHashSet();
-    for (Replica replica : replicas.all()) {
-      Route route = replica.route();
-      if (replica.id().isControl() && replica.leadership() != null) {
-        // A controller repairs its own cluster, and moves partitions from any other.
-        host.peers().watch(_ -> true);
-        return;
-      }
-      nodes.add(route.getLeader());
-      if (Routes.names(route, host.node())) {
-        route.getLeg().getMembersList().forEach(member -> nodes.add(member.getNode()));
-        nodes.addAll(route.getPlanned().getNodesList());
-        route.getFormerList().forEach(seats -> nodes.addAll(seats.getNodesList()));
-      }
-    }
-    host.peers().watch(nodes::contains);
+    var neighbours = new IntHashSet();
+    var leaders = new IntHashSet();
+    Slices.run(
+        host.scheduler(),
+        replicas.all().iterator(),
+        replica -> {
+          Route route = replica.route();
+          leaders.add(route.getLeader());
+          if (Routes.names(route, host.node())) {
+            route.getLeg().getMembersList().forEach(member -> neighbours.add(member.getNode()));
+            neighbours.addAll(route.getPlanned().getNodesList());
+            route.getFormerList().forEach(seats -> neighbours.addAll(seats.getNodesList()));
+          }
+        },
+        () -> {
+          // A controller repairs its own cluster, and moves partitions from any other.
+          Replica control = replicas.get(PartitionId.control(host.cluster()));
+          boolean all = control != null && control.leadership() != null;
+          host.peers().watch(node -> all || neighbours.contains(node) || leaders.contains(node));
+          host.directory().setNeighbours(neighbours);
+        });
   }
 }

@@ -78,7 +78,7 @@ final class Relay {
       return false;
     }
     if (sender.term() == 0) {
-      return inTree && replica.relaying().branches();
+      return inTree;
     }
     for (Charge charge : charges) {
       if (charge.isFromLeader() && charge.ballot().compareTo(sender) > 0) {

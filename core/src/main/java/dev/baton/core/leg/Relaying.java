@@ -4,8 +4,7 @@ package dev.baton.core.leg;
  * How a node passes on control and the catalog, of which every node has a copy. Nodes need not
  * agree on it.
  *
- * @param fanOut how many branches it divides a crowd of shadows into; with zero it feeds them all
- *     itself and relays only for leaders, as earlier builds do
+ * @param fanOut how many branches it divides a crowd of shadows into
  * @param tailEntries how many committed entries it keeps for shadows that lose their relay
  */
 public record Relaying(int fanOut, int tailEntries) {
@@ -13,10 +12,6 @@ public record Relaying(int fanOut, int tailEntries) {
   public static final Relaying DEFAULT = new Relaying(8, 8_192);
 
   private static final long MAX_TAIL_BYTES = 4 << 20;
-
-  public boolean branches() {
-    return fanOut > 0;
-  }
 
   /** How far a log may be forgotten, of the entries through an index that no feed needs. */
   long beforeTail(Log log, long unneededIndex, long commitIndex) {

@@ -32,6 +32,8 @@ public final class Directory {
   private final Observer observer;
   private final long startedAtMs;
   private final Duties duties;
+  private final SlowNodes slowNodes;
+  private final Throttle neverOn = new Throttle();
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private final Set<String> retiredClusters = new HashSet<>();
   private Standing standing = Standing.getDefaultInstance();
@@ -39,6 +41,8 @@ public final class Directory {
   private @Nullable Map<String, List<NodeInfo>> nodesByCluster;
   private @Nullable Set<String> addresses;
   private Runnable fitnessListener = () -> {};
+  private Set<Integer> neighbours = Set.of();
+  private boolean recountDue;
   private int linksUp;
   private int peersWithFullDisks;
   private long lastStranger;
@@ -50,6 +54,7 @@ public final class Directory {
     this.observer = observer;
     this.startedAtMs = scheduler.nowMs();
     this.duties = new Duties(scheduler);
+    this.slowNodes = new SlowNodes(this, scheduler, observer);
   }
 
   public Member self() {
@@ -97,10 +102,30 @@ public final class Directory {
 
   /** Whether the node is to lead nothing: by its duty, or as it last said that it would stop. */
   public boolean isDraining(int node) {
-    Link link = links.get(node);
-    Standing last = node == self.getNode() ? standing : link == null ? null : link.standing;
     return duties.of(node) != Duty.IN_SERVICE
-        || (last != null && last.getDrain() != Standing.Drain.UNDRAINED);
+        || lastStanding(node).getDrain() != Standing.Drain.UNDRAINED;
+  }
+
+  public SlowNodes slowNodes() {
+    return slowNodes;
+  }
+
+  public boolean isSlow(int node) {
+    return slowNodes.contains(node);
+  }
+
+  public Throttle throttle(int node) {
+    Link link = links.get(node);
+    return link == null ? neverOn : link.throttle;
+  }
+
+  /** The nodes that keep, or are about to keep, a partition together with this one. */
+  public Set<Integer> neighbours() {
+    return neighbours;
+  }
+
+  public void setNeighbours(Set<Integer> nodes) {
+    neighbours = nodes;
   }
 
   /** Whether the node is up, but has been told to end. */
@@ -204,6 +229,14 @@ public final class Directory {
         || standing.getStage() == Standing.Stage.SERVING;
   }
 
+  /** Also of a node that is down. */
+  Standing lastStanding(int node) {
+    Link link = links.get(node);
+    return node == self.getNode()
+        ? standing
+        : link == null ? Standing.getDefaultInstance() : link.standing;
+  }
+
   Collection<Link> links() {
     return links.values();
   }
@@ -270,6 +303,10 @@ public final class Directory {
     if (duties.of(link.node()) == Duty.REMOVED) {
       nodesChanged();
     }
+    if (link.standing.getSuspectsCount() > 0) {
+      recountSoon();
+      scheduler.after(SlowNodes.FLAP_MS + 1, this::recountSoon);
+    }
     linksUp += up ? 1 : -1;
     link.changedAtMs = scheduler.nowMs();
     String node = "node " + link.node() + " of " + link.info.getCluster();
@@ -317,6 +354,23 @@ public final class Directory {
   private void compare(Standing before, Standing after) {
     if (before.getStopping() != after.getStopping()) {
       scheduler.soon(fitnessListener);
+    }
+    if (before.getSuspectsCount() + after.getSuspectsCount() > 0
+        && !before.getSuspectsList().equals(after.getSuspectsList())) {
+      recountSoon();
+    }
+  }
+
+  private void recountSoon() {
+    if (!recountDue) {
+      recountDue = true;
+      scheduler.soon(
+          () -> {
+            recountDue = false;
+            if (slowNodes.recount()) {
+              fitnessListener.run();
+            }
+          });
     }
   }
 

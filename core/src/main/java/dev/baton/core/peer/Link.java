@@ -27,6 +27,7 @@ final class Link {
   long changedAtMs;
 
   final Pulse pulse = new Pulse();
+  final Throttle throttle = new Throttle();
   boolean hearsUs;
   boolean wantsIntroductions;
   long sentSequence;

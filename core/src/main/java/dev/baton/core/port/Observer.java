@@ -12,6 +12,7 @@ public interface Observer {
     ELECTED,
     ELECTED_BY_ALL_MEMBERS,
     STEPPED_DOWN,
+    DEPOSED,
     INHERITED_SEAL,
     SEALED,
     RENEWED,

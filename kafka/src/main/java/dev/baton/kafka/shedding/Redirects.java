@@ -55,12 +55,12 @@ public final class Redirects {
   }
 
   public boolean isProducerDue(PartitionId partition, Client client) {
-    return leaderAgeMs(partition) >= GRACE_MS + client.jitterMs(PRODUCER_SPREAD_MS);
+    return leaderAgeMs(partition) >= turnMs(client, PRODUCER_SPREAD_MS);
   }
 
   /** Zero or less once the consumer's turn has come. */
   public long consumerDueInMs(PartitionId partition, Client client) {
-    return GRACE_MS + client.jitterMs(CONSUMER_SPREAD_MS) - leaderAgeMs(partition);
+    return turnMs(client, CONSUMER_SPREAD_MS) - leaderAgeMs(partition);
   }
 
   /** A client that is refused and sent on refreshes its metadata, if only from another node. */
@@ -88,6 +88,11 @@ public final class Redirects {
   /** A client may hear of a seal before the next leader does, and must not be sent back. */
   private boolean isComingHere(Route route) {
     return route.getPlanned().getNodesCount() > 0 && route.getPlanned().getNodes(0) == self;
+  }
+
+  /** A slow node's clients gain nothing by staying. */
+  private long turnMs(Client client, long spreadMs) {
+    return broker.isSlow() ? 0 : GRACE_MS + client.jitterMs(spreadMs);
   }
 
   private long leaderAgeMs(PartitionId partition) {

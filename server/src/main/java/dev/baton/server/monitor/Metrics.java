@@ -144,6 +144,10 @@ final class Metrics {
             nodes(status).stream()
                 .filter(node -> node.stage().equals("down") && !node.duty().equals("removed"))
                 .count());
+    status(
+        "realm.nodes.slow",
+        "Nodes that lead nothing because their peers find them slow",
+        status -> nodes(status).stream().filter(node -> !node.slow().isEmpty()).count());
     for (String phase : PHASES) {
       ToDoubleFunction<Reading> count = now -> now.census().phases().getOrDefault(phase, 0);
       gauge("move.partitions", "Partitions of the latest move", count, "phase", phase);

@@ -61,9 +61,9 @@ public final class Faults implements Callable<Integer> {
     Scenarios.all().forEach(each -> System.out.printf("%-17s%s%n", each.name(), each.summary()));
   }
 
-  @Command(name = "short", description = "What CI runs: the scenario `sampler`.")
+  @Command(name = "short", description = "What CI runs: the scenarios `sampler` and `slow-nodes`.")
   int brief() throws IOException, InterruptedException {
-    return run(List.of(Scenarios.sampler()));
+    return run(List.of(Scenarios.sampler(), Scenarios.slowNodes()));
   }
 
   @Command(description = "Every scenario.")
@@ -92,7 +92,7 @@ public final class Faults implements Callable<Integer> {
     return session.finish();
   }
 
-  @Command(description = "Measure the waits that killed and silent nodes cause.")
+  @Command(description = "Measure the waits that killed, slow and silent nodes cause.")
   int waits(
       @Option(
               names = "--load",

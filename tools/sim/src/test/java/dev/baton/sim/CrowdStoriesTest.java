@@ -63,7 +63,7 @@ class CrowdStoriesTest {
   /** The limit is each sender's, so here one node feeds them all. */
   @Test
   void aCrowdOfShadowsGetsItsSnapshotsAFewAtATime() {
-    Scenario scenario = Scenario.start(1, Layout.wide(30, 0).with(new Relaying(0, 0)));
+    Scenario scenario = Scenario.start(1, Layout.wide(30, 0).with(new Relaying(30, 0)));
     Realm realm = scenario.realm();
     scenario.createTopic("orders", 1);
     scenario.runFor(1_000);

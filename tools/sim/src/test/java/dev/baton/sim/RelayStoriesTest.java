@@ -32,7 +32,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The trees through which control and the catalog reach every node. */
 class RelayStoriesTest {
   private static final Relaying PAIRS = new Relaying(2, 100);
-  private static final Relaying EARLIER_BUILD = new Relaying(0, 0);
   private static final int OTHER_MEMBERS = 4;
 
   private record Hop(int from, int to, long partition, boolean isSnapshot) {}
@@ -107,17 +106,6 @@ class RelayStoriesTest {
     change();
     assertThatEachNodeGotTheChangeOnce();
     assertThat(hops).contains(last);
-  }
-
-  @Test
-  void nodesOfAnEarlierBuildAreFedButLeadNoBranch() {
-    start(1, Layout.wide(30, 30).with(PAIRS, EARLIER_BUILD));
-
-    change();
-
-    assertThatEachNodeGotTheChangeOnce();
-    assertThat(hopsOf(PartitionId.CATALOG).stream().map(Hop::from).distinct())
-        .hasSizeGreaterThan(4);
   }
 
   @Test

@@ -225,7 +225,10 @@ function nodeRow(node, vitals, bucketsMs) {
     '',
     cell(node.id),
     cell(node.zone),
-    cell([node.stage, node.duty].filter(Boolean).join(', '), TROUBLED.has(node.stage) ? 'bad' : ''),
+    cell(
+      [node.stage, node.duty, node.slow && `slow: ${node.slow}`].filter(Boolean).join(', '),
+      TROUBLED.has(node.stage) || node.slow ? 'bad' : '',
+    ),
     cell(count(node.leads)),
     cell(count(node.seats)),
     cell(vitals ? count(vitals.connections) : '–'),

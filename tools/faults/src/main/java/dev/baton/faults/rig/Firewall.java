@@ -38,6 +38,15 @@ public final class Firewall {
     drop("ip daddr " + set(nodes, Node::host));
   }
 
+  /** Drops a tenth of the packets that these nodes send or are sent, those of clients too. */
+  public void spoil(List<Node> nodes) throws IOException, InterruptedException {
+    String hosts = set(nodes, Node::host);
+    String tenth = " numgen random mod 10 == 0";
+    // A local client takes the node's address for its own, and must not be hit twice.
+    drop("ip saddr " + hosts + " ip daddr != " + hosts + tenth);
+    drop("ip daddr " + hosts + tenth);
+  }
+
   public void clear() throws IOException, InterruptedException {
     if (hasRules) {
       hasDropped |= MATCHED.matcher(Shell.run("nft", "list table " + table)).find();

@@ -139,6 +139,10 @@ public final class Realm {
     return node.folder().resolve("fail-next-fsync");
   }
 
+  long pid(Node node) {
+    return process(node).orElseThrow(() -> new Broken("node " + node + " is not running")).pid();
+  }
+
   private void up(String cluster, int size, List<Object> options)
       throws IOException, InterruptedException {
     String listing =

@@ -83,6 +83,7 @@ public final class Scenarios {
             SMALL.with(Storage.BUSY),
             Scenarios::rottenLeader));
     all.add(Flood.scenario());
+    all.add(slowNodes());
     all.add(UpgradeFaults.scenario());
     return all;
   }
@@ -104,6 +105,30 @@ public final class Scenarios {
             new Blow(Phase.SHADOWING, Fault.RESTORE, Aim.SOURCE_LEADER),
             new Blow(Phase.PLANNED, Fault.FLIP_STORE, Aim.SOURCE_LEADER),
             new Blow(Phase.DRAINING, Fault.WIPE, Aim.BOTH_LEADERS)));
+  }
+
+  /** Also in the short suite. It asserts that the node is relieved, and not how soon. */
+  public static Scenario slowNodes() {
+    return new Scenario(
+        "slow-nodes",
+        "a slow CPU, a slow disk and a lossy link in one move: each node must lose its leads",
+        SMALL,
+        trial -> {
+          trial.moveFrom(Realm.OLD, 1, 0);
+          List<Node> victims =
+              List.of(
+                  trial.realm.cluster(Realm.OLD).getFirst(),
+                  trial.realm.cluster(Realm.NEW).getFirst(),
+                  trial.realm.cluster(Realm.OLD).getLast());
+          for (int i = 0; i < victims.size(); i++) {
+            Node victim = victims.get(i);
+            trial.strike.at(Fault.SLOWDOWNS.get(i), victim);
+            trial.log.note(victim + " is relieved: " + trial.watch.awaitRelieved(victim));
+            trial.watch.sleep(OUTAGE);
+            trial.heal();
+          }
+          trial.hurry();
+        });
   }
 
   private static Storage storageFor(Fault fault) {

@@ -95,6 +95,14 @@ public final class Waits {
           "kill " + aim, true, () -> "killed " + trial.strike.now(Fault.KILL, aim) + sleep(OUTAGE));
       measure("  restart", false, this::recover);
     }
+    for (Fault fault : Fault.SLOWDOWNS) {
+      startMove();
+      measure(
+          fault + " in a move",
+          true,
+          () -> "slowed " + trial.strike.now(fault, Aim.SOURCE_LEADER) + sleep(OUTAGE));
+      measure("  recovery", false, this::recover);
+    }
     for (Fault fault : List.of(Fault.FREEZE, Fault.UNPLUG)) {
       measure(fault + " a node", false, () -> silence(fault, writer));
       measure("  return", false, this::recover);

@@ -17,6 +17,9 @@ public enum Fault {
   DEAFEN,
   /** Silent to clients too, with no connection reset. */
   UNPLUG,
+  SLOW_CPU,
+  SLOW_DISK,
+  LOSSY_LINK,
   FAIL_FSYNC,
   FILL_DISK,
   WIPE,
@@ -27,6 +30,8 @@ public enum Fault {
   FLIP_JOURNAL,
   FLIP_STORE;
 
+  public static final List<Fault> SLOWDOWNS = List.of(SLOW_CPU, SLOW_DISK, LOSSY_LINK);
+
   /** Whether acknowledged data may vanish from the disk, which the fault bound limits. */
   public boolean damagesDisk() {
     return switch (this) {
@@ -36,7 +41,11 @@ public enum Fault {
   }
 
   boolean isCut() {
-    return this == ISOLATE || this == MUTE || this == DEAFEN || this == UNPLUG;
+    return this == ISOLATE
+        || this == MUTE
+        || this == DEAFEN
+        || this == UNPLUG
+        || this == LOSSY_LINK;
   }
 
   void inject(Trial trial, List<Node> victims) throws Exception {
@@ -48,6 +57,9 @@ public enum Fault {
       case MUTE -> trial.firewall.cutOneWay(victims, others);
       case DEAFEN -> trial.firewall.cutOneWay(others, victims);
       case UNPLUG -> trial.firewall.unplug(victims);
+      case SLOW_CPU -> trial.slowdowns.starve(victims);
+      case SLOW_DISK -> trial.slowdowns.delaySyncs(victims);
+      case LOSSY_LINK -> trial.firewall.spoil(victims);
       case FAIL_FSYNC -> trial.damage.failFsync(victims);
       case FILL_DISK -> trial.damage.fill(victims);
       case WIPE -> trial.damage.wipe(victims);

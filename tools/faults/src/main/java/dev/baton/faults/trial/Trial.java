@@ -16,6 +16,7 @@ import dev.baton.faults.rig.EventLog;
 import dev.baton.faults.rig.Firewall;
 import dev.baton.faults.rig.Node;
 import dev.baton.faults.rig.Realm;
+import dev.baton.faults.rig.Slowdowns;
 import dev.baton.faults.trial.Setup.Storage;
 import dev.baton.server.AdminException;
 import java.io.IOException;
@@ -51,6 +52,7 @@ public final class Trial {
   public final EventLog log;
   public final RandomGenerator random;
   public final Striker strike;
+  final Slowdowns slowdowns;
   final Damage damage = new Damage(this);
 
   private final Path folder;
@@ -70,6 +72,7 @@ public final class Trial {
     strike = new Striker(this, scout);
     random = new SplittableRandom(seed);
     realm = new Realm(folder.resolve("realm"));
+    slowdowns = new Slowdowns(realm);
     watch = new Watch(realm, () -> bench != null && bench.progress().violations() > 0);
   }
 
@@ -137,6 +140,7 @@ public final class Trial {
   /** Ends every cut and pause, and starts every stopped node. */
   public void heal() throws IOException, InterruptedException {
     firewall.clear();
+    slowdowns.clear();
     realm.thaw();
     realm.start(realm.stopped());
     log.note("healed");
@@ -229,6 +233,7 @@ public final class Trial {
       bench.close();
     }
     firewall.clear();
+    slowdowns.clear();
     realm.killAll();
     for (Node node : mounted) {
       Disks.unmount(node);

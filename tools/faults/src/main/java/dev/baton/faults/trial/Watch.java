@@ -137,6 +137,25 @@ public final class Watch {
     await("the move ends", () -> move().map(Watch::stepsLeft).orElse(Gap.NONE));
   }
 
+  /** Waits until the others call the node slow and it leads nothing. Returns their reason. */
+  public String awaitRelieved(Node slow) throws IOException, InterruptedException {
+    List<Node> others = realm.awake().stream().filter(node -> !node.equals(slow)).toList();
+    List<String> reasons = new ArrayList<>();
+    await(
+        slow + " is found slow and leads nothing",
+        () -> {
+          RealmStatus.NodeStatus seen =
+              realm.admin(others).status().clusters().stream()
+                  .flatMap(cluster -> cluster.nodes().stream())
+                  .filter(node -> node.id() == slow.id())
+                  .findAny()
+                  .orElseThrow();
+          reasons.add(seen.slow());
+          return new Gap(seen.leads() + (seen.slow().isEmpty() ? 1 : 0), seen.toString());
+        });
+    return reasons.getLast();
+  }
+
   public Optional<MoveStatus> move() throws AdminException {
     return realm.admin(realm.awake()).moveStatus();
   }

@@ -52,6 +52,10 @@ final class Saboteur {
       case CUT_LINK -> cut(realm.cluster(Layout.OLD), realm.cluster(Layout.NEW));
       case SPLIT -> split();
       case STALL -> stall(target);
+      case LOSSY_LINK -> later(wires.loseAndResend(target, dice.spread(10, 500) / 1000.0)::mend);
+      case NARROW_LINK -> later(wires.narrow(target, dice.spread(5_000, 200_000))::mend);
+      case SLOW_CPU ->
+          forAWhile(() -> target.starve(dice.spread(1, 50), dice.between(100, 700)), target::feed);
       case RESET_CONNECTION -> resetConnections(target);
       case PAUSE -> forAWhile(target::pause, target::resume);
       case WAKE_CUT_OFF -> wakeCutOff(target);

@@ -16,6 +16,7 @@ public final class Drive {
   private final int leastMicros;
   private MemoryDisk contents;
   private int maxStallMs;
+  private int delayMs;
   private boolean failing;
   private boolean corrupt;
   private boolean exhausted;
@@ -37,6 +38,12 @@ public final class Drive {
   public void slowDown(int maxStallMs) {
     trace.headline("slow " + name + " by up to " + maxStallMs + " ms");
     this.maxStallMs = maxStallMs;
+  }
+
+  /** Adds this much to each piece of work. */
+  public void slowDownEvenly(int delayMs) {
+    trace.headline("slow " + name + " by " + delayMs + " ms");
+    this.delayMs = delayMs;
   }
 
   /** Fails in the middle of some piece of work, such as between a write and its sync. */
@@ -98,6 +105,7 @@ public final class Drive {
     capacityBytes = Long.MAX_VALUE;
     contents.limitTo(capacityBytes);
     maxStallMs = 0;
+    delayMs = 0;
     contents.heal();
   }
 
@@ -164,6 +172,6 @@ public final class Drive {
 
   long workMicros() {
     long stallMicros = maxStallMs == 0 ? 0 : dice.spread(100, maxStallMs * 1000);
-    return dice.between(leastMicros, 2 * leastMicros) + stallMicros;
+    return dice.between(leastMicros, 2 * leastMicros) + stallMicros + delayMs * 1000L;
   }
 }

@@ -33,8 +33,8 @@ public record Layout(
   private static final List<String> STORES = List.of("segments", "packs");
   private static final List<Relaying> USUAL = List.of(Relaying.DEFAULT);
 
-  /** Small enough for trees in these clusters. Zero stands for an earlier build. */
-  private static final List<Integer> FAN_OUTS = List.of(0, 1, 1, 2, 2, 8);
+  /** Small enough for trees in these clusters. */
+  private static final List<Integer> FAN_OUTS = List.of(1, 1, 1, 2, 2, 8);
 
   private static final List<Integer> TAILS = List.of(0, 0, 4, 8_192);
 

@@ -39,6 +39,7 @@ final class Loop implements Scheduler {
   private final long originMicros;
   private Executor wrapper = Runnable::run;
   private boolean paused;
+  private boolean descheduled;
   private boolean stopped;
 
   Loop(int node, Timeline timeline, Dice dice, LongSupplier wallClockMs) {
@@ -77,7 +78,7 @@ final class Loop implements Scheduler {
     if (stopped) {
       return;
     }
-    if (paused) {
+    if (paused || descheduled) {
       backlog.add(action);
       return;
     }
@@ -100,9 +101,21 @@ final class Loop implements Scheduler {
     paused = true;
   }
 
-  /** A woken loop may see its timers before its sockets, or after them. */
   void resume() {
     paused = false;
+    catchUp();
+  }
+
+  /** Takes the CPU away or gives it back, whether or not the loop is paused as well. */
+  void setDescheduled(boolean descheduled) {
+    this.descheduled = descheduled;
+    if (!descheduled && !backlog.isEmpty()) {
+      catchUp();
+    }
+  }
+
+  /** A woken loop may see its timers before its sockets, or after them. */
+  private void catchUp() {
     boolean timersFirst = dice.nextBoolean();
     List<Runnable> due = List.copyOf(backlog);
     backlog.clear();

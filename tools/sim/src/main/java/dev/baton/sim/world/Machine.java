@@ -25,6 +25,7 @@ public final class Machine {
   private String lastRefusal = "";
   private @Nullable Incarnation process;
   private long clockSkewMs;
+  private int starvations;
   private boolean destroyed;
 
   Machine(Realm realm, Dice dice, NodeInfo info, List<String> seeds, List<String> link) {
@@ -135,6 +136,17 @@ public final class Machine {
     }
   }
 
+  /** Lets this process and later ones run for only a part of each period, until {@link #feed}. */
+  public void starve(int runMs, int periodMs) {
+    realm.trace().headline("let " + this + " run for " + runMs + " ms in every " + periodMs);
+    starve(++starvations, runMs, periodMs);
+  }
+
+  public void feed() {
+    starvations++;
+    setDescheduled(false);
+  }
+
   /** Leaves the machine off, with an empty disk. */
   public void wipe() {
     powerOff();
@@ -210,6 +222,20 @@ public final class Machine {
   void destroy() {
     wipe();
     destroyed = true;
+  }
+
+  private void starve(int starvation, int runMs, int periodMs) {
+    if (starvation == starvations) {
+      setDescheduled(true);
+      realm.timeline().afterMs(periodMs - runMs, () -> setDescheduled(false));
+      realm.timeline().afterMs(periodMs, () -> starve(starvation, runMs, periodMs));
+    }
+  }
+
+  private void setDescheduled(boolean descheduled) {
+    if (process != null) {
+      process.loop().setDescheduled(descheduled);
+    }
   }
 
   private void halt() {

@@ -138,6 +138,7 @@ public final class Realm {
     wires.heal();
     for (Machine machine : machines()) {
       machine.drive().heal();
+      machine.feed();
       machine.resume();
       machine.start();
     }

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The network between nodes. Left alone, each wire delivers everything, in order. */
@@ -29,10 +30,24 @@ public final class Wires {
 
   /** One direction between two machines. */
   private static final class Wire {
+    final int from;
+    final int to;
     final List<Object> cuts = new ArrayList<>();
     final List<PeerMessage> stowaways = new ArrayList<>();
     long lastArrivalMicros;
+    double resendChance;
+
+    /** Zero for no limit. */
+    int bytesPerSecond;
+
+    Wire(int from, int to) {
+      this.from = from;
+      this.to = to;
+    }
   }
+
+  /** Linux's shortest retransmission timeout. */
+  private static final long RESEND_MICROS = 200_000;
 
   private final Timeline timeline;
   private final Trace trace;
@@ -103,6 +118,22 @@ public final class Wires {
     }
   }
 
+  /** A lossy link as TCP shows it: a lost packet is sent again, and all behind it waits. */
+  public Mend loseAndResend(Machine machine, double chance) {
+    trace.headline("lose " + chance + " of the packets of " + machine);
+    List<Wire> lossy = wiresWhere((from, to) -> from == machine.id() || to == machine.id());
+    lossy.forEach(wire -> wire.resendChance = chance);
+    return () -> lossy.forEach(wire -> wire.resendChance = 0);
+  }
+
+  /** The machine reads only this fast from each peer, and the rest queues up. */
+  public Mend narrow(Machine machine, int bytesPerSecond) {
+    trace.headline("let " + machine + " read " + bytesPerSecond + " bytes a second");
+    List<Wire> narrow = wiresWhere((_, to) -> to == machine.id());
+    narrow.forEach(wire -> wire.bytesPerSecond = bytesPerSecond);
+    return () -> narrow.forEach(wire -> wire.bytesPerSecond = 0);
+  }
+
   /** Loses every envelope that holds a matching message, since no real network loses less. */
   public Mend drop(Filter filter) {
     filters.add(filter);
@@ -116,7 +147,11 @@ public final class Wires {
 
   /** Ends every cut, filter and bad weather. What is already on its way still arrives. */
   public void heal() {
-    wires.values().forEach(wire -> wire.cuts.clear());
+    for (Wire wire : wires.values()) {
+      wire.cuts.clear();
+      wire.resendChance = 0;
+      wire.bytesPerSecond = 0;
+    }
     filters.clear();
     weather = Weather.CLEAR;
   }
@@ -137,6 +172,15 @@ public final class Wires {
     if (!wire.cuts.isEmpty() || dice.chance(weather.lost) || isFiltered(from, to, envelope)) {
       trace.envelope(to.id(), envelope, "LOST ");
       return;
+    }
+    if (wire.resendChance > 0 && dice.chance(wire.resendChance)) {
+      wire.lastArrivalMicros =
+          Math.max(wire.lastArrivalMicros, timeline.nowMicros() + RESEND_MICROS);
+    }
+    if (wire.bytesPerSecond > 0) {
+      wire.lastArrivalMicros =
+          Math.max(wire.lastArrivalMicros, timeline.nowMicros())
+              + envelope.getSerializedSize() * 1_000_000L / wire.bytesPerSecond;
     }
     long transitMicros = transitMicros(wire, from, to);
     Runnable arrival = () -> to.receive(envelope);
@@ -169,7 +213,12 @@ public final class Wires {
     return wire.lastArrivalMicros - timeline.nowMicros();
   }
 
+  private List<Wire> wiresWhere(BiPredicate<Integer, Integer> ends) {
+    return wires.values().stream().filter(wire -> ends.test(wire.from, wire.to)).toList();
+  }
+
   private Wire wire(Machine from, Machine to) {
-    return wires.computeIfAbsent((long) from.id() << 20 | to.id(), (long _) -> new Wire());
+    return wires.computeIfAbsent(
+        (long) from.id() << 20 | to.id(), (long _) -> new Wire(from.id(), to.id()));
   }
 }

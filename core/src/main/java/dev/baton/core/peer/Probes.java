@@ -1,0 +1,246 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.port.Journal;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Probe;
+import dev.baton.core.proto.ProbeReply;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Suspect;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the neighbours that make others wait, and names them in this node's standing.
+ *
+ * <p>A probe takes the way of an entry: the link, the peer's queues and loop, and back. Its reply
+ * adds the time of a sync. A peer is late only beside the others, so a node that is slow itself, or
+ * whose peers all are, suspects nobody. An idle node sends no probes.
+ */
+public final class Probes {
+  public static final long INTERVAL_MS = 100;
+
+  /** A shorter wait harms nobody, and a collector's pause may last that long. */
+  private static final long MIN_LATE_MS = 80;
+
+  private static final int TIMES_THE_USUAL = 4;
+  private static final long ACTIVE_FOR_MS = 3_000;
+  private static final int LAG_OF_A_STARVED_LOOP_MS = 20;
+
+  /** What is known of one incarnation. */
+  private static final class Peer {
+    final Link link;
+    final Member incarnation;
+    final Suspicion suspicion = new Suspicion();
+    final RoundTrips trips = new RoundTrips();
+    long heardSequence;
+    @Nullable Suspect charge;
+
+    Peer(Link link, Member incarnation) {
+      this.link = link;
+      this.incarnation = incarnation;
+    }
+
+    Optional<Suspect> accusation() {
+      return Optional.ofNullable(charge)
+          .map(it -> it.toBuilder().setOnProbation(suspicion.isOnProbation()).build());
+    }
+  }
+
+  private final Directory directory;
+  private final Peers peers;
+  private final Scheduler scheduler;
+  private final Journal journal;
+  private final Map<Integer, Peer> probed = new TreeMap<>();
+  private long journalPosition;
+  private long wroteAtMs;
+  private long activeUntilMs;
+  private long syncingSinceMs = Long.MAX_VALUE;
+  private long lastSyncMs;
+
+  public Probes(Directory directory, Peers peers, Scheduler scheduler, Journal journal) {
+    this.directory = directory;
+    this.peers = peers;
+    this.scheduler = scheduler;
+    this.journal = journal;
+  }
+
+  public void start() {
+    scheduler.after(INTERVAL_MS, this::start);
+    long nowMs = scheduler.nowMs();
+    if (journalPosition != journal.position()) {
+      journalPosition = journal.position();
+      activeUntilMs = nowMs + ACTIVE_FOR_MS;
+      wroteAtMs = nowMs;
+      timeSync(nowMs);
+    } else if (nowMs - wroteAtMs > ACTIVE_FOR_MS) {
+      lastSyncMs = 0;
+    }
+    if (nowMs < activeUntilMs) {
+      followNeighbours();
+      judge(nowMs);
+      publish();
+      probed.values().forEach(peer -> probe(peer, nowMs));
+    } else {
+      probed.values().forEach(peer -> peer.trips.forget());
+    }
+  }
+
+  public void onProbe(Member from, Probe probe) {
+    long diskMs = Math.max(lastSyncMs, scheduler.nowMs() - syncingSinceMs);
+    ProbeReply.Builder reply =
+        ProbeReply.newBuilder().setSentAtMs(probe.getSentAtMs()).setDiskMs((int) diskMs);
+    peers.send(from, PeerMessage.newBuilder().setProbeReply(reply).build());
+  }
+
+  public void onReply(Member from, ProbeReply reply) {
+    Peer peer = probed.get(from.getNode());
+    if (peer == null || !peer.incarnation.equals(from)) {
+      return;
+    }
+    peer.trips.onReply(reply, scheduler.nowMs());
+    long roundTripMs = scheduler.nowMs() - reply.getSentAtMs();
+    if (peer.suspicion.isSuspected()) {
+      peer.link.throttle.grant(roundTripMs);
+    } else if (roundTripMs < MIN_LATE_MS) {
+      peer.link.throttle.open();
+    }
+  }
+
+  private void timeSync(long nowMs) {
+    if (syncingSinceMs == Long.MAX_VALUE) {
+      syncingSinceMs = nowMs;
+      journal.whenDurable(
+          () -> {
+            lastSyncMs = scheduler.nowMs() - syncingSinceMs;
+            syncingSinceMs = Long.MAX_VALUE;
+          });
+    }
+  }
+
+  /** A suspect stays under observation after it has lost its seats here. */
+  private void followNeighbours() {
+    for (Peer peer : List.copyOf(probed.values())) {
+      int node = peer.link.node();
+      if (!peer.incarnation.equals(peer.link.peer)
+          || !(peer.suspicion.hasDoubts() || directory.neighbours().contains(node))) {
+        probed.remove(node);
+        peer.link.throttle.open();
+      }
+    }
+    for (int node : directory.neighbours()) {
+      Link link = directory.link(node);
+      if (link != null && link.peer != null && directory.isInOwnCluster(link)) {
+        Member incarnation = link.peer;
+        probed.computeIfAbsent(node, _ -> new Peer(link, incarnation));
+      }
+    }
+  }
+
+  private void judge(long nowMs) {
+    for (Peer peer : probed.values()) {
+      // A link that goes down and up again has not answered any sooner for that.
+      if (!answers(peer) && !isFlapping(peer)) {
+        peer.trips.forget();
+      }
+      peer.trips.sample(nowMs);
+    }
+    for (Peer peer : probed.values()) {
+      long limitMs = limitMs(peer);
+      Throttle throttle = peer.link.throttle;
+      if (peer.trips.waitMs() > limitMs) {
+        peer.suspicion.onLate(
+            peer.heardSequence != peer.link.receivedSequence,
+            limitMs <= TIMES_THE_USUAL * MIN_LATE_MS,
+            nowMs);
+        charge(peer);
+      } else if (!isFlapping(peer)) {
+        peer.suspicion.onPrompt(!answers(peer) || !throttle.isHoldingBack(), nowMs);
+      }
+      peer.heardSequence = peer.link.receivedSequence;
+      if (!peer.suspicion.isSuspected()) {
+        peer.charge = null;
+      }
+      if (peer.trips.overdueMs(nowMs) > limitMs) {
+        throttle.close();
+      } else if (!peer.suspicion.isSuspected()) {
+        throttle.open();
+      }
+      if (peer.suspicion.hasDoubts() || throttle.isOn()) {
+        activeUntilMs = nowMs + ACTIVE_FOR_MS;
+      }
+    }
+  }
+
+  /** Several times the median of the other peers. With none to compare, nobody is late. */
+  private long limitMs(Peer judged) {
+    long[] others =
+        probed.values().stream()
+            .filter(peer -> peer != judged && answers(peer))
+            .mapToLong(peer -> peer.trips.recentMs())
+            .sorted()
+            .toArray();
+    return others.length == 0
+        ? Long.MAX_VALUE
+        : Math.max(MIN_LATE_MS, TIMES_THE_USUAL * others[(others.length - 1) / 2]);
+  }
+
+  /** A starved loop is late with syncs and replies too, so it is the first to be blamed. */
+  private static void charge(Peer peer) {
+    RoundTrips trips = peer.trips;
+    Suspect.Cause cause =
+        peer.link.standing.getLagMs() >= LAG_OF_A_STARVED_LOOP_MS
+            ? Suspect.Cause.CPU
+            : trips.diskMs() > trips.roundTripMs() ? Suspect.Cause.DISK : Suspect.Cause.LINK;
+    Suspect last = peer.charge;
+    long waitMs = trips.recentMs();
+    // Each change makes every node count the charges again.
+    if (last == null
+        || last.getCause() != cause
+        || Math.abs(waitMs - last.getWaitMs()) > last.getWaitMs() / 2) {
+      peer.charge =
+          Suspect.newBuilder()
+              .setNode(peer.link.node())
+              .setCause(cause)
+              .setWaitMs((int) waitMs)
+              .build();
+    }
+  }
+
+  private void publish() {
+    Standing standing = directory.standing();
+    List<Suspect> suspects =
+        probed.values().stream().flatMap(peer -> peer.accusation().stream()).toList();
+    if (!suspects.equals(standing.getSuspectsList())) {
+      directory.setStanding(standing.toBuilder().clearSuspects().addAllSuspects(suspects));
+      if (suspects.size() != standing.getSuspectsCount()) {
+        peers.announceStanding();
+      }
+    }
+  }
+
+  private void probe(Peer peer, long nowMs) {
+    if (answers(peer)) {
+      peer.trips.onSent(nowMs);
+      peers.send(
+          peer.incarnation,
+          PeerMessage.newBuilder().setProbe(Probe.newBuilder().setSentAtMs(nowMs)).build());
+    }
+  }
+
+  private boolean isFlapping(Peer peer) {
+    return !peer.link.up && directory.downForMs(peer.link.node()) < SlowNodes.FLAP_MS;
+  }
+
+  /** A node that is starting is busy with that, and the first release knows no probes. */
+  private static boolean answers(Peer peer) {
+    return peer.link.up
+        && peer.link.standing.getStage() == Standing.Stage.SERVING
+        && peer.link.info.getMaxFeatureLevel() >= FeatureLevel.FENCES;
+  }
+}

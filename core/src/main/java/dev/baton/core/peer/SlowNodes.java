@@ -1,0 +1,160 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Seats;
+import dev.baton.core.proto.Suspect;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The nodes that their peers find slow. Every node counts the same standings, so all come to agree
+ * without a controller, and without a word from the slow node. Only speed depends on the verdict.
+ */
+public final class SlowNodes {
+  /** A slow node's links go down and up again. One that is down for longer is not doing that. */
+  static final long FLAP_MS = 3_000;
+
+  private static final Comparator<Suspect> GRAVEST_FIRST =
+      Comparator.comparing(Suspect::getOnProbation).thenComparing(charge -> -charge.getWaitMs());
+
+  /** One peer alone may have a bad link, or be the slow one. */
+  private static final int MIN_ACCUSERS = 2;
+
+  private final Directory directory;
+  private final Scheduler scheduler;
+  private final Observer observer;
+  private final Map<Integer, Long> changedAtMs = new HashMap<>();
+  private Map<Integer, Suspect> slow = Map.of();
+
+  SlowNodes(Directory directory, Scheduler scheduler, Observer observer) {
+    this.directory = directory;
+    this.scheduler = scheduler;
+    this.observer = observer;
+  }
+
+  public boolean contains(int node) {
+    return !slow.isEmpty() && slow.containsKey(node);
+  }
+
+  public Set<Integer> all() {
+    return slow.keySet();
+  }
+
+  /** Whether a leg on these seats would start under a slow leader, though another could lead it. */
+  public boolean wouldLead(Seats seats) {
+    return seats.getNodesCount() > 0
+        && contains(seats.getNodes(0))
+        && seats.getNodesList().stream().anyMatch(node -> directory.isUp(node) && !contains(node));
+  }
+
+  /** Negative for a node that is not slow. */
+  public long slowForMs(int node) {
+    return contains(node) ? sinceChangeMs(node) : -1;
+  }
+
+  /** The time since the node was last slow. */
+  public long wellForMs(int node) {
+    return contains(node) ? 0 : sinceChangeMs(node);
+  }
+
+  /** What is wrong with the node, in words. Empty unless it is slow. */
+  public String reason(int node) {
+    Suspect charge = slow.get(node);
+    if (charge == null) {
+      return "";
+    }
+    String cause =
+        switch (charge.getCause()) {
+          case CPU -> "it is short of CPU";
+          case DISK -> "its disk is slow";
+          case LINK, UNRECOGNIZED -> "its network is slow or loses packets";
+        };
+    String reason = cause + ", and its peers have waited " + charge.getWaitMs() + " ms for it";
+    return charge.getOnProbation() ? "it is on probation, after this: " + reason : reason;
+  }
+
+  /** Returns whether any node has become slow, or well. */
+  boolean recount() {
+    Map<Integer, Suspect> before = slow;
+    slow = verdicts();
+    for (int node : slow.keySet()) {
+      if (!before.containsKey(node)) {
+        changedAtMs.put(node, scheduler.nowMs());
+        observer.warn("node " + node + " is slow, and is to lead nothing: " + reason(node));
+      }
+    }
+    for (int node : before.keySet()) {
+      if (!slow.containsKey(node)) {
+        changedAtMs.put(node, scheduler.nowMs());
+        observer.log("node " + node + " no longer counts as slow");
+      }
+    }
+    return !slow.keySet().equals(before.keySet());
+  }
+
+  /** Under half of a cluster can be slow, or the rest could not carry its work any better. */
+  private Map<Integer, Suspect> verdicts() {
+    var verdicts = new TreeMap<Integer, Suspect>();
+    var counts = new HashMap<String, Integer>();
+    for (Suspect charge : upheld(charges())) {
+      NodeInfo node = directory.info(charge.getNode());
+      if (node != null
+          && 2 * counts.merge(node.getCluster(), 1, Integer::sum)
+              < directory.nodesOf(node.getCluster()).size()) {
+        verdicts.put(node.getId(), charge);
+      }
+    }
+    return verdicts;
+  }
+
+  /** By the accused, and then by the accuser. */
+  private Map<Integer, Map<Integer, Suspect>> charges() {
+    var charges = new TreeMap<Integer, Map<Integer, Suspect>>();
+    for (NodeInfo node : directory.nodes()) {
+      if (directory.downForMs(node.getId()) < FLAP_MS) {
+        for (Suspect charge : directory.lastStanding(node.getId()).getSuspectsList()) {
+          charges.computeIfAbsent(charge.getNode(), _ -> new TreeMap<>()).put(node.getId(), charge);
+        }
+      }
+    }
+    return charges;
+  }
+
+  /**
+   * The gravest charge against each node that has enough accusers, with those on probation last. A
+   * node that loses packets finds now this peer late and now that one, so an accuser counts only if
+   * it has fewer accusers itself.
+   */
+  private static List<Suspect> upheld(Map<Integer, Map<Integer, Suspect>> charges) {
+    var upheld = new ArrayList<Suspect>();
+    for (Map<Integer, Suspect> against : charges.values()) {
+      List<Suspect> credible =
+          against.entrySet().stream()
+              .filter(by -> current(charges.getOrDefault(by.getKey(), Map.of())) < against.size())
+              .map(Map.Entry::getValue)
+              .toList();
+      if (credible.size() >= MIN_ACCUSERS) {
+        upheld.add(Collections.min(credible, GRAVEST_FIRST));
+      }
+    }
+    upheld.sort(Comparator.comparing(Suspect::getOnProbation));
+    return upheld;
+  }
+
+  private static long current(Map<Integer, Suspect> charges) {
+    return charges.values().stream().filter(charge -> !charge.getOnProbation()).count();
+  }
+
+  private long sinceChangeMs(int node) {
+    Long atMs = changedAtMs.get(node);
+    return atMs == null ? Long.MAX_VALUE : scheduler.nowMs() - atMs;
+  }
+}

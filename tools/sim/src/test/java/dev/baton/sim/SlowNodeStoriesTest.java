@@ -1,0 +1,230 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.RealmStatus.NodeStatus;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.sim.client.Producer;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Nodes that run, but make others wait. Times are simulated. */
+class SlowNodeStoriesTest extends MaintenanceStories {
+  enum Ailment {
+    CPU("short of CPU"),
+    DISK("disk is slow"),
+    LINK("loses packets");
+
+    final String reason;
+
+    Ailment(String reason) {
+      this.reason = reason;
+    }
+  }
+
+  private static final int PARTITIONS = 30;
+
+  @ParameterizedTest
+  @EnumSource
+  void aSlowNodeLosesAllItsLeadsWithinTwoSecondsAndGetsThemBackGradually(Ailment ailment) {
+    startBusy(5, 0, 200);
+    Machine slow = scenario.leader(PartitionId.control(OLD));
+    Machine witness = realm.allBut(List.of(slow)).getFirst();
+    long leads = statusOf(slow, witness).leads();
+
+    Wires.Mend cure = afflict(slow, ailment);
+    scenario.runFor(2_000);
+
+    assertThat(statusOf(slow, witness).leads()).isZero();
+    assertThat(statusOf(slow, witness).slow()).contains(ailment.reason);
+    assertThat(witness.process().broker().brokers()).map(NodeInfo::getId).doesNotContain(slow.id());
+    scenario.runFor(20_000);
+    assertThat(statusOf(slow, witness).leads()).isZero();
+
+    cure.mend();
+    awaitWell(slow, witness);
+    scenario.runFor(1_000);
+    assertThat(statusOf(slow, witness).leads()).isBetween(1, 20);
+    scenario.runFor(15_000);
+    assertThat(statusOf(slow, witness).leads()).isGreaterThan((int) leads * 2 / 3);
+  }
+
+  @Test
+  void aNodeWithASlowDiskHandsOverWithNoElection() {
+    startBusy(3, 0, PARTITIONS);
+    Machine slow = leader();
+    long elections = count(Event.ELECTED);
+
+    afflict(slow, Ailment.DISK);
+    scenario.runFor(3_000);
+
+    assertThat(statusOf(slow, leader()).leads()).isZero();
+    assertThat(count(Event.ELECTED)).isEqualTo(elections);
+  }
+
+  @Test
+  void aLeaderThatHearsOfItsSlownessTooLateIsDeposed() {
+    startBusy(3, 0, PARTITIONS);
+    Machine slow = leader();
+
+    wires.narrow(slow, 8_000);
+    scenario.runFor(2_000);
+
+    assertThat(count(Event.DEPOSED)).isPositive();
+    assertThat(leader()).isNotEqualTo(slow);
+    assertThat(statusOf(slow, leader()).leads()).isZero();
+  }
+
+  @Test
+  void aFollowerThatCannotKeepUpStillHearsNewsPromptly() {
+    startBusy(3, 0, PARTITIONS);
+    Machine slow = follower(0);
+
+    wires.narrow(slow, 40_000);
+    scenario.runFor(20_000);
+    PartitionId added = scenario.createTopic("added", 1);
+    scenario.runFor(2_000);
+
+    assertThat(slow.process().broker().route(added)).isNotNull();
+    assertThat(slow.process().broker().endOffset(partition))
+        .isLessThan(leader().process().broker().endOffset(partition));
+  }
+
+  @Test
+  void aSlowFollowerIsSentEverythingOnceTheQuorumNeedsIt() {
+    startBusy(3, 0, 1);
+    Machine slow = follower(0);
+    Machine other = follower(1);
+    afflict(slow, Ailment.CPU);
+    scenario.runFor(3_000);
+
+    other.kill();
+
+    scenario.write(partition, 5);
+  }
+
+  @Test
+  void aSlowTargetMemberHoldsUpNoSealButTheReleaseWaitsForIt() {
+    startBusy(3, 3, PARTITIONS);
+    Machine slow = realm.cluster(NEW).getFirst();
+    afflict(slow, Ailment.CPU);
+    // It never stores an entry of the partition, however long anyone waits.
+    Wires.Mend deaf =
+        wires.drop(
+            (from, _, message) -> from == slow.id() && isOurs(message) && isProgress(message));
+
+    scenario.startMove(OLD, NEW);
+    awaitOpenOn(NEW);
+    scenario.runFor(5_000);
+
+    assertThat(leader()).isNotEqualTo(slow);
+    assertThat(route().getUnreleased()).isTrue();
+    deaf.mend();
+    awaitRelease();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nothingIsShuffledWhenAllAreSlow(Ailment ailment) {
+    startBusy(5, 0, PARTITIONS);
+    long handoffs = count(Event.RENEWED) + count(Event.DEPOSED);
+
+    for (Machine machine : realm.machines()) {
+      afflict(machine, ailment);
+      scenario.runFor(37);
+    }
+    scenario.runFor(30_000);
+
+    assertThat(count(Event.RENEWED) + count(Event.DEPOSED)).isEqualTo(handoffs);
+  }
+
+  @Test
+  void onePauseIsNotSlowness() {
+    startBusy(3, 0, PARTITIONS);
+    Machine node = leader();
+
+    node.pause();
+    scenario.runFor(450);
+    node.resume();
+    scenario.runFor(2_000);
+
+    assertThat(leader()).isEqualTo(node);
+  }
+
+  @Test
+  void aNodeThatIsSlowWheneverItLeadsIsTriedLessAndLessOften() {
+    startBusy(3, 0, PARTITIONS);
+    Machine slow = leader();
+    Machine witness = follower(0);
+    var spellsMs = new ArrayList<Long>();
+
+    for (int relapse = 0; relapse < 2; relapse++) {
+      Wires.Mend cure = afflict(slow, Ailment.CPU);
+      scenario.runFor(1_500);
+      cure.mend();
+      long curedAtMs = realm.timeline().nowMs();
+      awaitWell(slow, witness);
+      spellsMs.add(realm.timeline().nowMs() - curedAtMs);
+    }
+
+    assertThat(spellsMs.getFirst()).isBetween(4_000L, 7_000L);
+    assertThat(spellsMs.getLast()).isGreaterThan(10_000);
+  }
+
+  private static boolean isProgress(PeerMessage message) {
+    return (message.hasAck() && !message.getAck().getRefused()) || message.hasHistoryHeld();
+  }
+
+  private void startBusy(int oldNodes, int newNodes, int partitions) {
+    start(oldNodes, newNodes, partitions);
+    scenario.runFor(20_000);
+    scenario.clients().partitions().stream()
+        .limit(PARTITIONS)
+        .forEach(each -> keepWriting(new Producer(scenario.clients(), each)));
+    scenario.runFor(1_000);
+  }
+
+  private void keepWriting(Producer producer) {
+    producer.produce(1);
+    realm.timeline().afterMs(100, () -> keepWriting(producer));
+  }
+
+  private Wires.Mend afflict(Machine machine, Ailment ailment) {
+    return switch (ailment) {
+      case CPU -> {
+        machine.starve(10, 200);
+        yield machine::feed;
+      }
+      case DISK -> {
+        machine.drive().slowDownEvenly(200);
+        yield machine.drive()::heal;
+      }
+      case LINK -> wires.loseAndResend(machine, 0.1);
+    };
+  }
+
+  private void awaitWell(Machine machine, Machine witness) {
+    realm.demand(
+        "it is well",
+        Scenario.STEP_LIMIT_MS,
+        () -> statusOf(machine, witness).slow().isEmpty() ? null : statusOf(machine, witness));
+  }
+
+  private static NodeStatus statusOf(Machine machine, Machine witness) {
+    return witness.process().status().clusters().stream()
+        .flatMap(cluster -> cluster.nodes().stream())
+        .filter(node -> node.id() == machine.id())
+        .findAny()
+        .orElseThrow();
+  }
+}
