@@ -1,5 +1,6 @@
 package dev.baton.groups;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
@@ -32,6 +33,7 @@ import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 final class GroupAdmin {
   static final long SWEEP_INTERVAL_MS = 600_000;
 
+  private final Broker broker;
   private final Scheduler scheduler;
   private final ShardLog log;
   private final KafkaShard kafka;
@@ -41,13 +43,14 @@ final class GroupAdmin {
   private Scheduler.Timer sweeper;
 
   GroupAdmin(
-      Scheduler scheduler,
+      Broker broker,
       ShardLog log,
       KafkaShard kafka,
       Ledger ledger,
       Leftovers leftovers,
       Committers committers) {
-    this.scheduler = scheduler;
+    this.broker = broker;
+    this.scheduler = broker.scheduler();
     this.log = log;
     this.kafka = kafka;
     this.ledger = ledger;
@@ -162,6 +165,7 @@ final class GroupAdmin {
       return;
     }
     leftovers.dropAll();
+    committers.forgetDeletedTopics(broker.catalog());
     var context = RequestContext.internal(new DeleteGroupsRequestData());
     for (String group : groupsIn(List.of("Empty"))) {
       if (ledger.liveTopics(ledger.of(group)).isEmpty()) {

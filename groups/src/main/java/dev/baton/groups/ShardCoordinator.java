@@ -63,7 +63,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
     writer = new OffsetWriter(broker, log, kafka, ledger, store, sequencer, committers);
     reader = new OffsetReader(broker, log, kafka, ledger, store);
     var leftovers = new Leftovers(shard, log, ledger, store);
-    admin = new GroupAdmin(broker.scheduler(), log, kafka, ledger, leftovers, committers);
+    admin = new GroupAdmin(broker, log, kafka, ledger, leftovers, committers);
   }
 
   @Override

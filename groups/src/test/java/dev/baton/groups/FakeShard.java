@@ -21,6 +21,7 @@ final class FakeShard {
   private Term current;
   private int epoch;
   int appends;
+  long heapLimitBytes = Long.MAX_VALUE;
 
   FakeShard(int index, FakeNode leader) {
     this.index = index;
@@ -80,6 +81,18 @@ final class FakeShard {
     @Override
     public SequencedMap<ByteString, ByteString> state() {
       return state;
+    }
+
+    @Override
+    public long heapBytes() {
+      return state.entrySet().stream()
+          .mapToLong(it -> it.getKey().size() + it.getValue().size())
+          .sum();
+    }
+
+    @Override
+    public long heapLimitBytes() {
+      return heapLimitBytes;
     }
 
     @Override

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.routing.Lane;
+import dev.baton.groups.shard.Room;
 import dev.baton.groups.shard.ShardLog;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -67,11 +69,77 @@ final class MembershipTest extends RealmFixture {
   void aFullShardTakesNoNewcomerAndStillServesItsMembers() {
     Member member = client.join();
     client.commit(member, 1);
-    for (int i = 0; i < ShardLog.MAX_KEYS; i++) {
+    for (int i = 0; i < Room.MAX_KEYS; i++) {
       shard.current().state().put(ByteString.copyFromUtf8("filler" + i), ByteString.EMPTY);
     }
     assertThat(joinError(Connection.joinRequest(""))).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
     assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void idsThatNobodyJoinsWithFillAShardOnlyUntilTheyExpire() {
+    shard.heapLimitBytes = 10_000;
+    var errors = Stream.generate(() -> joinError(Connection.joinRequest(""))).limit(30).toList();
+    assertThat(errors.getFirst()).isEqualTo(Errors.MEMBER_ID_REQUIRED);
+    assertThat(errors.getLast()).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    realm.clock.advance(46_000);
+    assertThat(joinError(Connection.joinRequest(""))).isEqualTo(Errors.MEMBER_ID_REQUIRED);
+  }
+
+  @Test
+  void metadataThatIsNeverLoggedFillsAShardToo() {
+    shard.heapLimitBytes = 100_000;
+    var join = Connection.joinRequest(client.newMemberId());
+    join.protocols().iterator().next().setMetadata(new byte[300_000]);
+    assertThat(joinError(join)).isEqualTo(Errors.NONE);
+
+    assertThat(joinError(Connection.joinRequest(""))).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    assertThat(joinError(join)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+  }
+
+  @Test
+  void aFullShardKeepsNoGroupForACommitThatItRefuses() {
+    shard.heapLimitBytes = 0;
+    assertThat(client.commit(Member.NONE, 1)).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);
+    assertThat(client.listGroups()).isEmpty();
+  }
+
+  @Test
+  void aLeaveThatIsReadLateAndMeetsANewCoordinatorSparesAMemberThatIsBack() {
+    var join = joining().setSubscribedTopicNames(List.of(TOPIC));
+    var leave = staying(beat(join)).setMemberEpoch(-1);
+    var back = new Connection(realm.one).ask(join, ConsumerGroupHeartbeatResponseData.class);
+    shard.handOff(realm.two);
+
+    var late = client.send(leave, 1, ConsumerGroupHeartbeatResponseData.class);
+
+    var living = new Connection(realm.two);
+    for (int beats = 0; beats < 4; beats++) {
+      realm.clock.advance(3_000);
+      assertThat(living.ask(staying(back), ConsumerGroupHeartbeatResponseData.class).errorCode())
+          .isZero();
+    }
+    assertThat(late).isDone();
+    living.ask(leave, ConsumerGroupHeartbeatResponseData.class);
+    assertThat(shard.current().state().keySet())
+        .noneMatch(key -> key.startsWith(ShardLog.JOINS_PREFIX));
+  }
+
+  @Test
+  void partitionsThatAJavaMemberIsStillTakingUpGetNoSecondOwner() {
+    var java = Connection.ofJava(realm.one);
+    var join = joining().setSubscribedTopicNames(List.of(TOPIC));
+    var first = java.ask(join, ConsumerGroupHeartbeatResponseData.class);
+    var second = beat(join.duplicate().setMemberId("second"));
+    assertThat(partitions(first)).containsExactly(0, 1);
+
+    java.ask(
+        staying(first).setTopicPartitions(List.of()), ConsumerGroupHeartbeatResponseData.class);
+
+    assertThat(beat(staying(second).setMemberId("second")).assignment()).isNull();
+    java.ask(
+        staying(first).setTopicPartitions(List.of()), ConsumerGroupHeartbeatResponseData.class);
+    assertThat(partitions(beat(staying(second).setMemberId("second")))).hasSize(1);
   }
 
   @Test

@@ -89,7 +89,8 @@ public final class Node {
       List<String> link,
       long checkpointBytes,
       Relaying relaying,
-      ProducerLimits producerLimits) {}
+      ProducerLimits producerLimits,
+      long heapBytes) {}
 
   public record Ports(
       Scheduler scheduler,
@@ -195,7 +196,8 @@ public final class Node {
             catalog,
             broker,
             ports.coordinators(),
-            config.producerLimits());
+            config.producerLimits(),
+            config.heapBytes());
     gate = new FeatureGate(host);
     drainer = new Drainer(host, replicas);
     maintenance = new NodeMaintenance(host, catalog, drainer);

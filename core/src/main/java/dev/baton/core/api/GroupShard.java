@@ -37,6 +37,12 @@ public interface GroupShard {
   /** The committed state: the last value of each key, in order of last write. */
   SequencedMap<ByteString, ByteString> state();
 
+  /** About how much heap the committed state takes. */
+  long heapBytes();
+
+  /** How much its nodes have room for. */
+  long heapLimitBytes();
+
   /** Appends in order. After any reply but {@code OK}, the term is about to end. */
   void append(KeyedWrite write, Consumer<Reply> done);
 

@@ -35,6 +35,7 @@ final class DataService implements Service {
   private final Courier courier;
   private final Scales scales;
   private final ScheduleBudget scheduleBudget;
+  private final GroupBudget groupBudget;
   private final ProducerAdmission admission;
   private final MinInSync minInSync;
 
@@ -45,7 +46,9 @@ final class DataService implements Service {
       Retention retention,
       Courier courier,
       ScheduleBudget scheduleBudget,
-      ProducerBudget producerBudget) {
+      ProducerBudget producerBudget,
+      GroupBudget groupBudget) {
+    this.groupBudget = groupBudget;
     this.courier = courier;
     this.scheduleBudget = scheduleBudget;
     this.host = host;
@@ -68,6 +71,8 @@ final class DataService implements Service {
   public void handle(Request request, Consumer<Reply> done) {
     if (Requests.isProduce(request)) {
       produce(request.getWrite().getRecords(), done);
+    } else if (request.getWrite().hasCommit()) {
+      commit(request, done);
     } else if (request.hasBarrier()) {
       term.barrier(reply -> done.accept(Replies.isOk(reply) ? withBounds(reply) : reply));
     } else if (request.hasReadCommit()) {
@@ -149,6 +154,18 @@ final class DataService implements Service {
       entry.setFeatureLevel(Math.min(level, FeatureLevel.FENCES));
     }
     return entry.setRecords(stamped);
+  }
+
+  private void commit(Request request, Consumer<Reply> done) {
+    Reply refusal =
+        term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES
+            ? Replies.of(Status.OVERLOADED, "the partition's members cannot keep up")
+            : groupBudget.refusal(replica, request.getWrite().getCommit());
+    if (refusal == null) {
+      log.handle(request, done);
+    } else {
+      done.accept(refusal);
+    }
   }
 
   private Reply withBounds(Reply reply) {

@@ -3,7 +3,6 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
-import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.state.DataContent;
@@ -47,22 +46,7 @@ final class ProducerBudget {
 
   /** The most producers that the nodes which keep a partition, or soon will, have room for. */
   int shareOf(Route route) {
-    int least = Integer.MAX_VALUE;
-    for (Member member : route.getLeg().getMembersList()) {
-      least = Math.min(least, shareOn(member.getNode()));
-    }
-    for (int i = 0; i < route.getPlanned().getNodesCount(); i++) {
-      least = Math.min(least, shareOn(route.getPlanned().getNodes(i)));
-    }
-    return least;
-  }
-
-  private int shareOn(int node) {
-    Standing standing =
-        node == host.node() ? host.directory().standing() : host.directory().standing(node);
-    return standing == null || standing.getProducerShare() == 0
-        ? Integer.MAX_VALUE
-        : standing.getProducerShare();
+    return (int) Math.min(Integer.MAX_VALUE, Shares.least(host, route, Standing::getProducerShare));
   }
 
   private void recount() {

@@ -24,6 +24,7 @@ public final class Services {
   private final Reader reader;
   private final ScheduleBudget scheduleBudget;
   private final ProducerBudget producerBudget;
+  private final GroupBudget groupBudget;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -40,11 +41,13 @@ public final class Services {
       CatalogCopy catalog,
       Broker broker,
       GroupShard.CoordinatorFactory coordinators,
-      ProducerLimits producerLimits) {
+      ProducerLimits producerLimits,
+      long heapBytes) {
     this.host = host;
     this.reader = reader;
     this.scheduleBudget = new ScheduleBudget(host, replicas);
     this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
+    this.groupBudget = new GroupBudget(host, replicas, heapBytes);
     this.calls = calls;
     this.catalog = catalog;
     this.broker = broker;
@@ -60,7 +63,14 @@ public final class Services {
           new Led(
               retention,
               new DataService(
-                  host, replica, term, retention, courier, scheduleBudget, producerBudget));
+                  host,
+                  replica,
+                  term,
+                  retention,
+                  courier,
+                  scheduleBudget,
+                  producerBudget,
+                  groupBudget));
       led.put(partition, parts);
       term.whenEnded(() -> led.remove(partition));
       configure(partition, parts);
@@ -104,7 +114,7 @@ public final class Services {
   private void openShard(Replica replica, Leadership term) {
     term.whenOpen(
         () -> {
-          var service = new ShardService(host, replica, term, broker);
+          var service = new ShardService(host, replica, term, broker, groupBudget);
           service.open(coordinators);
           calls.serve(replica.id(), term, service);
         });

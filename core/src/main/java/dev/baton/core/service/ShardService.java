@@ -25,11 +25,13 @@ public final class ShardService implements Service, GroupShard {
   private final Replica replica;
   private final Leadership term;
   private final Broker broker;
+  private final GroupBudget budget;
   private final LogService log;
   private @Nullable Coordinator coordinator;
   private int epoch;
 
-  ShardService(Host host, Replica replica, Leadership term, Broker broker) {
+  ShardService(Host host, Replica replica, Leadership term, Broker broker, GroupBudget budget) {
+    this.budget = budget;
     this.host = host;
     this.replica = replica;
     this.term = term;
@@ -72,6 +74,16 @@ public final class ShardService implements Service, GroupShard {
   @Override
   public SequencedMap<ByteString, ByteString> state() {
     return ((KeyedContent) replica.state().content()).values();
+  }
+
+  @Override
+  public long heapBytes() {
+    return ((KeyedContent) replica.state().content()).heapBytes();
+  }
+
+  @Override
+  public long heapLimitBytes() {
+    return budget.shareOf(replica);
   }
 
   @Override

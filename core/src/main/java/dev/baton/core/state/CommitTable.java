@@ -21,8 +21,11 @@ public final class CommitTable {
   private static final Comparator<Token> TOKEN_ORDER =
       Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
 
-  /** Bounds the snapshot. A commit without metadata takes about 60 bytes. */
+  /** Bounds the snapshot. A commit without metadata takes about 70 bytes. */
   private static final long MAX_BYTES = 64 << 20;
+
+  /** What the objects of a commit take on top of that. */
+  private static final int OVERHEAD_BYTES = 200;
 
   private final Map<String, Commit> byGroup = new LinkedHashMap<>();
   private final Map<Integer, Integer> fenceByShard = new TreeMap<>();
@@ -48,6 +51,19 @@ public final class CommitTable {
         .filter(Commit::hasOffset)
         .forEach(commit -> offsets.put(commit.getGroup(), commit.getOffset()));
     return offsets;
+  }
+
+  public long heapBytes() {
+    return bytes + (long) byGroup.size() * OVERHEAD_BYTES;
+  }
+
+  /** About how much more heap the commit would take than the one that it replaces. */
+  public long growthBy(Commit commit) {
+    Commit stored = byGroup.get(commit.getGroup());
+    if (stored != null) {
+      return commit.getMetadata().length() - stored.getMetadata().length();
+    }
+    return commit.getDrop() ? 0 : commit.getSerializedSize() + OVERHEAD_BYTES;
   }
 
   /** The lowest epoch of the shard that may still commit. */

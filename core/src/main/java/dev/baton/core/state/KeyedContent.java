@@ -11,7 +11,11 @@ import java.util.SequencedMap;
 
 /** The state of a group shard: the last value of each key, in order of last write. */
 public final class KeyedContent implements Content {
+  /** What the objects of a pair take on top of its bytes. */
+  private static final int OVERHEAD_BYTES = 150;
+
   private final SequencedMap<ByteString, ByteString> values = new LinkedHashMap<>();
+  private long heapBytes;
 
   KeyedContent(KeyedWrite state) {
     write(state);
@@ -21,12 +25,20 @@ public final class KeyedContent implements Content {
     return Collections.unmodifiableSequencedMap(values);
   }
 
+  public long heapBytes() {
+    return heapBytes;
+  }
+
   Reply write(KeyedWrite write) {
     for (KeyedWrite.Pair pair : write.getPairsList()) {
+      ByteString key = pair.getKey();
+      ByteString replaced = values.remove(key);
+      if (replaced != null) {
+        heapBytes -= OVERHEAD_BYTES + key.size() + replaced.size();
+      }
       if (pair.hasValue()) {
-        values.putLast(pair.getKey(), pair.getValue());
-      } else {
-        values.remove(pair.getKey());
+        values.put(key, pair.getValue());
+        heapBytes += OVERHEAD_BYTES + key.size() + pair.getValue().size();
       }
     }
     return Replies.OK;

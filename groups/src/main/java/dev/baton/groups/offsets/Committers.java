@@ -1,5 +1,6 @@
 package dev.baton.groups.offsets;
 
+import dev.baton.core.api.Catalog;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -78,6 +79,16 @@ public final class Committers {
         groups.put(name, this);
       }
     }
+
+    /** Keeps memory to what is stored, which the partitions bound. */
+    void dropIfUnwritten(PartitionId partition) {
+      partitions.computeIfPresent(partition, (_, last) -> last.counter == 0 ? null : last);
+    }
+
+    /** The first write to the partition has been refused, so it still has nothing. */
+    void dropIfLatest(PartitionId partition, long counter) {
+      partitions.computeIfPresent(partition, (_, last) -> last.counter == counter ? null : last);
+    }
   }
 
   private final ShardLog log;
@@ -123,6 +134,7 @@ public final class Committers {
             exchange.fail(Status.NO_LEADER);
           } else {
             log.step(exchange, step);
+            wanted.forEach((name, partitions) -> partitions.forEach(of(name)::dropIfUnwritten));
           }
         });
   }
@@ -152,6 +164,12 @@ public final class Committers {
       }
     }
     return Errors.NONE;
+  }
+
+  public void forgetDeletedTopics(Catalog catalog) {
+    for (Group group : groups.values()) {
+      group.partitions.keySet().removeIf(partition -> catalog.topic(partition.topic()) == null);
+    }
   }
 
   public void forget(String name) {

@@ -77,12 +77,6 @@ public final class Ledger {
     return false;
   }
 
-  void requireRoomFor(String group) {
-    if (!entries.containsKey(group)) {
-      log.requireRoom();
-    }
-  }
-
   /** Logs topics that are new to the group, and returns its creation id. */
   long enter(String group, List<Integer> topics) {
     LedgerEntry old = of(group);

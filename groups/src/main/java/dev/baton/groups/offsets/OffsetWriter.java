@@ -6,6 +6,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.LedgerEntry;
 import dev.baton.groups.proto.Origin;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -38,6 +40,8 @@ public final class OffsetWriter {
 
   /** For a commit that is refused for good. No client repeats one after this code, or rejoins. */
   public static final Errors REFUSED = Errors.INVALID_COMMIT_OFFSET_SIZE;
+
+  private static final Set<Status> HAD_NO_ROOM = Set.of(Status.REFUSED, Status.OVERLOADED);
 
   private final Broker broker;
   private final ShardLog log;
@@ -232,7 +236,9 @@ public final class OffsetWriter {
         return true;
       }
       try {
-        ledger.requireRoomFor(group);
+        if (ledger.of(group).getTopicsCount() == 0) {
+          kafka.room().requireForNewcomer();
+        }
         CommitPartitionValidator validator = kafka.validateCommit(exchange, request);
         for (Write write : writes) {
           Uuid id = TopicIds.of(broker.catalog(), write.topic);
@@ -261,6 +267,7 @@ public final class OffsetWriter {
             .setCommitter(identity)
             .setConnection(origin.getConnection())
             .setGeneration(generation());
+        write.isFirst = requireNonNull(write.last).counter == 0;
         write.commit.setForbidRewind(
             requireNonNull(write.last)
                 .note(
@@ -329,6 +336,8 @@ public final class OffsetWriter {
       final Result result;
       final Commit.Builder commit = Commit.newBuilder();
 
+      boolean isFirst;
+
       /** Null once the write is refused. */
       @Nullable Committer last;
 
@@ -350,6 +359,9 @@ public final class OffsetWriter {
 
       @Override
       public void accept(Reply reply) {
+        if (isFirst && HAD_NO_ROOM.contains(reply.getStatus())) {
+          committers.of(group).dropIfLatest(partition, commit.getToken().getCounter());
+        }
         switch (reply.getStatus()) {
           case OK -> {}
           case SUPERSEDED -> superseded = true;

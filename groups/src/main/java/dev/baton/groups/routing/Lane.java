@@ -172,14 +172,15 @@ public final class Lane implements Exchange.Caller {
 
   private void lost(Status status) {
     Job job = requireNonNull(current);
-    if (deservesAnotherTry(job.call(), status)) {
-      repeat(job);
-      return;
-    }
-    if (status == Status.OUTCOME_UNKNOWN) {
+    if (status == Status.OUTCOME_UNKNOWN
+        && (!isRepeatable(job.call()) || ClientCall.isFarewell(job.call().request()))) {
       disownRequestsSoFar();
     }
-    finish(job.call().failure(tryAgain(job.call().key())));
+    if (deservesAnotherTry(job.call(), status)) {
+      repeat(job);
+    } else {
+      finish(job.call().failure(tryAgain(job.call().key())));
+    }
   }
 
   /** One of them may still be on its way, and must not pass for this connection's latest. */

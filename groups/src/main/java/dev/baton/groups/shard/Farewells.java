@@ -2,7 +2,12 @@ package dev.baton.groups.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Token;
+import dev.baton.groups.proto.JoinMark;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.Exchange;
 import java.util.LinkedHashMap;
@@ -21,8 +26,11 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
  *
  * <ol>
  *   <li>came by another connection than the member's last heartbeat, or
- *   <li>is overdue, while this term is too young to have heard from the member.
+ *   <li>if this term has heard none, is not known to have been sent after the member's latest join,
+ *       which the shard logs.
  * </ol>
+ *
+ * Coordinators of 0.1.0 log no joins. For their members, a leave that is overdue may be old.
  */
 final class Farewells {
   private static final long SILENCE_MS = 2L * Settings.KAFKA.consumerGroupHeartbeatIntervalMs();
@@ -44,7 +52,9 @@ final class Farewells {
   }
 
   private final Scheduler scheduler;
+  private final GroupShard shard;
   private final ShardLog log;
+  private final Sequencer sequencer;
   private final long openedMs;
 
   /** The members that were heard from within {@link #SILENCE_MS}, the most recent last. */
@@ -53,15 +63,36 @@ final class Farewells {
   /** At most one for each connection, whose lane waits for the answer. */
   private final Map<Exchange, Held> waiting = new LinkedHashMap<>();
 
-  Farewells(Scheduler scheduler, ShardLog log) {
-    this.scheduler = scheduler;
+  Farewells(GroupShard shard, ShardLog log, Sequencer sequencer) {
+    this.shard = shard;
     this.log = log;
+    this.sequencer = sequencer;
+    scheduler = shard.broker().scheduler();
     openedMs = scheduler.nowMs();
+    dropJoinsOfMembersThatAreGone();
   }
 
-  /** Notes a join or a heartbeat that was accepted. */
+  static ByteString joinKey(String group, String member) {
+    return ShardLog.JOINS_PREFIX.concat(KafkaShard.keyOfMember(group, member));
+  }
+
+  /** Notes a join or a heartbeat that was accepted, before its answer leaves. */
   void onHeard(Origin origin, ConsumerGroupHeartbeatRequestData request) {
     long nowMs = scheduler.nowMs();
+    if (request.memberEpoch() == 0) {
+      Token token = sequencer.next(nowMs);
+      var mark =
+          JoinMark.newBuilder()
+              .setConnection(origin.getConnection())
+              .setShardEpoch(token.getShardEpoch())
+              .setCounter(token.getCounter());
+      var write = KeyedWrite.newBuilder();
+      write
+          .addPairsBuilder()
+          .setKey(joinKey(request.groupId(), request.memberId()))
+          .setValue(mark.build().toByteString());
+      log.append(write, () -> {});
+    }
     heard.putLast(nameOf(request), new Heard(origin.getConnection(), nowMs));
     while (heard.firstEntry().getValue().atMs() + SILENCE_MS < nowMs) {
       heard.pollFirstEntry();
@@ -72,11 +103,10 @@ final class Farewells {
   void admit(Exchange exchange, ConsumerGroupHeartbeatRequestData request, Runnable leave) {
     Name name = nameOf(request);
     Heard last = heard.get(name);
-    Origin origin = exchange.origin();
     boolean mayBeOld =
         last == null
-            ? origin.getWaitedMs() >= OVERDUE_MS
-            : last.connection() != origin.getConnection();
+            ? mayPrecedeJoin(exchange, name)
+            : last.connection() != exchange.origin().getConnection();
     long silentSinceMs = last == null ? openedMs : last.atMs();
     long waitMs = silentSinceMs + SILENCE_MS - scheduler.nowMs();
     if (!mayBeOld || waitMs <= 0) {
@@ -115,6 +145,30 @@ final class Farewells {
     waiting.values().forEach(held -> held.timer().cancel());
     waiting.keySet().forEach(Exchange::handBack);
     waiting.clear();
+  }
+
+  private boolean mayPrecedeJoin(Exchange leave, Name name) {
+    ByteString logged = shard.state().get(joinKey(name.group(), name.member()));
+    if (logged == null) {
+      return leave.origin().getWaitedMs() >= OVERDUE_MS;
+    }
+    JoinMark join = ShardLog.parse(JoinMark.parser(), logged);
+    return join.getConnection() != leave.origin().getConnection()
+        && !Sequencer.wasSentAfter(leave, join.getShardEpoch(), join.getCounter());
+  }
+
+  /** Coordinators of 0.1.0 leave them behind. */
+  private void dropJoinsOfMembersThatAreGone() {
+    var write = KeyedWrite.newBuilder();
+    for (ByteString key : shard.state().keySet()) {
+      if (key.startsWith(ShardLog.JOINS_PREFIX)
+          && !shard.state().containsKey(key.substring(ShardLog.JOINS_PREFIX.size()))) {
+        write.addPairsBuilder().setKey(key);
+      }
+    }
+    if (write.getPairsCount() > 0) {
+      log.append(write, () -> {});
+    }
   }
 
   private static Name nameOf(ConsumerGroupHeartbeatRequestData request) {

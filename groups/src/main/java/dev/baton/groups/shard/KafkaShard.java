@@ -25,6 +25,7 @@ import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.internals.Plugin;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -40,9 +41,14 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.timeline.SnapshotRegistry;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,12 +94,14 @@ public final class KafkaShard {
   private final GroupCoordinatorShard groups;
   private final GroupMetadataManager members;
   private final Departures departures;
+  private final Room room;
   private CatalogImage image;
 
   public KafkaShard(GroupShard shard, ShardLog log) {
     this.broker = shard.broker();
     this.log = log;
     tasks = new LoopTasks(broker.scheduler(), this::runTask);
+    room = new Room(shard, tasks);
     var visibility = new TopicVisibility(() -> broker.catalog().access());
     groups = build(shard.index(), broker.scheduler(), tasks, Optional.of(visibility));
     members = managerOf(groups);
@@ -139,6 +147,23 @@ public final class KafkaShard {
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(
           "This is not the version of Kafka that Baton is built for", e);
+    }
+  }
+
+  public Room room() {
+    return room;
+  }
+
+  /** The KIP-848 member that sent the heartbeat, if the group has it at that epoch. */
+  @Nullable ConsumerGroupMember memberOf(ConsumerGroupHeartbeatRequestData beat) {
+    try {
+      var member =
+          members.group(beat.groupId()) instanceof ConsumerGroup group
+              ? group.members().get(beat.memberId())
+              : null;
+      return member != null && member.memberEpoch() == beat.memberEpoch() ? member : null;
+    } catch (GroupIdNotFoundException missing) {
+      return null;
     }
   }
 
@@ -234,11 +259,26 @@ public final class KafkaShard {
       result.records().forEach(record -> replay(groups, record));
     }
     departures.settle(result.records(), write);
+    for (CoordinatorRecord record : result.records()) {
+      if (record.key() instanceof GroupMetadataKey key) {
+        room.onLogged(key.group());
+      } else if (record.key() instanceof ConsumerGroupMemberMetadataKey key) {
+        room.onLogged(key.groupId());
+        if (record.value() == null) {
+          write.addPairsBuilder().setKey(Farewells.joinKey(key.groupId(), key.memberId()));
+        }
+      }
+    }
     log.append(write, onCommit);
   }
 
   public void close() {
     tasks.cancelAll();
+  }
+
+  static ByteString keyOfMember(String group, String member) {
+    var key = new ConsumerGroupMemberMetadataKey().setGroupId(group).setMemberId(member);
+    return ByteString.copyFrom(SERDE.serializeKey(CoordinatorRecord.tombstone(key)));
   }
 
   static void encode(List<CoordinatorRecord> records, KeyedWrite.Builder write) {

@@ -90,6 +90,10 @@ final class LoopTasks
     }
   }
 
+  int size() {
+    return pending.size();
+  }
+
   void cancelAll() {
     pending.values().forEach(Scheduler.Timer::cancel);
     pending.clear();

@@ -4,6 +4,7 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.Exchange;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.errors.UnsupportedAssignorException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData.TopicPartitions;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -30,6 +32,7 @@ import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 
 /** Joining, staying in and leaving a group, by the classic protocol and by KIP-848. */
 public final class Membership {
@@ -55,7 +58,7 @@ public final class Membership {
     this.shard = shard;
     this.log = log;
     this.kafka = kafka;
-    farewells = new Farewells(shard.broker().scheduler(), log);
+    farewells = new Farewells(shard, log, sequencer);
   }
 
   public void join(Exchange exchange, JoinGroupRequestData request) {
@@ -66,14 +69,23 @@ public final class Membership {
       return;
     }
     if (request.memberId().isEmpty()) {
-      log.requireRoom();
+      kafka.room().requireForNewcomer();
       if (request.groupInstanceId() != null) {
         // A dead process's join would fence the one that has taken its place.
         sequencer.requireSentInThisTerm(exchange);
       }
     }
+    int bytes = Room.bytesOf(request);
+    kafka.room().requireForChange(bytes);
     var response = new CompletableFuture<JoinGroupResponseData>();
     kafka.write(groups -> groups.classicGroupJoin(exchange.context(), request, response, true));
+    if (!response.isDone() || response.join().errorCode() == Errors.NONE.code()) {
+      String member =
+          request.memberId().isEmpty()
+              ? Long.toString(exchange.origin().getConnection())
+              : request.memberId();
+      kafka.room().onJoined(request.groupId(), member, bytes);
+    }
     park(
         exchange,
         request.groupId(),
@@ -87,6 +99,10 @@ public final class Membership {
     }
     SyncGroupRequestData request = sync.data();
     requireGroup(request.groupId());
+    kafka
+        .room()
+        .requireForChange(
+            request.assignments().stream().mapToLong(it -> it.assignment().length).sum());
     var response = new CompletableFuture<SyncGroupResponseData>();
     kafka.write(groups -> groups.classicGroupSync(exchange.context(), request, response));
     park(exchange, request.groupId(), request.memberId(), response);
@@ -101,7 +117,13 @@ public final class Membership {
   public void heartbeat(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
     check(request, exchange.version());
     if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
-      log.requireRoom();
+      kafka.room().requireForNewcomer();
+    }
+    if (request.subscribedTopicNames() != null) {
+      kafka
+          .room()
+          .requireForChange(
+              request.subscribedTopicNames().stream().mapToLong(String::length).sum());
     }
     if (request.memberId().isEmpty()) {
       var random = shard.random();
@@ -115,8 +137,34 @@ public final class Membership {
         sequencer.requireSentInThisTerm(exchange);
       }
       farewells.makeWayFor(request);
+      distrustEarlyReport(exchange, request);
       apply(exchange, request);
       farewells.onHeard(exchange.origin(), request);
+    }
+  }
+
+  /**
+   * Java reports one assignment while it already takes up the next. Kafka would see that it lacks
+   * the next one's partitions, and give them to another member with no revocation. So until a
+   * member has been told to give something up, it owns all that it was given. Java acknowledges
+   * every assignment, whether or not it changes what it owns, which other clients do not.
+   */
+  private void distrustEarlyReport(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
+    if (request.topicPartitions() == null || !exchange.origin().getJava()) {
+      return;
+    }
+    ConsumerGroupMember member = kafka.memberOf(request);
+    if (member != null && member.partitionsPendingRevocation().isEmpty()) {
+      var given = new ArrayList<TopicPartitions>();
+      member
+          .assignedPartitions()
+          .forEach(
+              (topic, partitions) ->
+                  given.add(
+                      new TopicPartitions()
+                          .setTopicId(topic)
+                          .setPartitions(List.copyOf(partitions.keySet()))));
+      request.setTopicPartitions(given);
     }
   }
 

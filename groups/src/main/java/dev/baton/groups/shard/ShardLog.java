@@ -13,7 +13,6 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
  * A term's writes to its shard, and the waits that make answers safe. Memory runs ahead of the log,
@@ -26,10 +25,8 @@ public final class ShardLog {
   public static final ByteString LEDGER_PREFIX = ByteString.fromHex("ff01");
   public static final ByteString DEPARTURES_PREFIX = ByteString.fromHex("ff03");
   public static final ByteString LEFTOVERS_PREFIX = ByteString.fromHex("ff04");
+  public static final ByteString JOINS_PREFIX = ByteString.fromHex("ff05");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
-
-  /** A group takes up to four keys, and a KIP-848 member three more. */
-  public static final int MAX_KEYS = 200_000;
 
   private record Waiter(long appends, Exchange exchange, Runnable action) {}
 
@@ -68,14 +65,6 @@ public final class ShardLog {
    */
   public boolean isCatalogBehind() {
     return shard.broker().catalog().version() < catalogVersion;
-  }
-
-  /** Refuses a new member, or a group's first commit, once the shard is full. */
-  public void requireRoom() {
-    if (shard.state().size() >= MAX_KEYS) {
-      throw Errors.GROUP_MAX_SIZE_REACHED.exception(
-          "Group shard " + shard.index() + " is full. Delete groups that are no longer used.");
-    }
   }
 
   public void append(KeyedWrite.Builder write, Runnable onCommit) {

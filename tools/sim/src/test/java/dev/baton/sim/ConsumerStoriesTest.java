@@ -16,6 +16,7 @@ import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.Connection;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Producer;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -167,6 +170,27 @@ class ConsumerStoriesTest extends Stories {
         .isEqualTo(newer);
   }
 
+  @Test
+  void aFullNodeRefusesNewGroupsWhereThereAreMostAndServesTheOthers() {
+    start(Layout.of(3, 0), 20, it -> it.limitHeap(400_000));
+    PartitionId other = scenario.createTopic("other", 1);
+
+    List<Errors> outcomes = new ArrayList<>();
+    for (int group = 0; group < 16; group++) {
+      for (int index = 0; index < 20; index++) {
+        var id = new PartitionId(partition.topic(), index);
+        outcomes.add(commitForGood(new Committer(scenario.clients(), id, group)));
+      }
+    }
+
+    // An eighth of the heap holds about 200 of them.
+    assertThat(outcomes.subList(0, 180)).containsOnly(Errors.NONE);
+    assertThat(outcomes.subList(260, 320)).containsOnly(Errors.INVALID_COMMIT_OFFSET_SIZE);
+    assertThat(commitForGood(new Committer(scenario.clients(), partition, 0)))
+        .isEqualTo(Errors.NONE);
+    assertThat(commitForGood(new Committer(scenario.clients(), other, 0))).isEqualTo(Errors.NONE);
+  }
+
   @ParameterizedTest // 23
   @EnumSource
   void readersThatWaitOnAnEmptyPartitionHearOfItsNextLeader(Change change) {
@@ -265,6 +289,15 @@ class ConsumerStoriesTest extends Stories {
             (via, next) -> errands.lookUp(via, partition, time, next),
             reading -> reading.status() == Status.OK)
         .batches();
+  }
+
+  private Errors commitForGood(Committer committer) {
+    return scenario
+        .<Committer.Result>insist(
+            "commit",
+            committer::commit,
+            it -> !(it.error().exception() instanceof RetriableException))
+        .error();
   }
 
   private Committer committerWhoseCoordinatorDoesNotLead() {

@@ -8,6 +8,7 @@ import dev.baton.sim.check.CommitsAreLinearizable.Register;
 import dev.baton.sim.world.Violation;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.RetriableException;
@@ -28,6 +29,9 @@ import org.apache.kafka.common.requests.RequestHeader;
 public final class Committer {
   private static final short VERSION = 8;
   private static final Errors REWIND_REFUSED = Errors.INVALID_COMMIT_OFFSET_SIZE;
+  private static final Set<Errors> NO_ROOM =
+      Set.of(Errors.INVALID_COMMIT_OFFSET_SIZE, Errors.GROUP_MAX_SIZE_REACHED);
+  private static final long SMALL_HEAP_BYTES = 1 << 20;
 
   /** What a commit or a fetch came to. The offset counts only if there was no error. */
   public record Result(Errors error, long offset) {
@@ -161,6 +165,8 @@ public final class Committer {
     Errors error = result.error();
     if (error == REWIND_REFUSED && checks.commits.isOvertaken(register, result.offset())) {
       clients.realm().trace().count("client: overtaken commits refused");
+    } else if (NO_ROOM.contains(error) && clients.realm().heapBytes() < SMALL_HEAP_BYTES) {
+      clients.realm().trace().count("client: commits refused for want of room");
     } else if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       checks.errors.refused(partition(), Status.NOT_FOUND, api);
     } else if (!(error.exception() instanceof RetriableException)) {

@@ -63,7 +63,8 @@ public final class Incarnation {
                 machine.link(),
                 checkpointBytes,
                 realm.layout().relaying(id),
-                realm.producerLimits()),
+                realm.producerLimits(),
+                realm.heapBytes()),
             new Node.Ports(
                 loop,
                 dice.fork(),

@@ -40,6 +40,7 @@ public final class Realm {
   private final Set<String> askedToRetire = new HashSet<>();
   private final Set<String> retired = new HashSet<>();
   private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
+  private long heapBytes = 1 << 30;
   private int firstLevel = FeatureLevel.LATEST;
 
   public Realm(Layout layout, Dice dice, Trace.@Nullable Log log) {
@@ -52,6 +53,16 @@ public final class Realm {
 
   public Layout layout() {
     return layout;
+  }
+
+  /** What a node sizes the room for groups by. */
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  /** For the nodes that start from now on. */
+  public void limitHeap(long bytes) {
+    heapBytes = bytes;
   }
 
   public ProducerLimits producerLimits() {

@@ -1,0 +1,106 @@
+package dev.baton.core.service;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Status;
+import dev.baton.core.state.CommitTable;
+import dev.baton.core.state.DataContent;
+import dev.baton.core.state.KeyedContent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the heap that groups take in all of a node's replicas together: committed offsets get an
+ * eighth of it, and group shards a sixteenth, as their coordinators need about as much again.
+ *
+ * <p>Past a limit, each replica is held to an equal {@linkplain Shares share}, so one crowded topic
+ * shuts no other out. Past one and a half times the limit, nothing grows. Shares take a second or
+ * two to spread, so a leader lets offsets grow by only a little in each.
+ */
+final class GroupBudget {
+  private static final long RECOUNT_MS = 1_000;
+  private static final int GROWTH_PER_RECOUNT_ONE_IN = 16;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final long commitLimit;
+  private final long shardLimit;
+  private long grownBytes;
+
+  GroupBudget(Host host, Replicas replicas, long heapBytes) {
+    this.host = host;
+    this.replicas = replicas;
+    commitLimit = heapBytes / 8;
+    shardLimit = heapBytes / 16;
+    host.scheduler().after(RECOUNT_MS, this::recount);
+  }
+
+  /** The answer for a commit that there is no room for, or null. */
+  @Nullable Reply refusal(Replica replica, Commit commit) {
+    CommitTable table = replica.state().data().commits();
+    long growth = table.growthBy(commit);
+    if (growth <= 0) {
+      return null;
+    }
+    if (table.heapBytes() >= Shares.least(host, replica.route(), Standing::getCommitShare)) {
+      return Replies.refused("a node of the partition has no room for more committed offsets");
+    }
+    if (grownBytes > commitLimit / GROWTH_PER_RECOUNT_ONE_IN) {
+      return Replies.of(Status.OVERLOADED, "new committed offsets are coming too fast");
+    }
+    grownBytes += growth;
+    return null;
+  }
+
+  /** One shard never gets more than a quarter, which also bounds it until the shares spread. */
+  long shareOf(Replica shard) {
+    return Math.min(shardLimit / 4, Shares.least(host, shard.route(), Standing::getShardShare));
+  }
+
+  private void recount() {
+    grownBytes = 0;
+    long commitBytes = 0;
+    long shardBytes = 0;
+    int tables = 0;
+    int shards = 0;
+    for (Replica replica : replicas.all()) {
+      if (replica.state().content() instanceof DataContent data) {
+        commitBytes += data.commits().heapBytes();
+        tables++;
+      } else if (replica.state().content() instanceof KeyedContent shard) {
+        shardBytes += shard.heapBytes();
+        shards++;
+      }
+    }
+    long commitShare = share(commitBytes, commitLimit, tables);
+    long shardShare = share(shardBytes, shardLimit, shards);
+    Standing standing = host.directory().standing();
+    if (commitShare != standing.getCommitShare() || shardShare != standing.getShardShare()) {
+      warnIfNew(standing.getCommitShare(), commitShare, "committed offsets", commitLimit);
+      warnIfNew(standing.getShardShare(), shardShare, "groups and members", shardLimit);
+      host.directory()
+          .setStanding(standing.toBuilder().setCommitShare(commitShare).setShardShare(shardShare));
+    }
+    host.scheduler().after(RECOUNT_MS, this::recount);
+  }
+
+  private static long share(long bytes, long limit, int replicas) {
+    if (bytes < limit) {
+      return 0;
+    }
+    return bytes < limit + limit / 2 ? Math.max(1, limit / replicas) : 1;
+  }
+
+  private void warnIfNew(long before, long share, String what, long limit) {
+    if (before == 0 && share != 0) {
+      host.observer()
+          .warn(
+              "%s fill their %d MiB of this node's heap, so new ones are refused where there are most: delete unused groups, or give the node a larger heap"
+                  .formatted(what, limit >> 20));
+    }
+  }
+}
