@@ -288,29 +288,17 @@ def _is_owed_order(record: Record, message: Message) -> bool:
 
 
 def _dropped_by_library(record: Record) -> set[str]:
-    """After a fault, kafkajs can report success for a message that no broker has answered.
-
-    If that one was stored after all, the next gets its sequence number, and passes for a retry.
-    """
+    """After a fault, kafkajs can report success for a message that no broker has answered."""
     if record.library != "kafkajs":
         return set()
     stored = _copies(record)
-    dropped = set()
-    reused: Counter[int] = Counter()
-    for message in record.messages.values():
-        if record.is_calm(message.settled):
-            continue
-        answered = message.acked and message.answers > 0
-        if stored[message.value] and answered:
-            reused[message.partition] = 0
-        elif stored[message.value]:
-            reused[message.partition] += record.idempotent
-        elif not answered:
-            dropped.add(message.value)
-        elif reused[message.partition]:
-            reused[message.partition] -= 1
-            dropped.add(message.value)
-    return dropped
+    return {
+        message.value
+        for message in record.messages.values()
+        if not record.is_calm(message.settled)
+        and not stored[message.value]
+        and not (message.acked and message.answers > 0)
+    }
 
 
 def _most_copies(record: Record, message: Message) -> float:

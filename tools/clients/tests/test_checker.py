@@ -89,7 +89,6 @@ def swap_the_sending_of_b_and_c(events: Events) -> None:
 LOSE_C = [drop("stored", "c"), drop("delivered", "c"), change("sent", "c", due=1)]
 SKIP_B = change("acked", "b", answers=0, offset=-1)
 NO_OFFSET = change("acked", "c", offset=-1)
-TAKE_C_FOR_B = [drop("stored", "c"), drop("delivered", "c"), change("acked", "c", offset=1)]
 KAFKAJS = change("client", library="kafkajs")
 LIBRDKAFKA = change("client", library="librdkafka")
 IDEMPOTENT = change("client", idempotent=True)
@@ -123,6 +122,7 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
         [*LOSE_C, FAULT, change("acked", "a", at=260, answers=0), KAFKAJS, IDEMPOTENT],
     ),
     ("acknowledged_is_stored", [*LOSE_C, FAULT, SKIP_B, IDEMPOTENT]),
+    ("acknowledged_is_stored", [*LOSE_C, FAULT, SKIP_B, KAFKAJS, IDEMPOTENT]),
     ("acknowledged_is_stored", [drop("stored", "later"), drop("delivered", "later")]),
     ("stored_was_sent", [add(*journey("stranger", 0, 3, at=450)[2:])]),
     ("stored_was_sent", [change("sent", "c", partition=1)]),
@@ -177,7 +177,6 @@ ALLOWED: dict[str, list[Spoil]] = {
     "a retry without idempotence after a fault": [STORE_C_TWICE, FAULT],
     "disorder without idempotence after a fault": [swap_the_sending_of_b_and_c, FAULT],
     "a success made up after a fault": [*LOSE_C, change("acked", "c", answers=0), FAULT, KAFKAJS],
-    "a sequence used again after a fault": [*TAKE_C_FOR_B, SKIP_B, KAFKAJS, IDEMPOTENT, FAULT],
     "a success inferred after a fault": [NO_OFFSET, LIBRDKAFKA, IDEMPOTENT, FAULT],
     "a message sent anew after a fault": [
         STORE_C_TWICE,
