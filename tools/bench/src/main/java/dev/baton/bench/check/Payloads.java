@@ -1,9 +1,6 @@
 package dev.baton.bench.check;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -15,47 +12,56 @@ import org.jspecify.annotations.Nullable;
 public final class Payloads {
   public static final int HEADER_BYTES = 32;
 
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-
   private Payloads() {}
 
   public static byte[] write(Stamp stamp, byte[] key, int valueBytes, RandomGenerator random) {
-    byte[] value = new byte[valueBytes];
-    // nextBytes would store them one by one. The last word may overlap the one before it.
+    ByteBuffer value = ByteBuffer.allocate(valueBytes);
+    write(value, stamp, key, valueBytes, random);
+    return value.array();
+  }
+
+  /** Appends a value to the buffer. */
+  public static void write(
+      ByteBuffer out, Stamp stamp, byte[] key, int valueBytes, RandomGenerator random) {
+    ByteBuffer value = out.slice(out.position(), valueBytes);
+    out.position(out.position() + valueBytes);
+    // The last word may overlap the one before it.
     for (int at = HEADER_BYTES; at < valueBytes; at += Long.BYTES) {
-      LONGS.set(value, Math.min(at, valueBytes - Long.BYTES), random.nextLong());
+      value.putLong(Math.min(at, valueBytes - Long.BYTES), random.nextLong());
     }
-    ByteBuffer.wrap(value)
+    value
         .putInt(4, stamp.partition())
         .putInt(8, stamp.message())
         .putInt(12, stamp.producer())
         .putLong(16, stamp.dueNanos())
         .putLong(24, stamp.deliverAtEpochMs())
-        .putInt(0, checksum(key, value));
-    return value;
+        .putInt(0, checksum(ByteBuffer.wrap(key), value));
   }
 
   /** Returns null if the key or the value is not as it was written. */
   public static @Nullable Stamp read(byte @Nullable [] key, byte @Nullable [] value) {
-    if (key == null || value == null || value.length < HEADER_BYTES) {
+    return key == null || value == null ? null : read(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
+  }
+
+  /** The same, for buffers that hold nothing else. It uses them up. */
+  public static @Nullable Stamp read(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+    if (key == null || value == null || value.remaining() < HEADER_BYTES) {
       return null;
     }
-    ByteBuffer header = ByteBuffer.wrap(value);
-    return header.getInt(0) == checksum(key, value)
+    return value.getInt(0) == checksum(key, value)
         ? new Stamp(
-            header.getInt(4),
-            header.getInt(8),
-            header.getInt(12),
-            header.getLong(16),
-            header.getLong(24))
+            value.getInt(4),
+            value.getInt(8),
+            value.getInt(12),
+            value.getLong(16),
+            value.getLong(24))
         : null;
   }
 
-  private static int checksum(byte[] key, byte[] value) {
+  private static int checksum(ByteBuffer key, ByteBuffer value) {
     CRC32C crc = new CRC32C();
     crc.update(key);
-    crc.update(value, Integer.BYTES, value.length - Integer.BYTES);
+    crc.update(value.position(Integer.BYTES));
     return (int) crc.getValue();
   }
 }

@@ -9,8 +9,10 @@ import dev.baton.bench.check.Stamp;
 import dev.baton.bench.timing.Latencies;
 import dev.baton.bench.timing.Stage;
 import dev.baton.bench.timing.Trail;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -24,7 +26,7 @@ public final class Message {
   private final Recorder recorder;
   private final Stamp stamp;
   private final byte[] key;
-  private final byte[] value;
+  private final long valueSeed = ThreadLocalRandom.current().nextLong();
   private final long sentNanos;
   private @Nullable Trail trail;
 
@@ -34,7 +36,6 @@ public final class Message {
     this.recorder = recorder;
     this.stamp = stamp;
     key = send.key().getBytes(UTF_8);
-    value = Payloads.write(stamp, key, send.valueBytes(), ThreadLocalRandom.current());
   }
 
   /** Makes the message, and records that it was sent. */
@@ -74,8 +75,19 @@ public final class Message {
     return key;
   }
 
+  public int valueBytes() {
+    return send.valueBytes();
+  }
+
+  /**
+   * The value is made anew each time, and the same. Keeping it would push more out of the cache.
+   */
   public byte[] value() {
-    return value;
+    return Payloads.write(stamp, key, valueBytes(), new SplittableRandom(valueSeed));
+  }
+
+  public void writeValue(ByteBuffer out) {
+    Payloads.write(out, stamp, key, valueBytes(), new SplittableRandom(valueSeed));
   }
 
   public long dueEpochMs() {

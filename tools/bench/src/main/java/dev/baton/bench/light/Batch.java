@@ -32,7 +32,7 @@ final class Batch {
   }
 
   static int sizeOf(Message message) {
-    return message.key().length + message.value().length + RECORD_OVERHEAD_BYTES;
+    return message.key().length + message.valueBytes() + RECORD_OVERHEAD_BYTES;
   }
 
   /** A batch with a scheduled message in it has no offsets. Any other must have them. */

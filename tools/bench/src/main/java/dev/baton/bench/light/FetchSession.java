@@ -2,7 +2,6 @@ package dev.baton.bench.light;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.bench.light.FetchAnswer.Key;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,26 +23,26 @@ final class FetchSession {
 
   /** A partition as it was last asked for. */
   static final class Entry {
-    final Key key;
+    final FetchAnswer.Key key;
     final Route route;
     long offset = Position.UNKNOWN;
     private int epoch;
     private boolean wanted;
 
-    private Entry(Key key, Route route) {
+    private Entry(FetchAnswer.Key key, Route route) {
       this.key = key;
       this.route = route;
     }
   }
 
-  private final Map<Key, Entry> entries = new HashMap<>(4);
+  private final Map<FetchAnswer.Key, Entry> entries = new HashMap<>(4);
   private final List<Entry> named = new ArrayList<>(2);
   private FetchMetadata next = FetchMetadata.INITIAL;
 
   /** Puts a partition in the next request. Those that are left out are forgotten. */
   void want(Position position) {
     Route route = position.route;
-    Key key = new Key(route.topicId, route.name().partition());
+    FetchAnswer.Key key = new FetchAnswer.Key(route.topicId, route.name().partition());
     Entry entry = entries.get(key);
     if (entry == null) {
       entry = new Entry(key, route);
@@ -66,7 +65,7 @@ final class FetchSession {
     out.put((byte) 0).putInt(next.sessionId()).putInt(next.epoch()); // Read uncommitted.
     Wire.putByTopic(out, named, entry -> entry.key.topicId(), entry -> write(out, entry));
     named.clear();
-    Wire.putByTopic(out, forget(), Key::topicId, key -> out.putInt(key.partition()));
+    Wire.putByTopic(out, forget(), FetchAnswer.Key::topicId, key -> out.putInt(key.partition()));
     Wire.putLength(out, 0); // No rack.
     out.put(Wire.NO_TAGS);
   }
@@ -115,8 +114,8 @@ final class FetchSession {
   }
 
   /** Drops what is no longer wanted, and returns what the broker must be told to forget. */
-  private List<Key> forget() {
-    List<Key> forgotten = new ArrayList<>(0);
+  private List<FetchAnswer.Key> forget() {
+    List<FetchAnswer.Key> forgotten = new ArrayList<>(0);
     for (Entry entry : entries.values()) {
       if (!entry.wanted) {
         forgotten.add(entry.key);

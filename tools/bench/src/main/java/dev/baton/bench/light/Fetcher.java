@@ -14,7 +14,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** One member's fetches: one in flight to each leader, in a session. */
@@ -193,8 +192,7 @@ final class Fetcher {
             group,
             reader,
             record.offset(),
-            Payloads.read(
-                Utils.toNullableArray(record.key()), Utils.toNullableArray(record.value())),
+            Payloads.read(record.key(), record.value()),
             position.trail,
             nowNanos);
         position.next = record.offset() + 1;

@@ -168,7 +168,7 @@ final class ProduceCodec {
         number,
         message.dueEpochMs() - firstMs,
         message.key().length,
-        message.value().length,
+        message.valueBytes(),
         headersOf(message));
   }
 
@@ -178,7 +178,8 @@ final class ProduceCodec {
     ByteUtils.writeVarlong(message.dueEpochMs() - firstMs, out);
     ByteUtils.writeVarint(number, out);
     writeField(out, message.key());
-    writeField(out, message.value());
+    ByteUtils.writeVarint(message.valueBytes(), out);
+    message.writeValue(out);
     Header[] headers = headersOf(message);
     ByteUtils.writeVarint(headers.length, out);
     for (Header header : headers) {

@@ -134,7 +134,9 @@ final class ProducerCrowd {
       newcomerDueNanos += TimeUnit.SECONDS.toNanos(1) / plan.newcomersPerSecond();
     }
     newcomers.tick();
-    visit();
+    if (visitsLeft > 0 || !visitors.isEmpty()) {
+      visit();
+    }
     if (trafficDueNanos < stopAtNanos || newcomers.unfinished() > 0) {
       loop.after(0, this::tick);
     }
