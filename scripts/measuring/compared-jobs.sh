@@ -74,7 +74,7 @@ job_rate() {
   for rate in $RATES; do
     servers_anew
     run_load step "${one_record[@]}" --rate "$rate" --warm-up 30s \
-      --workers $((rate / 8000 < workers ? rate / 8000 + 1 : workers)) "$@"
+      --workers $((rate / 15000 + 2 < workers ? rate / 15000 + 2 : workers)) "$@"
     echo "$(report step '"  \(.traffic.achievedPerSecond), \(.latency | "\(.ack | percentiles), \(.delivery.p99Ms | ms), \(.sendDelay.p99Ms | ms)")"'), $cores, $stolen, $(report step verdict)"
     [[ $(report step 'keeps(25)') == false ]] || under_25=$rate
     if [[ $(report step 'keeps(100)') == true ]]; then under_100=$rate misses=0; else ((++misses < 2)) || break; fi

@@ -20,8 +20,10 @@ public record Share(int index, int count) {
   /** Under half of 20,000 open files, as clients are connected to both clusters during a move. */
   private static final int CONNECTIONS_A_PROCESS = 9_000;
 
-  /** What one thread sends and reads back with room to spare. */
-  private static final int MESSAGES_A_SECOND_A_PROCESS = 10_000;
+  /**
+   * What one thread sends and reads back with room to spare. A busier one wastes less on waking.
+   */
+  private static final int MESSAGES_A_SECOND_A_PROCESS = 15_000;
 
   /** How many brokers a client with many partitions is assumed to meet in one cluster. */
   private static final int BROKERS = 100;
