@@ -2,7 +2,6 @@ package dev.baton.bench.light;
 
 import dev.baton.bench.client.Message;
 import dev.baton.bench.timing.Stage;
-import dev.baton.bench.timing.Trail;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -37,7 +36,7 @@ final class Lane {
     }
     if (last == null || last.full) {
       last = new Batch(this, message.stamp().dueNanos());
-      last.trail.enter(Stage.QUEUED, Trail.NO_NODE, message.sentNanos());
+      last.trail.enter(Stage.QUEUED, route.leader, message.sentNanos());
       unsent.add(last);
     }
     message.follow(last.trail);
