@@ -8,6 +8,7 @@ import dev.baton.bench.check.Violations;
 import dev.baton.bench.timing.Incidents;
 import dev.baton.bench.timing.Latencies;
 import dev.baton.bench.timing.RunClock;
+import dev.baton.bench.timing.Stage;
 import dev.baton.bench.timing.Trail;
 import dev.baton.bench.timing.WaitMeter;
 import java.util.ArrayList;
@@ -151,7 +152,10 @@ public final class Recorder {
           partition.index(),
           dueNanos,
           nowNanos - dueNanos,
-          () -> trail == null ? List.of() : trail.spans(dueNanos, dueNanos, nowNanos));
+          () ->
+              trail == null
+                  ? List.of(Trail.Span.of(Stage.STOCK_CLIENT, 0, nowNanos - dueNanos))
+                  : trail.spans(dueNanos, dueNanos, nowNanos));
     } else if (clock.isTimed(stamp.dueNanos())) {
       long lateMs = System.currentTimeMillis() - stamp.deliverAtEpochMs();
       lateness.record(TimeUnit.MILLISECONDS.toNanos(lateMs));
