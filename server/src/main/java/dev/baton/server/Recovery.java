@@ -59,7 +59,8 @@ record Recovery(
                 text(config.link()),
                 Math.min(config.checkpointBytes(), storage.maxCheckpointBytes()),
                 Relaying.DEFAULT,
-                ProducerLimits.forHeap(Runtime.getRuntime().maxMemory()), Runtime.getRuntime().maxMemory()),
+                ProducerLimits.forHeap(Runtime.getRuntime().maxMemory()),
+                Runtime.getRuntime().maxMemory()),
             new Node.Ports(
                 scheduler,
                 new SplittableRandom(entropy.nextLong()),

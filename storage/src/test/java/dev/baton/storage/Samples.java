@@ -2,6 +2,7 @@ package dev.baton.storage;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.JournalRecord;
@@ -50,5 +51,20 @@ final class Samples {
     return batches.stream()
         .mapToLong(it -> Digests.of(it, Digests.checksum(it.getPayload())))
         .sum();
+  }
+
+  static void append(RecordStore.Appender appender, Batch batch) {
+    int length = batch.getPayload().size();
+    var padded = new byte[length + 7];
+    batch.getPayload().copyTo(padded, 3);
+    appender.add(
+        batch.getBaseOffset(),
+        batch.getCount(),
+        batch.getLeaderEpoch(),
+        batch.getMaxTimestamp(),
+        batch.getChecksum(),
+        padded,
+        3,
+        length);
   }
 }

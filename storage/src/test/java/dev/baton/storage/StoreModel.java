@@ -3,6 +3,7 @@ package dev.baton.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +36,7 @@ final class StoreModel {
   private final Map<Long, List<Batch>> everAdded = new HashMap<>();
   private final List<OpenDigest> openDigests = new ArrayList<>();
   private final Set<Batch> erased = Collections.newSetFromMap(new IdentityHashMap<>());
+  private RecordStore.Appender appender;
   private int liveEnd;
   private int removals;
   int unanswered;
@@ -43,6 +45,7 @@ final class StoreModel {
     this.node = node;
     this.partition = partition;
     random = node.random;
+    appender = node.store().appender(partition);
     for (int i = 1; i <= BATCHES; i++) {
       boundaries[i] = boundaries[i - 1] + 1 + random.nextInt(4);
     }
@@ -92,6 +95,7 @@ final class StoreModel {
     if (diskIsIntact) {
       everAdded.values().forEach(batches -> batches.removeIf(erased::contains));
     }
+    appender = node.store().appender(partition);
     unanswered = 0;
     openDigests.clear();
     held.clear();
@@ -124,7 +128,11 @@ final class StoreModel {
               (int) (boundaries[i + 1] - offset),
               offset + random.nextInt(-20, 20),
               payload);
-      node.store().add(partition, batch);
+      if (random.nextBoolean()) {
+        node.store().add(partition, batch);
+      } else {
+        Samples.append(appender, batch);
+      }
       if (held.putIfAbsent(offset, batch) == null) {
         everAdded.computeIfAbsent(offset, _ -> new ArrayList<>()).add(batch);
       }
@@ -156,14 +164,18 @@ final class StoreModel {
   private void flush() {
     List<Batch> covered = List.copyOf(held.values());
     unanswered++;
-    node.store()
-        .flush(
-            () -> {
-              unanswered--;
-              covered.stream()
-                  .filter(this::isLatest)
-                  .forEach(batch -> flushed.put(batch.getBaseOffset(), batch));
-            });
+    Runnable done =
+        () -> {
+          unanswered--;
+          covered.stream()
+              .filter(this::isLatest)
+              .forEach(batch -> flushed.put(batch.getBaseOffset(), batch));
+        };
+    if (random.nextBoolean()) {
+      node.store().flush(done);
+    } else {
+      node.store().flush(List.of(partition), done);
+    }
   }
 
   /** Tells a batch from an equal one that was added again after the flush was asked for. */

@@ -208,6 +208,19 @@ class StoreTest {
   }
 
   @Test
+  void aFlushOfOnePartitionSyncsNoOtherSegment() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    for (int index = 0; index < 20; index++) {
+      node.store().add(new PartitionId(16, index), Samples.batch(0, PAYLOAD_BYTES));
+    }
+    node.store().flush(List.of(PARTITION), () -> {});
+    node.settle();
+    node.disk.crash();
+    restart();
+    assertThat(node.store().partitions()).contains(PARTITION).hasSizeLessThan(20);
+  }
+
+  @Test
   void packsAreCompressed() throws IOException {
     start(StoreFormat.PACKS);
     LongStream.range(0, 10).forEach(i -> node.store().add(PARTITION, Samples.batch(i, 10_000)));

@@ -189,7 +189,9 @@ public final class Keeper {
                 piece ->
                     piece.chunk().getEndOffset() > state.verifiedTo.getOrDefault(piece.key(), 0L))
             .toList();
-    host.store().flush(() -> verify(replica, state, unverified.iterator(), held, done));
+    List<PartitionId> keys =
+        replica.state().content().histories().stream().map(History::key).toList();
+    host.store().flush(keys, () -> verify(replica, state, unverified.iterator(), held, done));
   }
 
   private void verify(

@@ -24,9 +24,19 @@ public final class Digests {
 
   /** A batch's share of its chunk's digest. Shares are added, so their order does not matter. */
   public static long of(Batch batch, int checksum) {
-    long digest = mix(batch.getBaseOffset());
-    digest = mix(digest + ((long) batch.getCount() << 32 | batch.getLeaderEpoch()));
-    digest = mix(digest + batch.getMaxTimestamp());
+    return of(
+        batch.getBaseOffset(),
+        batch.getCount(),
+        batch.getLeaderEpoch(),
+        batch.getMaxTimestamp(),
+        checksum);
+  }
+
+  public static long of(
+      long baseOffset, int count, int leaderEpoch, long maxTimestamp, int checksum) {
+    long digest = mix(baseOffset);
+    digest = mix(digest + ((long) count << 32 | leaderEpoch));
+    digest = mix(digest + maxTimestamp);
     return mix(digest + checksum);
   }
 

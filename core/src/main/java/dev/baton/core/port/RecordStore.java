@@ -1,5 +1,6 @@
 package dev.baton.core.port;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
@@ -15,6 +16,36 @@ import java.util.function.LongConsumer;
  * Every offset given to a method that removes records is a boundary between batches.
  */
 public interface RecordStore {
+  /** Adds one partition's batches with no look-up and no allocation. It never goes out of date. */
+  interface Appender {
+    /**
+     * As {@link RecordStore#add}, for a payload in part of an array, which is copied in the call.
+     */
+    void add(
+        long baseOffset,
+        int count,
+        int leaderEpoch,
+        long maxTimestamp,
+        int checksum,
+        byte[] bytes,
+        int from,
+        int length);
+  }
+
+  default Appender appender(PartitionId partition) {
+    return (baseOffset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length) ->
+        add(
+            partition,
+            Batch.newBuilder()
+                .setBaseOffset(baseOffset)
+                .setCount(count)
+                .setLeaderEpoch(leaderEpoch)
+                .setMaxTimestamp(maxTimestamp)
+                .setChecksum(checksum)
+                .setPayload(ByteString.copyFrom(bytes, from, length))
+                .build());
+  }
+
   /** Adds a batch, unless it is already held. It can be read at once. */
   void add(PartitionId partition, Batch batch);
 
@@ -56,6 +87,9 @@ public interface RecordStore {
 
   /** Runs the action once every batch added so far is fsynced. Close calls share one flush. */
   void flush(Runnable done);
+
+  /** The same for some partitions. It costs the disk less, and may wait a second for others. */
+  void flush(List<PartitionId> partitions, Runnable done);
 
   /**
    * Runs the action once the store has written enough to take a few megabytes more. A bulk copy

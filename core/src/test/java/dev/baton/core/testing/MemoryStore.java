@@ -66,6 +66,11 @@ public final class MemoryStore implements RecordStore {
   }
 
   @Override
+  public void flush(List<PartitionId> partitions, Runnable done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void whenRoom(Runnable action) {
     throw new UnsupportedOperationException();
   }

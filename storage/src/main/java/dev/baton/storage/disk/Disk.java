@@ -37,5 +37,12 @@ public interface Disk {
 
   void syncNames() throws IOException;
 
+  default Writeback startWriteback() {
+    return (_, _, _) -> {};
+  }
+
+  /** Syncs all of the folder's files at once, if that is cheaper than syncing this many in turn. */
+  boolean syncAllInPlaceOf(int files) throws IOException;
+
   DiskSpace space() throws IOException;
 }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A folder of the real file system. */
 public final class LocalDisk implements Disk {
@@ -21,9 +22,11 @@ public final class LocalDisk implements Disk {
 
   private final Path path;
   private final FileStore store;
+  private final @Nullable LinuxFolder linux;
 
   private LocalDisk(Path path) throws IOException {
     store = Files.getFileStore(path);
+    linux = LinuxFolder.supports(store) ? new LinuxFolder(path) : null;
     this.path = path;
   }
 
@@ -86,6 +89,16 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public Writeback startWriteback() {
+    return linux == null ? this::syncIfLong : linux.startWriteback();
+  }
+
+  @Override
+  public boolean syncAllInPlaceOf(int files) throws IOException {
+    return linux != null && linux.syncAllInPlaceOf(files);
+  }
+
+  @Override
   public DiskSpace space() throws IOException {
     return new DiskSpace(store.getUsableSpace(), store.getTotalSpace());
   }
@@ -93,6 +106,15 @@ public final class LocalDisk implements Disk {
   @Override
   public String toString() {
     return path.toString();
+  }
+
+  /** The portable way to keep a large file's sync short. */
+  private void syncIfLong(String name, long from, long to) throws IOException {
+    if (to - from >= Writeback.STEP_BYTES) {
+      try (DiskFile file = open(name)) {
+        file.sync();
+      }
+    }
   }
 
   private record LocalFile(Path path, FileChannel channel) implements DiskFile {

@@ -191,6 +191,16 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public boolean syncAllInPlaceOf(int count) throws IOException {
+    if (count < 3) {
+      return false;
+    }
+    device.beforeSync();
+    files.values().forEach(MemoryFile::sync);
+    return true;
+  }
+
+  @Override
   public DiskSpace space() {
     return new DiskSpace(device.freeBytes(), device.totalBytes);
   }

@@ -22,4 +22,9 @@ public final class Scratch {
     }
     return kept.clear().limit(bytes);
   }
+
+  /** Like {@link #take}, but the result starts with the first bytes of the one before. */
+  public ByteBuffer grow(ByteBuffer taken, int keptBytes, int bytes) {
+    return bytes <= taken.capacity() ? taken.limit(bytes) : take(bytes).put(0, taken, 0, keptBytes);
+  }
 }

@@ -8,11 +8,13 @@ import dev.baton.core.model.DiskSpace;
  * @param journalFileBytes the size that journal files grow to, doubling from a 32nd of it
  * @param unwrittenBytes how much may wait for the store before the journal holds back its answers
  *     (a write under way may hold as much again in memory)
- * @param cacheBytes how much of what the store has written stays in memory for tail reads
+ * @param cacheBytes written batches stay in memory for tail reads until this many bytes have
+ *     followed them
  * @param blockBytes the size of a checksummed block of batches, and the spacing of index entries
  * @param runBytes the size at which a segment, or a partition's run in a pack, is closed
  * @param packBytes the size at which a pack is no longer merged with others
- * @param flushGapMs the pause between one flush of the store and the next
+ * @param flushGapMs the pause before a flush of some partitions, and for which removals are
+ *     gathered
  */
 public record StorageSettings(
     int journalFileBytes,
@@ -47,10 +49,10 @@ public record StorageSettings(
     return new StorageSettings(
         Math.clamp(reserve / 32, 64 << 10, 32 << 20),
         Math.clamp(Math.min(reserve / 8, heapBytes / 16), 1 << 20, 256 << 20),
-        Math.clamp(heapBytes / 32, 8 << 20, 128 << 20),
+        Math.clamp(heapBytes / 64, 8 << 20, 64 << 20),
         64 << 10,
         Math.clamp(reserve / 16, 1 << 20, 64 << 20),
         Math.clamp(reserve / 3, 1 << 20, 4L << 30),
-        250);
+        1_000);
   }
 }

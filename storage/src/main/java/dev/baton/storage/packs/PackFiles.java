@@ -2,10 +2,10 @@ package dev.baton.storage.packs;
 
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
@@ -22,7 +22,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,13 +61,12 @@ public final class PackFiles extends RecordFiles {
   }
 
   @Override
-  public void write(SortedMap<PartitionId, List<Batch>> batches, Consumer<Batch> progress)
-      throws IOException {
+  public void write(List<BatchCursor> batches, IntConsumer progress) throws IOException {
     try (var writer = new PackWriter(folder, Pack.file(nextNumber.getAndIncrement()), settings)) {
-      for (var entry : batches.entrySet()) {
-        for (Batch batch : entry.getValue()) {
-          writer.add(entry.getKey(), batch);
-          progress.accept(batch);
+      for (BatchCursor batch : batches) {
+        for (; batch.hasBatch(); batch.next()) {
+          writer.add(batch);
+          progress.accept(batch.bytes());
         }
       }
       use(writer.commit());
@@ -75,7 +75,7 @@ public final class PackFiles extends RecordFiles {
 
   /** A pack is durable as soon as it is written. */
   @Override
-  public void sync() {}
+  public void sync(Predicate<PartitionId> partitions) {}
 
   @Override
   public boolean tidy(Rest rest) throws IOException {

@@ -1,11 +1,11 @@
 package dev.baton.storage.packs;
 
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
-import dev.baton.storage.run.BatchView;
+import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.Block;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Run;
@@ -21,19 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class PackWriter implements Closeable {
   static final String DRAFT_SUFFIX = ".tmp";
 
-  /** A large pack is synced in steps, since one huge sync would hold up the journal's. */
-  private static final int SYNC_BYTES = 2 << 20;
-
   private final Disk folder;
   private final RunFile pack;
   private final StorageSettings settings;
   private final CompressionPolicy compression;
   private final DiskFile file;
+  private final Writeback writeback;
   private final List<Run> runs = new ArrayList<>();
   private @Nullable RunWriter openRun;
   private @Nullable PartitionId openPartition;
   private long runPosition = Pack.HEADER_BYTES;
-  private long syncedPosition;
+  private long sentPosition;
   private boolean committed;
 
   PackWriter(Disk folder, RunFile pack, StorageSettings settings) throws IOException {
@@ -42,10 +40,11 @@ final class PackWriter implements Closeable {
     this.settings = settings;
     compression = CompressionPolicy.ofBlocksNear(settings.blockBytes());
     file = folder.openOrCreate(draftName());
+    writeback = folder.startWriteback();
   }
 
-  void add(PartitionId partition, Batch batch) throws IOException {
-    runAt(partition, batch.getBaseOffset()).add(batch);
+  void add(BatchCursor batch) throws IOException {
+    runAt(batch.partition(), batch.offset()).add(batch);
   }
 
   /**
@@ -58,8 +57,8 @@ final class PackWriter implements Closeable {
         && header.plainBytes() >= settings.blockBytes() / 2) {
       runAt(partition, header.firstOffset()).add(block);
     } else {
-      for (BatchView batch : block.batches(from, to)) {
-        add(partition, batch.copy());
+      for (var batch = block.batches(partition, from, to); batch.hasBatch(); batch.next()) {
+        add(batch);
       }
     }
   }
@@ -76,6 +75,7 @@ final class PackWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
+    writeback.close();
     file.close();
     if (!committed) {
       folder.delete(draftName());
@@ -94,9 +94,9 @@ final class PackWriter implements Closeable {
       openRun = run;
       openPartition = partition;
     }
-    if (runPosition + run.runBytes() - syncedPosition >= SYNC_BYTES) {
-      file.sync();
-      syncedPosition = runPosition + run.runBytes();
+    if (run.position() - sentPosition >= Writeback.STEP_BYTES) {
+      writeback.add(draftName(), sentPosition, run.position());
+      sentPosition = run.position();
     }
     return run;
   }

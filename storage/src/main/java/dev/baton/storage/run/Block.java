@@ -1,11 +1,8 @@
 package dev.baton.storage.run;
 
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Checksums;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * block: firstOffset:8 endOffset:8 maxTimestamp:8 plainBytes:4 bodyBytes:4 bodyCrc:4 crc:4 body
- * body:  (count:4 leaderEpoch:4 maxTimestamp:8 payloadCrc:4 payloadBytes:4 payload)*
+ * body:  batch*
  * </pre>
  *
  * The body is compressed with zstd if it is shorter than {@code plainBytes}. It lasts until its
@@ -21,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Block(Header header, ByteBuffer body) {
   static final int HEADER_BYTES = 40;
-  private static final int BATCH_HEADER_BYTES = 24;
 
   public record Header(
       long firstOffset,
@@ -51,40 +47,25 @@ public record Block(Header header, ByteBuffer body) {
     }
   }
 
-  static int bytesOf(Batch batch) {
-    return BATCH_HEADER_BYTES + batch.getPayload().size();
-  }
-
   boolean isIntact() {
     return body.limit() == header.bodyBytes && Checksums.of(body) == header.bodyChecksum;
   }
 
   /** The batches that hold any of the offsets in a range. */
-  public List<BatchView> batches(long from, long to) {
-    ByteBuffer in =
+  public BatchCursor batches(PartitionId partition, long from, long to) {
+    ByteBuffer plain =
         header.bodyBytes == header.plainBytes
-            ? body.duplicate()
+            ? body
             : Compression.ofThisThread().expand(body, header.plainBytes);
-    var batches = new ArrayList<BatchView>();
-    for (long offset = header.firstOffset; in.hasRemaining() && offset < to; ) {
-      int count = in.getInt();
-      int leaderEpoch = in.getInt();
-      long maxTimestamp = in.getLong();
-      int checksum = in.getInt();
-      int length = in.getInt();
-      if (offset + count > from) {
-        Batch fields =
-            Batch.newBuilder()
-                .setBaseOffset(offset)
-                .setCount(count)
-                .setLeaderEpoch(leaderEpoch)
-                .setMaxTimestamp(maxTimestamp)
-                .setChecksum(checksum)
-                .build();
-        batches.add(new BatchView(fields, in.slice(in.position(), length)));
-      }
-      in.position(in.position() + length);
-      offset += count;
+    var batches =
+        new BatchCursor(partition, header.firstOffset, Math.min(to, header.endOffset), plain, 0) {
+          @Override
+          protected void moveOn() {
+            position += bytes();
+          }
+        };
+    while (batches.hasBatch() && batches.endOffset() <= from) {
+      batches.next();
     }
     return batches;
   }

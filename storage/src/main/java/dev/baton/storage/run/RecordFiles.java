@@ -1,16 +1,15 @@
 package dev.baton.storage.run;
 
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.run.RangeMap.Range;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -40,15 +39,14 @@ public abstract class RecordFiles {
   }
 
   /**
-   * Stores batches that are not held. Each list ascends, and may have gaps.
+   * Stores batches that are not held, in the order of their partitions and offsets.
    *
-   * @param progress told of each batch as the write gets past it
+   * @param progress told the bytes of each batch as the write gets past it
    */
-  public abstract void write(SortedMap<PartitionId, List<Batch>> batches, Consumer<Batch> progress)
-      throws IOException;
+  public abstract void write(List<BatchCursor> batches, IntConsumer progress) throws IOException;
 
-  /** Makes all that was held before the call durable. */
-  public abstract void sync() throws IOException;
+  /** Makes all that was held of these partitions before the call durable. */
+  public abstract void sync(Predicate<PartitionId> partitions) throws IOException;
 
   /** Frees some space or merges some files, and returns whether there may be more to do. */
   public abstract boolean tidy(Rest rest) throws IOException;
@@ -86,7 +84,7 @@ public abstract class RecordFiles {
    *
    * @throws DamagedRecordsException on reaching records that cannot be read
    */
-  public final void read(PartitionId partition, long from, long to, Predicate<BatchView> visitor)
+  public final void read(PartitionId partition, long from, long to, Predicate<BatchCursor> visitor)
       throws IOException {
     var scan = new Scan(from, to, visitor);
     while (scan.wantsMore()) {
@@ -95,7 +93,8 @@ public abstract class RecordFiles {
         return;
       }
       try {
-        new RunReader(folder, extent).scan(scan.offset, block -> scan.visit(block, extent.to()));
+        new RunReader(folder, extent)
+            .scan(scan.offset, block -> scan.visit(partition, block, extent.to()));
       } catch (DamagedRecordsException damage) {
         // Otherwise a merge or a removal took the file away meanwhile, and we look again.
         if (extents.uses(extent.value(), scan.offset)) {
@@ -137,11 +136,11 @@ public abstract class RecordFiles {
 
   private static final class Scan {
     private final long to;
-    private final Predicate<BatchView> visitor;
+    private final Predicate<BatchCursor> visitor;
     private long offset;
     private boolean declined;
 
-    Scan(long from, long to, Predicate<BatchView> visitor) {
+    Scan(long from, long to, Predicate<BatchCursor> visitor) {
       this.offset = from;
       this.to = to;
       this.visitor = visitor;
@@ -151,13 +150,11 @@ public abstract class RecordFiles {
       return !declined && offset < to;
     }
 
-    boolean visit(Block block, long extentEnd) {
-      for (BatchView batch : block.batches(offset, Math.min(to, extentEnd))) {
-        offset = Batches.endOffset(batch.fields());
-        if (!visitor.test(batch)) {
-          declined = true;
-          break;
-        }
+    boolean visit(PartitionId partition, Block block, long extentEnd) {
+      BatchCursor batch = block.batches(partition, offset, Math.min(to, extentEnd));
+      for (; batch.hasBatch() && !declined; batch.next()) {
+        offset = batch.endOffset();
+        declined = !visitor.test(batch);
       }
       return wantsMore();
     }

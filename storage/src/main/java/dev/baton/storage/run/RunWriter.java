@@ -1,8 +1,9 @@
 package dev.baton.storage.run;
 
 import dev.baton.core.model.Invariants;
-import dev.baton.core.proto.Batch;
+import dev.baton.storage.disk.Checksums;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.Scratch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,14 +11,22 @@ import java.util.List;
 
 /** Extends a run with blocks, and gathers an index entry for about each block's worth of bytes. */
 public final class RunWriter {
+  /** Blocks are laid out here, so a thread writes one run at a time. */
+  private static final ThreadLocal<Scratch> BLOCKS = ThreadLocal.withInitial(Scratch::new);
+
+  private final Scratch scratch = BLOCKS.get();
   private final DiskFile file;
   private final Run start;
   private final int blockBytes;
   private final CompressionPolicy compression;
   private final List<Mark> newEntries = new ArrayList<>();
-  private final List<Batch> openBlock = new ArrayList<>();
-  private int openBlockBytes;
   private Mark end;
+
+  // The block that is being gathered, after room for its header.
+  private ByteBuffer openBlock = scratch.take(Block.HEADER_BYTES);
+  private int openBlockBytes;
+  private long openMaxTimestamp = Long.MIN_VALUE;
+  private long endOffset;
 
   public RunWriter(DiskFile file, Run start, int blockBytes, CompressionPolicy compression) {
     this.file = file;
@@ -25,20 +34,32 @@ public final class RunWriter {
     this.blockBytes = blockBytes;
     this.compression = compression;
     end = start.end();
+    endOffset = end.offset();
   }
 
   /** The offset that must come next. */
   public long endOffset() {
-    return openBlock.isEmpty() ? end.offset() : Batches.endOffset(openBlock.getLast());
+    return endOffset;
+  }
+
+  /** How far the file has been written. */
+  public long position() {
+    return end.position();
   }
 
   public long runBytes() {
     return end.position() - start.firstPosition() + openBlockBytes;
   }
 
-  public void add(Batch batch) throws IOException {
-    openBlock.add(batch);
-    openBlockBytes += Block.bytesOf(batch);
+  /** Adds the batch that the cursor is at. */
+  public void add(BatchCursor batch) throws IOException {
+    Invariants.check(batch.offset() == endOffset, "a run has no gaps", start);
+    int at = Block.HEADER_BYTES + openBlockBytes;
+    openBlock = scratch.grow(openBlock, at, at + batch.bytes());
+    batch.copyTo(openBlock, at);
+    openBlockBytes += batch.bytes();
+    openMaxTimestamp = Math.max(openMaxTimestamp, batch.maxTimestamp());
+    endOffset = batch.endOffset();
     if (openBlockBytes >= blockBytes) {
       closeBlock();
     }
@@ -47,7 +68,10 @@ public final class RunWriter {
   /** Copies a block as it is. */
   public void add(Block block) throws IOException {
     closeBlock();
-    write(BlockEncoder.encode(start.partition(), block));
+    Block.Header header = block.header();
+    openBlock = scratch.take(header.blockBytes());
+    openBlock.put(Block.HEADER_BYTES, block.body(), 0, header.bodyBytes());
+    write(header);
   }
 
   /** Takes in the whole blocks that already follow the run in its file, up to the first bad one. */
@@ -81,22 +105,33 @@ public final class RunWriter {
   }
 
   private void closeBlock() throws IOException {
-    if (!openBlock.isEmpty()) {
-      write(BlockEncoder.encode(start.partition(), openBlock, openBlockBytes, compression));
-      openBlock.clear();
+    if (openBlockBytes > 0) {
+      ByteBuffer body = openBlock.slice(Block.HEADER_BYTES, openBlockBytes);
+      compression.apply(body);
+      write(
+          new Block.Header(
+              end.offset(),
+              endOffset,
+              openMaxTimestamp,
+              openBlockBytes,
+              body.limit(),
+              Checksums.of(body)));
       openBlockBytes = 0;
+      openMaxTimestamp = Long.MIN_VALUE;
     }
   }
 
-  private void write(BlockEncoder.Encoded block) throws IOException {
-    Invariants.check(block.header().firstOffset() == end.offset(), "a run has no gaps", start);
-    file.write(end.position(), block.bytes());
-    advanceOver(block.header());
+  private void write(Block.Header header) throws IOException {
+    Invariants.check(header.firstOffset() == end.offset(), "a run has no gaps", start);
+    header.encode(openBlock, start.partition());
+    file.write(end.position(), openBlock.limit(header.blockBytes()));
+    advanceOver(header);
   }
 
   private void advanceOver(Block.Header header) {
     long intervalBefore = (end.position() - start.firstPosition()) / blockBytes;
     end = end.after(header);
+    endOffset = end.offset();
     if ((end.position() - start.firstPosition()) / blockBytes > intervalBefore) {
       newEntries.add(end);
     }

@@ -1,11 +1,11 @@
 package dev.baton.storage.segments;
 
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Mark;
 import dev.baton.storage.run.Run;
@@ -13,9 +13,8 @@ import dev.baton.storage.run.RunFile;
 import dev.baton.storage.run.RunWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 
 /**
@@ -87,22 +86,19 @@ final class Segment {
     }
   }
 
-  /** Appends batches for as long as they are consecutive and there is room, and says how many. */
-  int append(List<Batch> batches, Consumer<Batch> progress) throws IOException {
+  /** Appends batches for as long as there is room, up to about this many bytes. */
+  void append(BatchCursor batch, long maxBytes, IntConsumer progress) throws IOException {
     try (DiskFile file = folder.openOrCreate(run.file().name())) {
       if (run.bytes() == 0) {
         file.write(0, FileKind.SEGMENT.header());
       }
       var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
-      int count = 0;
-      while (count < batches.size()
-          && batches.get(count).getBaseOffset() == writer.endOffset()
-          && writer.runBytes() < settings.runBytes()) {
-        writer.add(batches.get(count));
-        progress.accept(batches.get(count++));
+      long limit = Math.min(settings.runBytes(), run.bytes() + maxBytes);
+      for (; batch.hasBatch() && writer.runBytes() < limit; batch.next()) {
+        writer.add(batch);
+        progress.accept(batch.bytes());
       }
       finish(writer);
-      return count;
     }
   }
 

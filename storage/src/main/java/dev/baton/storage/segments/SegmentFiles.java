@@ -1,10 +1,11 @@
 package dev.baton.storage.segments;
 
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Rest;
@@ -20,7 +21,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,42 +51,37 @@ public final class SegmentFiles extends RecordFiles {
   }
 
   @Override
-  public synchronized void write(
-      SortedMap<PartitionId, List<Batch>> batches, Consumer<Batch> progress) throws IOException {
-    for (var entry : batches.entrySet()) {
-      List<Batch> left = entry.getValue();
-      while (!left.isEmpty()) {
-        Segment segment = extensible(entry.getKey(), left);
-        if (segment == null) {
-          long offset = left.getFirst().getBaseOffset();
-          segment =
-              new Segment(folder, settings, entry.getKey(), offset, nextNumber.getAndIncrement());
-          namesUnsynced = true;
+  public void write(List<BatchCursor> batches, IntConsumer progress) throws IOException {
+    try (Writeback writeback = folder.startWriteback()) {
+      for (BatchCursor batch : batches) {
+        while (batch.hasBatch()) {
+          appendSome(batch, progress, writeback);
         }
-        left = left.subList(segment.append(left, progress), left.size());
-        use(segment);
       }
     }
   }
 
-  /** This takes a sync for each partition, so it holds no lock meanwhile, and writes go on. */
+  /** This may take a sync for each partition, so it holds no lock meanwhile, and writes go on. */
   @Override
-  public void sync() throws IOException {
+  public void sync(Predicate<PartitionId> partitions) throws IOException {
     List<Run> runs;
     boolean syncNames;
     synchronized (this) {
-      runs = unsynced.values().stream().map(Segment::run).toList();
-      unsynced.clear();
+      runs =
+          unsynced.values().stream()
+              .map(Segment::run)
+              .filter(run -> partitions.test(run.partition()))
+              .toList();
+      runs.forEach(run -> unsynced.remove(run.file().number()));
       syncNames = namesUnsynced;
       namesUnsynced = false;
     }
+    boolean allAtOnce = folder.syncAllInPlaceOf(runs.size());
     for (Run run : runs) {
-      try (DiskFile file = openUnlessDeleted(run.file())) {
-        if (file != null) {
-          file.sync();
-          recordAsDurable(run);
-        }
+      if (!allAtOnce) {
+        sync(run.file());
       }
+      recordAsDurable(run);
     }
     if (syncNames) {
       folder.syncNames();
@@ -99,6 +96,29 @@ public final class SegmentFiles extends RecordFiles {
       delete(file.number());
     }
     return false;
+  }
+
+  private synchronized void appendSome(BatchCursor batch, IntConsumer progress, Writeback writeback)
+      throws IOException {
+    Segment segment = extensible(batch.partition(), batch.offset(), batch.limitOffset());
+    if (segment == null) {
+      segment =
+          new Segment(
+              folder, settings, batch.partition(), batch.offset(), nextNumber.getAndIncrement());
+      namesUnsynced = true;
+    }
+    long from = segment.run().end().position();
+    segment.append(batch, Writeback.STEP_BYTES, progress);
+    use(segment);
+    writeback.add(segment.run().file().name(), from, segment.run().end().position());
+  }
+
+  private void sync(RunFile segment) throws IOException {
+    try (DiskFile file = openUnlessDeleted(segment)) {
+      if (file != null) {
+        file.sync();
+      }
+    }
   }
 
   private synchronized void recover() throws IOException {
@@ -124,13 +144,11 @@ public final class SegmentFiles extends RecordFiles {
   }
 
   /**
-   * The segment that can take the first of these batches. One that has lost records to a removal
+   * The segment that can take the first of these offsets. One that has lost records to a removal
    * takes no more, or a slow partition would never free its space. Nor does one whose new records
    * would, at the next start, be hidden by a later segment's removed copy, or by an erasure.
    */
-  private @Nullable Segment extensible(PartitionId partition, List<Batch> batches) {
-    long from = batches.getFirst().getBaseOffset();
-    long last = batches.getLast().getBaseOffset();
+  private @Nullable Segment extensible(PartitionId partition, long from, long to) {
     Range<Run> before = extents.at(partition, from - 1);
     if (before == null
         || before.from() != before.value().firstOffset()
@@ -140,7 +158,7 @@ public final class SegmentFiles extends RecordFiles {
     }
     long number = before.value().file().number();
     for (Segment later : segmentsOf(partition).tailMap(number + 1).values()) {
-      if (later.run().firstOffset() <= last && later.run().endOffset() > from) {
+      if (later.run().firstOffset() < to && later.run().endOffset() > from) {
         return null;
       }
     }

@@ -1,6 +1,7 @@
 package dev.baton.storage.store;
 
 import dev.baton.core.proto.Batch;
+import dev.baton.storage.run.BatchCursor;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,10 +17,10 @@ final class BatchLimit {
   }
 
   /** Returns whether there may be room for another. */
-  boolean offer(Batch batch) {
-    bytesLeft -= batch.getPayload().size();
+  boolean offer(BatchCursor batch) {
+    bytesLeft -= batch.payloadBytes();
     if (bytesLeft >= 0 || batches.isEmpty()) {
-      batches.add(batch);
+      batches.add(batch.copy());
     }
     return bytesLeft > 0;
   }

@@ -1,110 +1,122 @@
 package dev.baton.storage.store;
 
-import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.RangeMap.Range;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Queue;
 
-/** The batches in memory: all unwritten ones, and as many recent ones as the cache allows. */
+/** The batches in memory: all unwritten ones, and the latest of those at partitions' ends. */
 final class Buffer {
-  /** About what a stretch's own objects take on the heap. */
-  private static final int STRETCH_OVERHEAD_BYTES = 160;
+  /** Holds four of the largest batches that topics take by default. */
+  private static final int MAX_SLAB_BYTES = (4 << 20) + (4 << 10);
 
-  /** A young collection copies cached batches one by one, so their number sets its pause. */
-  private static final int MAX_CACHED_BATCHES = 8192;
+  /** Frequent flushes make arenas that are nearly empty, and each holds a slab. */
+  private static final int MAX_CACHED_ARENAS = 4;
 
-  private final long maxCachedBytes;
-  private final Deque<Stretch> cached = new ArrayDeque<>();
-  private List<Stretch> open = new ArrayList<>();
-  private List<Stretch> writing = List.of();
-  private long openBytes;
+  private final long cacheBytes;
+  private final int slabBytes;
+  private final Queue<ByteBuffer> pool = new ArrayDeque<>();
 
-  private long cachedBytes;
-  private int cachedBatches;
+  /** Oldest first. Only the last may still be being written. */
+  private final Deque<Arena> cached = new ArrayDeque<>();
 
-  Buffer(long maxCachedBytes) {
-    this.maxCachedBytes = maxCachedBytes;
+  private Arena live;
+
+  /** Copied history is kept apart, so that it does not push out what consumers are reading. */
+  private Arena backfill;
+
+  private List<Arena> writing = List.of();
+
+  /** The size of the live arena at which the oldest cached one has had its time. */
+  private long evictAtBytes = Long.MAX_VALUE;
+
+  Buffer(StorageSettings settings) {
+    cacheBytes = settings.cacheBytes();
+    slabBytes = (int) Math.min(MAX_SLAB_BYTES, settings.unwrittenBytes() / 2);
+    live = new Arena(pool, slabBytes);
+    backfill = new Arena(pool, slabBytes);
   }
 
   long openBytes() {
-    return openBytes;
+    return live.bytes() + backfill.bytes();
   }
 
-  void add(PartitionState partition, Batch batch) {
-    long offset = batch.getBaseOffset();
+  /** The open stretch that takes a batch at an offset which is not held. */
+  Stretch stretchAt(PartitionState partition, long offset) {
     Range<Stretch> before = partition.inMemory().at(offset - 1);
-    Stretch stretch = before == null ? null : before.value();
-    if (stretch == null || stretch.state != Stretch.State.OPEN || stretch.endOffset != offset) {
-      stretch = new Stretch(partition, offset);
-      open.add(stretch);
+    if (before != null && before.value().continuesAt(offset)) {
+      return before.value();
     }
-    extend(stretch, batch);
-    partition.placed(stretch, offset);
+    Arena arena = partition.held().atOrAfter(offset) == null ? live : backfill;
+    var stretch = new Stretch(partition, arena, offset, partition.takeExpectedBatches());
+    arena.stretches.add(stretch);
+    return stretch;
   }
 
-  void extend(Stretch stretch, Batch batch) {
-    stretch.add(batch);
-    openBytes += Stretch.bytesOf(batch);
-  }
-
-  /** Closes the open stretches. Gives what is left of them, which another thread may then read. */
-  List<Range<Stretch>> startWriting() {
-    writing = open;
-
-    open = new ArrayList<>();
-    openBytes = 0;
-    var parts = new ArrayList<Range<Stretch>>(writing.size());
-    for (Stretch stretch : writing) {
-      stretch.state = Stretch.State.WRITING;
-      parts.addAll(stretch.partition.partsOf(stretch));
+  void added() {
+    if (live.bytes() > evictAtBytes) {
+      trimCache();
     }
-    return parts;
   }
 
-  static SortedMap<PartitionId, List<Batch>> sorted(List<Range<Stretch>> parts) {
-    var batches = new TreeMap<PartitionId, List<Batch>>();
-    parts.stream()
-        .sorted(Comparator.comparingLong(Range::from))
-        .forEachOrdered(
-            part ->
-                batches
-                    .computeIfAbsent(part.value().partition.id, _ -> new ArrayList<>())
-                    .addAll(part.value().batches(part.from(), part.to())));
+  /** Closes the open arenas. Gives what is left of them, which another thread may then read. */
+  List<BatchCursor> startWriting() {
+    writing = List.of(live, backfill);
+    if (live.bytes() > 0) {
+      cached.add(live);
+    }
+    live = new Arena(pool, slabBytes);
+    backfill = new Arena(pool, slabBytes);
+    var batches = new ArrayList<BatchCursor>();
+    for (Arena arena : writing) {
+      arena.state = Arena.State.WRITING;
+      for (Stretch stretch : arena.stretches) {
+        stretch.partition.expectBatches(stretch.batchCount());
+        for (Range<Stretch> part : stretch.partition.partsOf(stretch)) {
+          batches.add(stretch.batches(part.from(), part.to()));
+        }
+      }
+    }
+    trimCache();
     return batches;
   }
 
-  void finishWriting() {
-    for (Stretch stretch : writing) {
-      stretch.state = Stretch.State.WRITTEN;
-      cachedBytes += stretch.bytes + STRETCH_OVERHEAD_BYTES;
-      cachedBatches += stretch.batchCount();
-      if (isBehindAHole(stretch)) {
-        cached.addFirst(stretch); // Copied history must not push out what consumers are reading.
-      } else {
-        cached.addLast(stretch);
-      }
-    }
-    writing = List.of();
+  static List<BatchCursor> sorted(List<BatchCursor> batches) {
+    return batches.stream()
+        .sorted(Comparator.comparing(BatchCursor::partition).thenComparingLong(BatchCursor::offset))
+        .toList();
+  }
 
-    while (cachedBytes > maxCachedBytes || cachedBatches > MAX_CACHED_BATCHES) {
+  void finishWriting() {
+    if (!writing.isEmpty()) {
+      writing.forEach(arena -> arena.state = Arena.State.WRITTEN);
+      evict(writing.getLast());
+      writing = List.of();
+      trimCache();
+    }
+  }
+
+  /** An arena stays until the cache's size in newer batches has come. */
+  private void trimCache() {
+    evictAtBytes = Long.MAX_VALUE;
+    while (!cached.isEmpty() && cached.getFirst().state == Arena.State.WRITTEN) {
+      long newerBytes = cached.stream().skip(1).mapToLong(Arena::bytes).sum();
+      if (cached.size() <= MAX_CACHED_ARENAS && newerBytes + live.bytes() <= cacheBytes) {
+        evictAtBytes = cacheBytes - newerBytes;
+        return;
+      }
       evict(cached.removeFirst());
     }
   }
 
-  private static boolean isBehindAHole(Stretch stretch) {
-    PartitionState partition = stretch.partition;
-    return partition.held().atOrAfter(partition.firstMissing(stretch.endOffset)) != null;
-  }
-
-  private void evict(Stretch stretch) {
-    cachedBytes -= stretch.bytes + STRETCH_OVERHEAD_BYTES;
-    cachedBatches -= stretch.batchCount();
-    stretch.partition.evict(stretch);
+  private static void evict(Arena arena) {
+    arena.stretches.forEach(stretch -> stretch.partition.evict(stretch));
+    arena.release();
   }
 }

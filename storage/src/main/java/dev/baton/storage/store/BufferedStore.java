@@ -1,6 +1,5 @@
 package dev.baton.storage.store;
 
-import dev.baton.core.model.Digests;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
@@ -9,8 +8,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
-import dev.baton.storage.run.BatchView;
-import dev.baton.storage.run.Batches;
+import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.Erasures;
 import dev.baton.storage.run.RangeMap;
@@ -18,12 +16,13 @@ import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Run;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,11 +42,15 @@ public final class BufferedStore implements RecordStore {
   private final WriteBehind writeBehind;
   private Consumer<PartitionId> damageListener = _ -> {};
 
+  // Where the batch that is being added goes.
+  private ByteBuffer room = ByteBuffer.allocate(0);
+  private int roomPosition;
+
   public BufferedStore(RecordFiles files, StorageSettings settings, Workers workers) {
     this.files = files;
 
     this.workers = workers;
-    buffer = new Buffer(settings.cacheBytes());
+    buffer = new Buffer(settings);
     writeBehind = new WriteBehind(files, buffer, settings, workers, this::dropDamaged);
     for (Range<Run> extent : files.held()) {
       stateOf(extent.value().partition()).held().put(extent.from(), extent.to(), true);
@@ -82,21 +85,48 @@ public final class BufferedStore implements RecordStore {
   }
 
   @Override
+  public Appender appender(PartitionId partition) {
+    return new Appender() {
+      private @Nullable PartitionState state;
+
+      @Override
+      public void add(
+          long offset,
+          int count,
+          int leaderEpoch,
+          long maxTimestamp,
+          int checksum,
+          byte[] bytes,
+          int from,
+          int length) {
+        if (state == null || state.forgotten) {
+          state = stateOf(partition);
+        }
+        if (makeRoom(state, offset, count, length)) {
+          BatchCursor.putHeader(
+              room, roomPosition, count, leaderEpoch, maxTimestamp, checksum, length);
+          room.put(roomPosition + BatchCursor.HEADER_BYTES, bytes, from, length);
+          added();
+        }
+      }
+    };
+  }
+
+  @Override
   public void add(PartitionId partition, Batch batch) {
-    long from = batch.getBaseOffset();
-    long to = Batches.endOffset(batch);
-    Invariants.check(from >= 0 && to > from, "a batch has offsets", partition);
-    PartitionState state = stateOf(partition);
-    Stretch tail = state.tail();
-    if (tail != null && tail.endOffset == from) {
-      buffer.extend(tail, batch);
-    } else if (isNew(state, from, to)) {
-      state.held().put(from, to, true);
-      buffer.add(state, batch);
-    } else {
-      return;
+    int length = batch.getPayload().size();
+    if (makeRoom(stateOf(partition), batch.getBaseOffset(), batch.getCount(), length)) {
+      BatchCursor.putHeader(
+          room,
+          roomPosition,
+          batch.getCount(),
+          batch.getLeaderEpoch(),
+          batch.getMaxTimestamp(),
+          batch.getChecksum(),
+          length);
+      batch.getPayload().copyTo(room.position(roomPosition + BatchCursor.HEADER_BYTES));
+      added();
     }
-    writeBehind.added();
   }
 
   @Override
@@ -128,10 +158,7 @@ public final class BufferedStore implements RecordStore {
         state,
         () -> {
           files.read(
-              partition,
-              offset,
-              end,
-              batch -> answer.offer(batch.copy()) && !answer.isNearlyFull());
+              partition, offset, end, batch -> answer.offer(batch) && !answer.isNearlyFull());
           return answer.batches;
         },
         done,
@@ -145,7 +172,8 @@ public final class BufferedStore implements RecordStore {
       done.accept(offset);
       return;
     }
-    long from = visitMemory(state, offset, batch -> batch.getMaxTimestamp() < timestamp);
+    long from =
+        Math.max(offset, visitMemory(state, offset, batch -> batch.maxTimestamp() < timestamp));
     long end = state.endInFiles(from);
     if (end <= from) {
       done.accept(from);
@@ -170,18 +198,17 @@ public final class BufferedStore implements RecordStore {
         Objects.requireNonNullElse(partitions.get(partition), new PartitionState(partition));
     var written = new RangeMap<Boolean>();
     state.held().within(fromOffset, toOffset).forEach(it -> written.put(it.from(), it.to(), true));
-    var unwritten = new ArrayList<Batch>();
+    // The slabs may be used again before a reader gets to them, so these are summed here.
+    var digest = new DigestSum();
     for (Range<Stretch> part : state.inMemory().within(fromOffset, toOffset)) {
-      if (part.value().state != Stretch.State.WRITTEN) {
+      if (part.value().arena.state != Arena.State.WRITTEN) {
         written.remove(part.from(), part.to());
-        unwritten.addAll(part.value().batches(part.from(), part.to()));
+        visit(part.value().batches(part.from(), part.to()), digest::add);
       }
     }
     query(
         state,
         () -> {
-          var digest = new DigestSum();
-          unwritten.forEach(digest::add);
           for (Range<Boolean> range : written.all()) {
             files.read(partition, range.from(), range.to(), digest::add);
           }
@@ -199,6 +226,7 @@ public final class BufferedStore implements RecordStore {
     }
     if (state.held().isEmpty()) {
       partitions.remove(partition);
+      state.forgotten = true;
     }
     writeBehind.removed(partition, fromOffset, toOffset);
   }
@@ -211,7 +239,12 @@ public final class BufferedStore implements RecordStore {
 
   @Override
   public void flush(Runnable done) {
-    writeBehind.flush(done);
+    writeBehind.flushes().requestAll(done);
+  }
+
+  @Override
+  public void flush(List<PartitionId> partitions, Runnable done) {
+    writeBehind.flushes().request(partitions, done);
   }
 
   @Override
@@ -222,6 +255,29 @@ public final class BufferedStore implements RecordStore {
   @Override
   public void onDamage(Consumer<PartitionId> listener) {
     damageListener = listener;
+  }
+
+  /** Unless the batch is held already, takes it as held and sets {@link #room} to its place. */
+  private boolean makeRoom(PartitionState state, long offset, int count, int payloadBytes) {
+    Invariants.check(offset >= 0 && count > 0, "a batch has offsets", state.id);
+    Stretch tail = state.tail();
+    boolean atTail = tail != null && tail.continuesAt(offset);
+    if (!atTail && !isNew(state, offset, offset + count)) {
+      return false;
+    }
+    Stretch stretch = tail != null && atTail ? tail : buffer.stretchAt(state, offset);
+    long address = stretch.add(count, BatchCursor.HEADER_BYTES + payloadBytes);
+    if (!atTail) {
+      state.placed(stretch, offset);
+    }
+    room = stretch.arena.slab(address);
+    roomPosition = Arena.position(address);
+    return true;
+  }
+
+  private void added() {
+    buffer.added();
+    writeBehind.added();
   }
 
   private static boolean isNew(PartitionState state, long from, long to) {
@@ -239,19 +295,27 @@ public final class BufferedStore implements RecordStore {
   }
 
   /** Visits consecutive batches in memory, and gives the offset at which it stopped. */
-  private static long visitMemory(PartitionState state, long from, Predicate<Batch> visitor) {
+  private static long visitMemory(PartitionState state, long from, Predicate<BatchCursor> visitor) {
     Stretch tail = state.tail();
     if (tail != null && state.tailFrom() <= from && from < tail.endOffset) {
-      return tail.visit(from, tail.endOffset, visitor);
+      return visit(tail.batches(from, tail.endOffset), visitor);
     }
     long offset = from;
     for (var part = state.inMemory().at(offset); part != null; part = state.inMemory().at(offset)) {
-      offset = part.value().visit(offset, part.to(), visitor);
+      offset = visit(part.value().batches(offset, part.to()), visitor);
       if (offset < part.to()) {
         break;
       }
     }
     return offset;
+  }
+
+  /** Offers batches in turn, and gives the offset after the last one taken. */
+  private static long visit(BatchCursor batch, Predicate<BatchCursor> visitor) {
+    while (batch.hasBatch() && visitor.test(batch)) {
+      batch.next();
+    }
+    return batch.offset();
   }
 
   /** Asks the files on a reader's thread, and starts again after a removal or damage. */
@@ -285,11 +349,7 @@ public final class BufferedStore implements RecordStore {
   private static final class DigestSum {
     long sum;
 
-    void add(Batch batch) {
-      sum += Digests.of(batch, Digests.checksum(batch.getPayload()));
-    }
-
-    boolean add(BatchView batch) {
+    boolean add(BatchCursor batch) {
       sum += batch.digest();
       return true;
     }

@@ -23,6 +23,11 @@ final class PartitionState {
   /** Counts removals. A read of the files that overlaps one is out of date, and is done again. */
   long removals;
 
+  /** Whether the store has forgotten it for being empty, so that an appender must look again. */
+  boolean forgotten;
+
+  private int expectedBatches;
+
   PartitionState(PartitionId id) {
     this.id = id;
   }
@@ -37,18 +42,32 @@ final class PartitionState {
     return inMemory;
   }
 
-  /** An open stretch beyond which nothing is held, and which is whole from {@link #tailFrom} on. */
+  /** A stretch beyond which nothing is held, and which is whole from {@link #tailFrom} on. */
   @Nullable Stretch tail() {
-    return tail != null && tail.state == Stretch.State.OPEN ? tail : null;
+    return tail;
   }
 
   long tailFrom() {
     return tailFrom;
   }
 
-  /** Notes that an open stretch has grown from an offset, by a batch that is already held. */
+  /** The next stretch is likely to be as long as the last, which saves growing its index. */
+  void expectBatches(int count) {
+    expectedBatches = count;
+  }
+
+  int takeExpectedBatches() {
+    int count = expectedBatches;
+    expectedBatches = 0;
+    return count;
+  }
+
+  /**
+   * Notes that a stretch has grown by a batch at an offset, with the maps up to date until then.
+   */
   void placed(Stretch stretch, long offset) {
-    inMemory().put(offset, stretch.endOffset, stretch);
+    held.put(offset, stretch.endOffset, true);
+    inMemory.put(offset, stretch.endOffset, stretch);
     if (held.atOrAfter(stretch.endOffset) == null) {
       tail = stretch;
       tailFrom = offset;

@@ -1,79 +1,119 @@
 package dev.baton.storage.store;
 
-import dev.baton.core.proto.Batch;
-import dev.baton.storage.run.Batches;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
+import dev.baton.storage.run.BatchCursor;
+import java.util.Arrays;
 
-/** Consecutive batches in memory, which are written together and later evicted together. */
+/** Consecutive batches of a partition in one arena, and where each of them lies. */
 final class Stretch {
-  /** About what a batch's objects take on the heap. */
-  private static final int BATCH_OVERHEAD_BYTES = 96;
-
-  enum State {
-    OPEN,
-    WRITING,
-    WRITTEN
-  }
+  private static final long ADDRESS_MASK = (1L << Arena.ADDRESS_BITS) - 1;
+  private static final long MAX_OFFSETS = Long.MAX_VALUE >>> Arena.ADDRESS_BITS;
 
   final PartitionState partition;
+  final Arena arena;
   final long firstOffset;
-  private final List<Batch> batches = new ArrayList<>();
-  State state = State.OPEN;
   long endOffset;
-  long bytes;
 
-  Stretch(PartitionState partition, long firstOffset) {
+  /** For each batch, how far its offset is from the first, and below that its address. */
+  private long[] entries;
+
+  private int count;
+
+  Stretch(PartitionState partition, Arena arena, long firstOffset, int expectedBatches) {
     this.partition = partition;
+    this.arena = arena;
     this.firstOffset = firstOffset;
     endOffset = firstOffset;
-  }
-
-  static int bytesOf(Batch batch) {
-    return BATCH_OVERHEAD_BYTES + batch.getPayload().size();
+    entries = new long[expectedBatches + expectedBatches / 8 + 4];
   }
 
   int batchCount() {
-    return batches.size();
+    return count;
   }
 
-  void add(Batch batch) {
-    batches.add(batch);
-    endOffset = Batches.endOffset(batch);
-    bytes += bytesOf(batch);
+  boolean continuesAt(long offset) {
+    return offset == endOffset
+        && arena.state == Arena.State.OPEN
+        && offset - firstOffset <= MAX_OFFSETS;
   }
 
-  /**
-   * The batches that hold any of a range of its offsets, as a view that lasts until the next add.
-   */
-  List<Batch> batches(long from, long to) {
-    return batches.subList(indexOf(from), to >= endOffset ? batches.size() : indexOf(to - 1) + 1);
-  }
-
-  /** Offers the batches of a range in turn, and gives the offset after the last one taken. */
-  long visit(long from, long to, Predicate<Batch> visitor) {
-    long offset = from;
-    for (int index = indexOf(from); offset < to && visitor.test(batches.get(index)); index++) {
-      offset = Batches.endOffset(batches.get(index));
+  /** Makes room for the next batch, and gives its address. */
+  long add(int records, int bytes) {
+    if (count == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * count);
     }
-    return offset;
+    long address = arena.allocate(bytes);
+    entries[count++] = (endOffset - firstOffset) << Arena.ADDRESS_BITS | address;
+    endOffset += records;
+    return address;
+  }
+
+  /** The batches that hold any of a range of its offsets, which is not empty. */
+  BatchCursor batches(long from, long to) {
+    return new Cursor(indexOf(from), to);
+  }
+
+  private long offsetAt(int index) {
+    return firstOffset + (entries[index] >>> Arena.ADDRESS_BITS);
+  }
+
+  private long addressAt(int index) {
+    return entries[index] & ADDRESS_MASK;
   }
 
   private int indexOf(long offset) {
-    int low = 0;
-    int high = batches.size() - 1;
-    if (batches.get(high).getBaseOffset() <= offset) {
-      return high; // Tail reads are the common case.
+    if (offsetAt(count - 1) <= offset) {
+      return count - 1; // Tail reads are the common case.
     }
+    // A batch has at least one record, so it is no further from the end than its offset is.
+    int low = (int) Math.max(0, count - (endOffset - offset));
+    int high = count - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (batches.get(middle).getBaseOffset() <= offset) {
+      if (offsetAt(middle) <= offset) {
         low = middle;
       } else {
         high = middle - 1;
       }
     }
     return low;
+  }
+
+  private final class Cursor extends BatchCursor {
+    private static final int LOOK_AHEAD = 16;
+
+    private int index;
+    private int touchedTo;
+
+    /** Only keeps the compiler from dropping the loads. */
+    int touched;
+
+    Cursor(int index, long to) {
+      super(
+          partition.id,
+          offsetAt(index),
+          to,
+          arena.slab(addressAt(index)),
+          Arena.position(addressAt(index)));
+      this.index = index;
+    }
+
+    @Override
+    protected void moveOn() {
+      long address = addressAt(++index);
+      if (index >= touchedTo) {
+        touchAhead();
+      }
+      buffer = arena.slab(address);
+      position = Arena.position(address);
+    }
+
+    /** A partition's batches are far apart. Loads that wait on nothing miss the cache together. */
+    private void touchAhead() {
+      touchedTo = Math.min(index + LOOK_AHEAD, count);
+      for (int i = index; i < touchedTo; i++) {
+        long address = addressAt(i);
+        touched += arena.slab(address).get(Arena.position(address));
+      }
+    }
   }
 }

@@ -2,13 +2,12 @@ package dev.baton.storage.store;
 
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
+import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.Erasures.Cut;
-import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -17,6 +16,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the files up to date with the buffer, one pass at a time. A pass applies removals, and
@@ -32,7 +34,7 @@ final class WriteBehind {
 
   private record Removal(PartitionId partition, long from, long to) {}
 
-  private record Pass(List<Removal> removals, List<Cut> cuts, List<Range<Stretch>> parts) {}
+  private record Pass(List<Removal> removals, List<Cut> cuts, List<BatchCursor> batches) {}
 
   private final RecordFiles files;
   private final Buffer buffer;
@@ -118,8 +120,8 @@ final class WriteBehind {
     flushes.added();
   }
 
-  void flush(Runnable done) {
-    flushes.request(done);
+  Flushes flushes() {
+    return flushes;
   }
 
   private void endGathering() {
@@ -155,14 +157,12 @@ final class WriteBehind {
       return;
     }
     passing = true;
-    if (flushDue) {
-      flushes.beginRound();
-    }
+    Predicate<PartitionId> toSync = flushDue ? flushes.beginRound() : null;
     Pass pass = nextPass(flushDue || isWriteDue());
     workers.inBackground(
         () -> {
-          run(pass, this::giveBackRoom);
-          workers.onLoop(() -> passed(flushDue));
+          run(pass, new Progress());
+          workers.onLoop(() -> passed(toSync));
         });
   }
 
@@ -175,33 +175,24 @@ final class WriteBehind {
     return pass;
   }
 
-  private void run(Pass pass, Consumer<Batch> progress) throws IOException {
+  private void run(Pass pass, IntConsumer progress) throws IOException {
     pass.removals().forEach(it -> files.remove(it.partition(), it.from(), it.to()));
     if (!pass.cuts().isEmpty()) {
       files.erase(pass.cuts());
     }
-    if (!pass.parts().isEmpty()) {
-      files.write(Buffer.sorted(pass.parts()), progress);
+    if (!pass.batches().isEmpty()) {
+      files.write(Buffer.sorted(pass.batches()), progress);
     }
   }
 
-  private void giveBackRoom(Batch written) {
-    int bytes = Stretch.bytesOf(written);
-    long left = bytesLeftInPass.addAndGet(-bytes);
-    long stepBytes = budgetBytes / ROOM_STEPS + 1;
-    if (left / stepBytes != (left + bytes) / stepBytes) {
-      workers.onLoop(this::madeRoom);
-    }
-  }
-
-  private void sync() throws IOException {
-    files.sync();
+  private void sync(Predicate<PartitionId> partitions) throws IOException {
+    files.sync(partitions);
     workers.onLoop(flushes::endRound);
   }
 
-  private void passed(boolean beganFlush) {
-    if (beganFlush) {
-      workers.inBackground(this::sync);
+  private void passed(@Nullable Predicate<PartitionId> toSync) {
+    if (toSync != null) {
+      workers.inBackground(() -> sync(toSync));
     }
     passing = false;
     changedSinceTidy = true;
@@ -244,5 +235,20 @@ final class WriteBehind {
   private void tidyFoundDamage(DamagedRecordsException damage) {
     tidying = false;
     onDamage.accept(damage);
+  }
+
+  /** Gives room back, on the writing thread. */
+  private final class Progress implements IntConsumer {
+    private long bytesInStep;
+
+    @Override
+    public void accept(int bytes) {
+      bytesInStep += bytes;
+      if (bytesInStep > budgetBytes / ROOM_STEPS) {
+        bytesLeftInPass.addAndGet(-bytesInStep);
+        bytesInStep = 0;
+        workers.onLoop(WriteBehind.this::madeRoom);
+      }
+    }
   }
 }

@@ -16,6 +16,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +85,7 @@ class HoldStoriesTest extends OperatorStories {
   /** Together they are more than a leader keeps, and the member would be sent a snapshot. */
   @Test
   void aStandbyThatIsStuckLeavesAMemberItsRoomToFallBehind() {
-    goOutHeld(3, 3);
+    goOutHeld(Layout.roomy(3, 3));
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
     wires.drop((from, _, message) -> from < 10 && isOurs(message) && message.hasAck());
     writeMegabytes(26);
@@ -131,7 +132,11 @@ class HoldStoriesTest extends OperatorStories {
   }
 
   private void goOutHeld(int oldNodes, int newNodes) {
-    start(oldNodes, newNodes);
+    goOutHeld(Layout.of(oldNodes, newNodes));
+  }
+
+  private void goOutHeld(Layout layout) {
+    start(layout, 1);
     scenario.write(partition, 20);
     finish(start(held(0)));
     assertThat(route().getStandbys().getCluster()).isEqualTo(OLD);

@@ -20,7 +20,6 @@ import dev.baton.storage.DamagedJournalException;
 import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
 import dev.baton.storage.host.StorageHost;
-import dev.baton.storage.host.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +94,12 @@ public final class Incarnation {
     try {
       NodeStorage storage =
           NodeStorage.open(
-              drive.mount(), machine.id(), machine.cluster(), format, StorageSettings.TINY, host);
+              drive.mount(),
+              machine.id(),
+              machine.cluster(),
+              format,
+              realm.layout().storage(),
+              host);
       var process = new Incarnation(realm, machine, loop, dice, storage, id);
       try {
         storage.replay(process.node::recover);

@@ -1,6 +1,8 @@
 package dev.baton.sim.world;
 
 import dev.baton.core.leg.Relaying;
+import dev.baton.core.model.DiskSpace;
+import dev.baton.storage.host.StorageSettings;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -25,6 +27,7 @@ public record Layout(
     int linkMicros,
     int diskMicros,
     int checkpointBytes,
+    StorageSettings storage,
     List<Relaying> relayings) {
   public static final String OLD = "old";
   public static final String NEW = "new";
@@ -39,13 +42,41 @@ public record Layout(
   private static final List<Integer> TAILS = List.of(0, 0, 4, 8_192);
 
   public static Layout of(int oldNodes, int newNodes) {
-    return new Layout(oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 16 << 10, USUAL);
+    return new Layout(
+        oldNodes,
+        "segments",
+        newNodes,
+        "packs",
+        3,
+        200,
+        1_000,
+        300,
+        16 << 10,
+        StorageSettings.TINY,
+        USUAL);
   }
 
   /** With as much journal between checkpoints as a real node has, as its states are large. */
   public static Layout wide(int oldNodes, int newNodes) {
     return new Layout(
-        oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 128 << 20, USUAL);
+        oldNodes,
+        "segments",
+        newNodes,
+        "packs",
+        3,
+        200,
+        1_000,
+        300,
+        128 << 20,
+        StorageSettings.TINY,
+        USUAL);
+  }
+
+  /** With a real node's budgets, for batches that would overrun the usual tiny ones. */
+  public static Layout roomy(int oldNodes, int newNodes) {
+    var storage = StorageSettings.fitting(new DiskSpace(0, 1L << 40), 1L << 30);
+    return new Layout(
+        oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 128 << 20, storage, USUAL);
   }
 
   public Layout with(Relaying... ways) {
@@ -59,6 +90,7 @@ public record Layout(
         linkMicros,
         diskMicros,
         checkpointBytes,
+        storage,
         List.of(ways));
   }
 
@@ -82,6 +114,7 @@ public record Layout(
             dice.spread(200, 15_000),
             dice.spread(100, 5_000),
             dice.spread(8 << 10, 256 << 10),
+            StorageSettings.TINY,
             USUAL);
     // Dice of their own, so that these draws shift no others.
     var ways = new Dice(layout.checkpointBytes());

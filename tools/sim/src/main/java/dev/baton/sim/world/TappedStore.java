@@ -78,6 +78,11 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public void flush(List<PartitionId> keys, Runnable done) {
+    store.flush(keys, done);
+  }
+
+  @Override
   public void whenRoom(Runnable action) {
     store.whenRoom(action);
   }

@@ -1,0 +1,113 @@
+package dev.baton.storage.disk;
+
+import java.io.IOException;
+import java.lang.ref.Cleaner;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Scanner;
+import java.util.Set;
+
+/**
+ * Makes many files durable for far less than an fsync each, which costs a commit of the file
+ * system's log and a flush of the device: they are written back as they grow, and one {@code
+ * syncfs} then covers them all.
+ */
+final class LinuxFolder {
+  private static final Set<String> FILE_SYSTEMS = Set.of("ext4", "xfs");
+  private static final int MIN_FILES_FOR_SYNCFS = 64;
+
+  /** Beyond this another program is writing, and {@code syncfs} would flush its data in a burst. */
+  private static final long MAX_DIRTY_KIB = 64 << 10;
+
+  private static final int WINDOW_FILES = 16;
+  private static final int WINDOW_BYTES = 2 << 20;
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  private final Path path;
+
+  /** Opened before the first write, since {@code syncfs} reports the failures since then. */
+  private int descriptor = -1;
+
+  LinuxFolder(Path path) {
+    this.path = path;
+  }
+
+  /** Before Linux 5.17, {@code syncfs} could hide a failure. */
+  static boolean supports(FileStore store) {
+    if (!System.getProperty("os.name").equals("Linux") || !FILE_SYSTEMS.contains(store.type())) {
+      return false;
+    }
+    try (var version = new Scanner(System.getProperty("os.version")).useDelimiter("\\D+")) {
+      return version.nextInt() * 1000 + version.nextInt() >= 5_017;
+    }
+  }
+
+  Writeback startWriteback() {
+    return new Window();
+  }
+
+  boolean syncAllInPlaceOf(int files) throws IOException {
+    if (files < MIN_FILES_FOR_SYNCFS || dirtyKib() > MAX_DIRTY_KIB) {
+      return false;
+    }
+    Syscalls.syncfs(descriptor(), path);
+    return true;
+  }
+
+  private synchronized int descriptor() throws IOException {
+    if (descriptor < 0) {
+      int opened = Syscalls.open(path);
+      CLEANER.register(this, () -> Syscalls.close(opened));
+      descriptor = opened;
+    }
+    return descriptor;
+  }
+
+  private static long dirtyKib() {
+    try (var lines = Files.lines(Path.of("/proc/meminfo"))) {
+      return lines
+          .filter(line -> line.startsWith("Dirty:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+          .findFirst()
+          .orElse(Long.MAX_VALUE);
+    } catch (IOException hidden) {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private record Range(Path file, int descriptor, long from, long bytes) {}
+
+  /** The ranges that are on their way to the device. */
+  private final class Window implements Writeback {
+    private final Queue<Range> ranges = new ArrayDeque<>();
+    private long bytes;
+
+    @Override
+    public void add(String name, long from, long to) throws IOException {
+      descriptor();
+      while (ranges.size() >= WINDOW_FILES || bytes >= WINDOW_BYTES) {
+        Range oldest = ranges.element();
+        writeBack(oldest, Syscalls.WAIT_BEFORE);
+        Syscalls.close(ranges.remove().descriptor());
+        bytes -= oldest.bytes();
+      }
+      Path file = path.resolve(name);
+      var range = new Range(file, Syscalls.open(file), from, to - from);
+      ranges.add(range);
+      bytes += range.bytes();
+      writeBack(range, Syscalls.WRITE);
+    }
+
+    @Override
+    public void close() {
+      ranges.forEach(range -> Syscalls.close(range.descriptor()));
+    }
+
+    private void writeBack(Range range, int flags) throws IOException {
+      Syscalls.syncFileRange(range.descriptor(), range.from(), range.bytes(), flags, range.file());
+    }
+  }
+}

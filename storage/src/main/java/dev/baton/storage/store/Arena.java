@@ -1,0 +1,84 @@
+package dev.baton.storage.store;
+
+import dev.baton.core.model.Invariants;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The bytes of the batches that one pass writes, in the order in which they came. They lie in
+ * native slabs that are used again, so the collector sees nothing of them.
+ *
+ * <p>It belongs to the protocol loop. Once it is closed, the writer may read it until its pass
+ * ends.
+ */
+final class Arena {
+  /** An address is a slab's number, and a position in it. */
+  static final int ADDRESS_BITS = 40;
+
+  private static final int POSITION_BITS = 24;
+
+  enum State {
+    OPEN,
+    WRITING,
+    WRITTEN
+  }
+
+  final List<Stretch> stretches = new ArrayList<>();
+  State state = State.OPEN;
+
+  private final Queue<ByteBuffer> pool;
+  private final int slabBytes;
+  private final List<ByteBuffer> slabs = new ArrayList<>();
+  private long nextAddress;
+  private int bytesLeftInSlab;
+  private long bytes;
+
+  Arena(Queue<ByteBuffer> pool, int slabBytes) {
+    Invariants.check(slabBytes < 1 << POSITION_BITS, "an address covers a slab", slabBytes);
+    this.pool = pool;
+    this.slabBytes = slabBytes;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /**
+   * Gives the address of some room. What would waste much of a slab is rare, and goes on the heap.
+   */
+  long allocate(int size) {
+    bytes += size;
+    if (size > slabBytes / 2) {
+      return add(ByteBuffer.allocate(size));
+    }
+    if (size > bytesLeftInSlab) {
+      nextAddress = add(pool.isEmpty() ? ByteBuffer.allocateDirect(slabBytes) : pool.remove());
+      bytesLeftInSlab = slabBytes;
+    }
+    bytesLeftInSlab -= size;
+    nextAddress += size;
+    return nextAddress - size;
+  }
+
+  ByteBuffer slab(long address) {
+    return slabs.get((int) (address >>> POSITION_BITS));
+  }
+
+  static int position(long address) {
+    return (int) address & ((1 << POSITION_BITS) - 1);
+  }
+
+  /** A later use of an address fails, and so cannot give another batch's bytes. */
+  void release() {
+    slabs.stream().filter(ByteBuffer::isDirect).forEach(pool::add);
+    slabs.clear();
+  }
+
+  private long add(ByteBuffer slab) {
+    Invariants.check(slabs.size() < 1 << (ADDRESS_BITS - POSITION_BITS), "a slab has a number");
+    slabs.add(slab);
+    return (long) (slabs.size() - 1) << POSITION_BITS;
+  }
+}
