@@ -15,7 +15,8 @@ import dev.baton.server.monitor.NodeLog;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
-import dev.baton.server.peer.PeerPort;
+import dev.baton.server.peer.PeerListener;
+import dev.baton.server.peer.PeerNetwork;
 import dev.baton.server.security.TlsFiles.Port;
 import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
@@ -55,13 +56,10 @@ final class RunningNode implements AutoCloseable {
   /** Enough to shed the slowest stock client, and less than Kubernetes waits before it kills. */
   private static final long DRAIN_TIMEOUT_MS = 25_000;
 
-  /** With fewer client threads than this, there is no core to spare for the peers' own. */
-  private static final int THREADS_FOR_A_PEER_LOOP = 3;
-
   private final NodeConfig config;
   private final NodeSecurity security;
   private final ProtocolLoop loop;
-  private final ProtocolLoop peerLoop;
+
   private final EventLoopGroup adminLoop = Sockets.newLoops("admin", 1);
   private final EventLoopGroup clientLoops;
   private final KafkaPort kafka;
@@ -76,7 +74,7 @@ final class RunningNode implements AutoCloseable {
     this.config = config;
     this.security = security;
     loop = new ProtocolLoop(fatal);
-    peerLoop = config.clientThreads() < THREADS_FOR_A_PEER_LOOP ? loop : loop.newPeerLoop();
+
     clientLoops =
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
     kafka =
@@ -135,7 +133,7 @@ final class RunningNode implements AutoCloseable {
 
   /** Closes every socket and ends the core. Any thread may call it, more than once. */
   void stop() {
-    var groups = List.of(clientLoops, loop, peerLoop, adminLoop);
+    var groups = List.of(clientLoops, loop, adminLoop);
     var endings =
         groups.stream()
             .map(group -> group.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS))
@@ -156,8 +154,7 @@ final class RunningNode implements AutoCloseable {
 
   private void open() throws StartupException {
     Secret secret = security.secret();
-    var peers =
-        new PeerPort(loop, peerLoop, secret, security.on(Port.PEER), config.peerConnectFrom());
+    var peers = new PeerNetwork(loop, secret, security.on(Port.PEER), config.peerConnectFrom());
     var meters = new Meters();
     var log =
         new NodeLog(
@@ -181,8 +178,9 @@ final class RunningNode implements AutoCloseable {
     loop.execute(() -> node.setClientKinds(kafka::clientKinds));
     loop.execute(node::start);
     InetSocketAddress peerAddress = config.peer().listen();
-    awaitBound(
-        "peer.listen", peerAddress, peers.bind(peerAddress, node::receive, node::connectionLost));
+    var listener =
+        new PeerListener(loop, secret, security.on(Port.PEER), node::receive, node::connectionLost);
+    awaitBound("peer.listen", peerAddress, listener.bind(peerAddress));
     var subject =
         new Monitor.Subject(
             node.broker().self(),

@@ -26,6 +26,9 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.call.SharedState;
 import dev.baton.core.call.UnsequencedWrites;
+import dev.baton.core.codec.AckMessage;
+import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.Examiner;
 import dev.baton.core.history.HistoryPeers;
@@ -56,7 +59,6 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.ClientKind;
-import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
@@ -225,8 +227,8 @@ public final class Node {
     }
   }
 
-  public void receive(Envelope envelope) {
-    if (running && gate.admits(envelope)) {
+  public void receive(EncodedEnvelope envelope) {
+    if (running && gate.admits(envelope.header())) {
       host.peers().receive(envelope);
     }
   }
@@ -331,10 +333,20 @@ public final class Node {
 
   private final class FromPeers implements Peers.Listener {
     @Override
+    public void onAppend(Member from, AppendMessage append) {
+      replicas.onAppend(from, append);
+    }
+
+    @Override
+    public void onAck(Member from, AckMessage ack) {
+      replicas.onAck(from, ack);
+    }
+
+    @Override
     public void onMessage(Member from, PeerMessage message) {
       var partition = PartitionId.unpack(message.getPartition());
       switch (message.getKindCase()) {
-        case APPEND, ACK, VOTE_REQUEST, VOTE_REPLY, RESIGN, LEG_NOTICE, FACTS_REQUEST ->
+        case VOTE_REQUEST, VOTE_REPLY, RESIGN, LEG_NOTICE, FACTS_REQUEST ->
             replicas.receive(from, message);
         case CALL -> calls.onCall(from, partition, message.getCall());
         case ANSWER -> calls.onAnswer(from, message.getAnswer());
@@ -348,8 +360,9 @@ public final class Node {
         case PROBE_REPLY -> probes.onReply(from, message.getProbeReply());
         case INQUIRY -> inquiries.onInquiry(from, partition, message.getInquiry());
         case FINDING -> inquiries.onFinding(from, message.getFinding());
-        // Introductions end at the link, and a later version's news can be done without.
-        case INTRODUCTION, KIND_NOT_SET -> {}
+
+        // The first three never come this way, and a later version's news can be done without.
+        case APPEND, ACK, INTRODUCTION, KIND_NOT_SET -> {}
       }
     }
 

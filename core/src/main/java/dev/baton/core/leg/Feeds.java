@@ -1,16 +1,15 @@
 package dev.baton.core.leg;
 
+import static dev.baton.core.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.core.model.Ballot;
+import dev.baton.core.codec.AckMessage;
+import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
-import dev.baton.core.proto.Append;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.Member;
-import dev.baton.core.proto.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -138,39 +137,41 @@ final class Feeds {
     return settledIndex;
   }
 
-  void onAck(Member from, long leg, Ack ack) {
+  void onAck(Member from, AckMessage ack) {
     Feed feed = to(from.getNode());
     if (feed == null) {
       return;
     }
-    if (ack.getRound() >= feed.rewoundInRound) {
+    if (ack.round >= feed.rewoundInRound) {
       feed.awaitsSnapshot = false;
     }
-    if (ack.getRefused()) {
-      if (ack.getRound() >= feed.rewoundInRound) {
+    if (ack.refused) {
+      if (ack.round >= feed.rewoundInRound) {
         feed.rewoundInRound = ++round;
-        feed.wantedSnapshot = ack.hasWantsSnapshot() ? ack.getWantsSnapshot() : -1;
-        feed.sentIndex = Math.min(ack.getIndex(), sendableIndex(feed));
+        feed.wantedSnapshot = ack.wantsSnapshot;
+        feed.sentIndex = Math.min(ack.index, sendableIndex(feed));
         feed.windowStart = feed.sentIndex;
         feed.prompted = true;
       }
       return;
     }
-    boolean asMember = feed.toMember && ack.getTerm() == term && leg == ledger.legNumber();
-    long index = asMember ? ack.getIndex() : Math.min(ack.getIndex(), ledger.commitIndex());
+    boolean asMember = feed.toMember && ack.term == term && ack.leg == ledger.legNumber();
+    long index = asMember ? ack.index : Math.min(ack.index, ledger.commitIndex());
     if (asMember) {
+      check(index <= log.lastIndex(), "a member confirms only what its leader has", replica.id());
+      check(ack.round <= round, "a member confirms only rounds that have begun", replica.id());
       feed.matchIndex = Math.max(feed.matchIndex, index);
-      feed.confirmedRound = Math.max(feed.confirmedRound, ack.getRound());
-    } else if (ack.getTerm() != 0) {
+      feed.confirmedRound = Math.max(feed.confirmedRound, ack.round);
+    } else if (ack.term != 0) {
       return;
     }
     feed.receiver = from;
     feed.storedIndex = Math.max(feed.storedIndex, index);
     feed.sentIndex = Math.max(feed.sentIndex, index);
     feed.windowStart = Math.max(feed.windowStart, index);
-    feed.relayed = ack.getRelayedList();
-    if (!feed.unreached.equals(ack.getUnreachedList())) {
-      feed.unreached = ack.getUnreachedList();
+    feed.relayed = ack.relayed;
+    if (!feed.unreached.equals(ack.unreached)) {
+      feed.unreached = ack.unreached;
       if (feed.unreached.stream().anyMatch(node -> replica.participant(node) != null)) {
         replica.report(Observer.Event.RELAY_BYPASSED);
       }
@@ -204,7 +205,9 @@ final class Feeds {
       }
       sendEntries(feed);
       if (feed.prompted || (withNews && hasNews(feed))) {
-        send(feed, append(feed, feed.sentIndex).setQuiet(!feed.prompted));
+        AppendMessage news = append(feed, feed.sentIndex);
+        news.quiet = !feed.prompted;
+        send(feed, news);
       }
       newsLeft |= hasNews(feed);
       fedShadow |= !feed.toMember && feed.sentIndex > sentBefore;
@@ -221,12 +224,16 @@ final class Feeds {
     long after = request.hasAfterIndex() ? request.getAfterIndex() : -1;
     long commit = ledger.commitIndex();
     if (after < commit) {
-      Append.Builder facts =
-          after >= log.baseIndex() && log.bytes(after, commit) <= MAX_BYTES_IN_FLIGHT
-              ? after(after).addAllEntries(log.slice(after, commit, Long.MAX_VALUE))
-              : after(commit).setSnapshot(ledger.state().snapshot());
+      boolean inLog = after >= log.baseIndex() && log.bytes(after, commit) <= MAX_BYTES_IN_FLIGHT;
+      AppendMessage facts = after(inLog ? after : commit);
+      if (inLog) {
+        addEntries(facts, commit);
+      } else {
+        facts.snapshot = ledger.state().snapshot();
+      }
+      facts.quiet = true;
       replica.report(Observer.Event.TAUGHT_LEG);
-      replica.send(pupil, PeerMessage.newBuilder().setAppend(facts.setQuiet(true)));
+      replica.host().peers().send(pupil, facts);
     }
   }
 
@@ -245,7 +252,9 @@ final class Feeds {
   private void discharge(Feed feed) {
     if (!feed.relayTo.isEmpty()) {
       feed.relayTo = List.of();
-      send(feed, append(feed, ledger.commitIndex()).setQuiet(true));
+      AppendMessage last = append(feed, ledger.commitIndex());
+      last.quiet = true;
+      send(feed, last);
     }
   }
 
@@ -288,10 +297,14 @@ final class Feeds {
     feed.rewoundInRound = ++round;
     feed.sentIndex = ledger.commitIndex();
     feed.windowStart = feed.sentIndex;
-    Append.Builder append = append(feed, feed.sentIndex).setSnapshot(ledger.state().snapshot());
+    AppendMessage append = append(feed, feed.sentIndex);
+    append.snapshot = ledger.state().snapshot();
     // A tree may change while the snapshot is on its way, so the charge follows its answer.
     boolean inTree = Audience.isEveryone(replica.id());
-    send(feed, inTree ? append.clearRelayTo() : append);
+    if (inTree) {
+      append.relayTo = List.of();
+    }
+    send(feed, append);
     feed.prompted = inTree;
   }
 
@@ -302,9 +315,9 @@ final class Feeds {
             ? MAX_BYTES_IN_FLIGHT
             : MAX_BYTES_IN_FLIGHT * FEEDS_OF_A_CROWD / feeds.size();
     while (feed.sentIndex < through && (feed.prompted || bytesInFlight(feed) < window)) {
-      List<Entry> entries = log.slice(feed.sentIndex, through, Math.min(window, MAX_APPEND_BYTES));
-      Append.Builder append = append(feed, feed.sentIndex).addAllEntries(entries);
-      feed.sentIndex += entries.size();
+      AppendMessage append = append(feed, feed.sentIndex);
+      feed.sentIndex = log.endOfRun(feed.sentIndex, through, Math.min(window, MAX_APPEND_BYTES));
+      addEntries(append, feed.sentIndex);
       send(feed, append);
     }
   }
@@ -325,29 +338,40 @@ final class Feeds {
         || feed.toldHistoryWhole != replica.isHistoryWhole());
   }
 
-  private Append.Builder after(long index) {
-    Ballot previous = log.ballot(index);
-    return Append.newBuilder()
-        .setPreviousIndex(index)
-        .setPreviousLeg(previous.leg())
-        .setPreviousTerm(previous.term())
-        .setCommitIndex(ledger.commitIndex());
+  private AppendMessage after(long index) {
+    AppendMessage append = replica.newAppend();
+    append.previousIndex = index;
+    append.previousLeg = log.leg(index);
+    append.previousTerm = log.term(index);
+    append.commitIndex = ledger.commitIndex();
+    return append;
   }
 
-  private Append.Builder append(Feed feed, long previousIndex) {
-    return after(previousIndex)
-        .setTerm(term)
-        .setRound(round)
-        .setSettledIndex(settledIndex)
-        .setHistoryWhole(replica.isHistoryWhole())
-        .addAllRelayTo(feed.relayTo);
+  private AppendMessage append(Feed feed, long previousIndex) {
+    AppendMessage append = after(previousIndex);
+    append.term = term;
+    append.round = round;
+    append.settledIndex = settledIndex;
+    append.historyWhole = replica.isHistoryWhole();
+    append.relayTo = feed.relayTo;
+    return append;
   }
 
-  private void send(Feed feed, Append.Builder append) {
+  private void addEntries(AppendMessage append, long through) {
+    for (long index = append.previousIndex + 1; index <= through; index++) {
+      append.entries.add(log.entry(index));
+    }
+  }
+
+  private void send(Feed feed, AppendMessage append) {
+    check(
+        feed.toMember || append.entries.isEmpty() || feed.sentIndex <= append.commitIndex,
+        "a shadow gets only facts",
+        replica.id());
     feed.prompted = false;
-    feed.toldCommit = Math.min(append.getCommitIndex(), feed.sentIndex);
-    feed.toldSettled = append.getSettledIndex();
-    feed.toldHistoryWhole = append.getHistoryWhole();
-    replica.send(feed.node, PeerMessage.newBuilder().setAppend(append));
+    feed.toldCommit = Math.min(append.commitIndex, feed.sentIndex);
+    feed.toldSettled = append.settledIndex;
+    feed.toldHistoryWhole = append.historyWhole;
+    replica.host().peers().send(feed.node, append);
   }
 }

@@ -1,12 +1,14 @@
 package dev.baton.core.leg;
 
+import static dev.baton.core.model.Invariants.check;
+
+import dev.baton.core.codec.AckMessage;
+import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
-import dev.baton.core.proto.Append;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
-import dev.baton.core.proto.PeerMessage;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -62,21 +64,20 @@ final class Follower {
     }
   }
 
-  void onAppend(Member from, long leg, Append append) {
-    var sender = new Ballot(leg, append.getTerm());
+  void onAppend(Member from, AppendMessage append) {
     if (replica.leadership() != null) {
+      var sender = new Ballot(append.leg, append.term);
       if (sender.compareTo(new Ballot(ledger.legNumber(), ledger.term())) <= 0) {
-        relay.onAppend(from, sender, append);
-        acknowledge(
-            from, append, outdated(sender) ? refusal(append).setTerm(ledger.term()) : asShadow());
+        relay.onAppend(from, append);
+        acknowledge(from, append, isOfOwnLeg(append) ? refusal(append, ledger.term()) : asShadow());
         return;
       }
       replica.stepDown();
     }
     boolean continues = !declines(append) && takeFacts(append);
-    settledIndex = Math.max(settledIndex, append.getSettledIndex());
-    relay.onAppend(from, sender, append);
-    if (sender.term() != 0 && leg == ledger.legNumber() && replica.mayTakePart()) {
+    settledIndex = Math.max(settledIndex, append.settledIndex);
+    relay.onAppend(from, append);
+    if (isOfOwnLeg(append) && replica.mayTakePart()) {
       acknowledge(from, append, asMember(from, append, continues));
       return;
     }
@@ -84,7 +85,7 @@ final class Follower {
         && !replica.mayTakePart()) {
       learnOfHistory(append);
     }
-    acknowledge(from, append, continues ? asShadow() : refusal(append));
+    acknowledge(from, append, continues ? asShadow() : refusal(append, 0));
   }
 
   /** The leader seals only when the shadows behind a relay have caught up, so it must hear. */
@@ -96,20 +97,17 @@ final class Follower {
     }
   }
 
-  private boolean takeFacts(Append append) {
-    if (append.hasSnapshot() && append.getSnapshot().getIndex() > ledger.commitIndex()) {
-      replica.install(append.getSnapshot());
+  private boolean takeFacts(AppendMessage append) {
+    if (append.snapshot != null && append.snapshot.getIndex() > ledger.commitIndex()) {
+      replica.install(append.snapshot);
     }
-    long previous = append.getPreviousIndex();
-    List<Entry> entries = append.getEntriesList();
-    var previousBallot = new Ballot(append.getPreviousLeg(), append.getPreviousTerm());
-    if (!ledger.continuesWith(previous, previousBallot, entries)) {
+    if (!ledger.continuesWith(append)) {
       return false;
     }
-    long factsEnd = Math.min(append.getCommitIndex(), previous + entries.size());
+    long factsEnd = Math.min(append.commitIndex, append.lastIndex());
     if (factsEnd > ledger.commitIndex()) {
       long lastHeld = ledger.log().lastIndex();
-      ledger.add(previous, entries.subList(0, (int) Math.max(factsEnd - previous, 0)), factsEnd);
+      ledger.add(append.previousIndex, append.entries, factsEnd, factsEnd);
       if (factsEnd > lastHeld && replica.host().directory().standing().getDiskFull()) {
         commitWithoutRoom(lastHeld, factsEnd);
       } else {
@@ -134,75 +132,88 @@ final class Follower {
   /**
    * The refusal leaves only once the journal has caught up, and then has the entries sent again.
    */
-  private boolean declines(Append append) {
+  private boolean declines(AppendMessage append) {
     boolean declined =
         replica.host().journal().isOverrun()
             && replica.id().isData()
-            && append.getEntriesCount() > 0
-            && !append.getQuiet();
+            && !append.entries.isEmpty()
+            && !append.quiet;
     if (declined) {
       replica.report(Observer.Event.ENTRIES_DECLINED);
     }
     return declined;
   }
 
-  private Ack.Builder asMember(Member from, Append append, boolean continues) {
-    if (append.getTerm() < ledger.term()) {
-      return refusal(append).setTerm(ledger.term());
+  private AckMessage asMember(Member from, AppendMessage append, boolean continues) {
+    if (append.term < ledger.term()) {
+      return refusal(append, ledger.term());
     }
-    replica.election().follow(from, append.getTerm());
+    replica.election().follow(from, append.term);
     learnOfHistory(append);
     if (!continues) {
-      return refusal(append).setTerm(append.getTerm());
+      return refusal(append, append.term);
     }
-    ledger.add(append.getPreviousIndex(), append.getEntriesList(), ledger.commitIndex());
-    return Ack.newBuilder()
-        .setTerm(append.getTerm())
-        .setIndex(append.getPreviousIndex() + append.getEntriesCount());
+    ledger.add(append.previousIndex, append.entries, append.lastIndex(), ledger.commitIndex());
+    check(append.term == ledger.term(), "a member confirms only its present term", replica.id());
+    check(
+        append.lastIndex() <= ledger.log().lastIndex(), "it holds what it confirms", replica.id());
+    var ack = new AckMessage();
+    ack.term = append.term;
+    ack.index = append.lastIndex();
+    return ack;
   }
 
   /** A shadow that keeps the history waits for its relay as a member for its leader. */
-  private void learnOfHistory(Append append) {
-    if (leaderHasHistory != append.getHistoryWhole()) {
-      leaderHasHistory = append.getHistoryWhole();
+  private void learnOfHistory(AppendMessage append) {
+    if (leaderHasHistory != append.historyWhole) {
+      leaderHasHistory = append.historyWhole;
       replica.noteChange();
     }
   }
 
-  private Ack.Builder asShadow() {
-    Ack.Builder ack = Ack.newBuilder().setIndex(ledger.commitIndex()).addAllUnreached(unreached);
+  private AckMessage asShadow() {
+    var ack = new AckMessage();
+    ack.index = ledger.commitIndex();
+    ack.unreached = unreached;
+    ack.relayed = new ArrayList<>(0);
     for (int node : replica.route().getPlanned().getNodesList()) {
       Feed feed = replica.feeds().to(node);
       if (feed != null && feed.receiver != null) {
-        ack.addRelayed(
-            Ack.Relayed.newBuilder().setMember(feed.receiver).setIndex(feed.storedIndex));
+        ack.relayed.add(
+            Ack.Relayed.newBuilder().setMember(feed.receiver).setIndex(feed.storedIndex).build());
       }
     }
     return ack;
   }
 
   /** The log is too short, or else its uncommitted tail differs. */
-  private Ack.Builder refusal(Append append) {
+  private AckMessage refusal(AppendMessage append, long term) {
     long last = ledger.log().lastIndex();
-    return Ack.newBuilder()
-        .setRefused(true)
-        .setIndex(append.getPreviousIndex() > last ? last : ledger.commitIndex());
+    var ack = new AckMessage();
+    ack.refused = true;
+    ack.term = term;
+    ack.index = append.previousIndex > last ? last : ledger.commitIndex();
+    return ack;
   }
 
-  private boolean outdated(Ballot sender) {
-    return sender.term() != 0 && sender.leg() == ledger.legNumber();
+  /** Whether its sender leads some term of the leg that the state shows. */
+  private boolean isOfOwnLeg(AppendMessage append) {
+    return append.term != 0 && append.leg == ledger.legNumber();
   }
 
-  private void acknowledge(Member to, Append append, Ack.Builder ack) {
-    if (!append.getQuiet()) {
-      sendWhenDurable(to, ack.setRound(append.getRound()));
+  private void acknowledge(Member to, AppendMessage append, AckMessage ack) {
+    if (!append.quiet) {
+      ack.round = append.round;
+      sendWhenDurable(to, ack);
     }
   }
 
-  /** The message is made now, so that it speaks of this leg even if a seal commits meanwhile. */
-  private void sendWhenDurable(Member to, Ack.Builder ack) {
-    PeerMessage message = replica.address(PeerMessage.newBuilder().setAck(ack));
+  /**
+   * The message is addressed now, so that it speaks of this leg even if a seal commits meanwhile.
+   */
+  private void sendWhenDurable(Member to, AckMessage ack) {
+    replica.address(ack);
     Host host = replica.host();
-    host.journal().whenDurable(() -> host.peers().send(to, message));
+    host.journal().whenDurable(() -> host.peers().send(to, ack));
   }
 }

@@ -1,13 +1,14 @@
 package dev.baton.core.leg;
 
-import static dev.baton.core.model.Invariants.check;
-
+import dev.baton.core.codec.EncodedEntry;
+import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NoOp;
 import dev.baton.core.proto.Open;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Status;
@@ -104,19 +105,20 @@ public final class Leadership {
    * that comes too late for this leg is {@code NO_LEADER}, when the term ends.
    */
   public void propose(Entry.Builder entry, Consumer<Reply> done) {
-    if (ended) {
-      done.accept(Replies.of(Status.NO_LEADER));
-      return;
+    if (isInTime(done)) {
+      long index = append(entry);
+      proposals.add(new Waiter(index, done));
+      sealing = entry.hasSeal();
+      if (entry.hasPlan()) {
+        lastPlanIndex = index;
+      }
     }
-    if (sealing) {
-      tooLate.add(done);
-      return;
-    }
-    long index = append(entry);
-    proposals.add(new Waiter(index, done));
-    sealing = entry.hasSeal();
-    if (entry.hasPlan()) {
-      lastPlanIndex = index;
+  }
+
+  /** The same for a producer's batch, which is encoded with no copy in between. */
+  public void propose(Records records, Stamp stamp, Consumer<Reply> done) {
+    if (isInTime(done)) {
+      proposals.add(new Waiter(append(replica.pool().encode(leg, term, records, stamp)), done));
     }
   }
 
@@ -181,9 +183,9 @@ public final class Leadership {
               }
             });
     Log log = ledger.log();
-    sealing =
-        log.slice(ledger.commitIndex(), log.lastIndex(), Long.MAX_VALUE).stream()
-            .anyMatch(Entry::hasSeal);
+    for (long index = ledger.commitIndex() + 1; index <= log.lastIndex(); index++) {
+      sealing |= log.entry(index).body() == Entry.BodyCase.SEAL;
+    }
     if (sealing) {
       replica.report(Observer.Event.INHERITED_SEAL);
       append(Entry.newBuilder().setNoOp(NoOp.getDefaultInstance()));
@@ -255,12 +257,27 @@ public final class Leadership {
     atEnd.forEach(Runnable::run);
   }
 
+  /** If not, the proposal is answered, now or when the term ends. */
+  private boolean isInTime(Consumer<Reply> done) {
+    if (ended) {
+      done.accept(Replies.of(Status.NO_LEADER));
+      return false;
+    }
+    if (sealing) {
+      tooLate.add(done);
+      return false;
+    }
+    return true;
+  }
+
   private long append(Entry.Builder entry) {
-    check(term == ledger.term(), "only the latest term's leader appends", replica.id());
-    long last = ledger.log().lastIndex();
-    ledger.add(last, List.of(entry.setLeg(leg).setTerm(term).build()), ledger.commitIndex());
+    return append(replica.pool().encode(entry.setLeg(leg).setTerm(term).build()));
+  }
+
+  private long append(EncodedEntry entry) {
+    ledger.append(entry);
     replica.flushSoon();
-    return last + 1;
+    return ledger.log().lastIndex();
   }
 
   private long quorumIndex() {

@@ -1,13 +1,19 @@
 package dev.baton.core.leg;
 
 import static dev.baton.core.model.Invariants.check;
+import static dev.baton.core.proto.JournalRecord.Entries.COMMIT_INDEX_FIELD_NUMBER;
+import static dev.baton.core.proto.JournalRecord.Entries.FIRST_INDEX_FIELD_NUMBER;
 
+import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EncodedEntry;
+import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Entry.BodyCase;
 import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Leg;
@@ -36,6 +42,7 @@ final class Ledger {
 
   private final PartitionId id;
   private final Host host;
+  private final EntryPool pool;
   private final Log log;
   private final BiConsumer<PartitionId, Batch> toStore;
   private PartitionState state;
@@ -49,11 +56,12 @@ final class Ledger {
   /** The records of later entries are folded in without being stored. */
   private long storeThrough = Long.MAX_VALUE;
 
-  Ledger(Host host, Log.Usage usage, Snapshot snapshot) {
+  Ledger(Host host, EntryPool pool, Snapshot snapshot) {
     this.host = host;
+    this.pool = pool;
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
-    this.log = new Log(usage, state.index(), state.ballot());
+    this.log = new Log(pool, state.index(), state.ballot());
     this.toStore = host.store()::add;
     derive();
   }
@@ -108,46 +116,58 @@ final class Ledger {
   }
 
   /** Whether the entries continue this log, and contradict nothing that has committed. */
-  boolean continuesWith(long previousIndex, Ballot previous, List<Entry> entries) {
-    if (previousIndex > log.lastIndex()
-        || (previousIndex >= log.baseIndex() && !log.ballot(previousIndex).equals(previous))) {
+  boolean continuesWith(AppendMessage append) {
+    long previous = append.previousIndex;
+    if (previous > log.lastIndex()
+        || (previous >= log.baseIndex()
+            && !log.matches(previous, append.previousLeg, append.previousTerm))) {
       return false;
     }
     // Two logs that agree at one index agree at all before it.
-    long overlap = Math.min(previousIndex + entries.size(), commitIndex());
-    return overlap <= previousIndex
+    long overlap = Math.min(previous + append.entries.size(), commitIndex());
+    return overlap <= previous
         || overlap < log.baseIndex()
-        || log.ballot(overlap).equals(Ballot.of(entries.get((int) (overlap - previousIndex - 1))));
+        || isInLog(overlap, append.entries.get((int) (overlap - previous - 1)));
+  }
+
+  /** Appends the leader's own entry, which comes from the pool. */
+  void append(EncodedEntry entry) {
+    check(entry.leg() == legNumber && entry.term() == term, "only the latest term appends", id);
+    log.append(entry);
+    writeEntriesFrom(log.lastIndex(), commitIndex());
   }
 
   /**
-   * Adds entries that continue this log, replacing a tail that differs.
+   * Copies those entries up to an index that continue this log, replacing a tail that differs.
    *
    * @param committedThrough how far a replay may commit once it has these entries
    */
-  void add(long previousIndex, List<Entry> entries, long committedThrough) {
-    int known = 0;
-    while (known < entries.size() && holds(previousIndex + known + 1, entries.get(known))) {
-      known++;
+  void add(long previousIndex, List<EncodedEntry> entries, long through, long committedThrough) {
+    long first = previousIndex + 1;
+    while (first <= through && holds(first, entries.get((int) (first - previousIndex - 1)))) {
+      first++;
     }
-    if (known < entries.size()) {
-      List<Entry> fresh = entries.subList(known, entries.size());
-      if (previousIndex + known < log.lastIndex()) {
-        host.observer().on(Observer.Event.TAIL_REPLACED, id);
-      }
-      replaceAfter(previousIndex + known, fresh);
-      write(
-          JournalRecord.newBuilder()
-              .setEntries(
-                  JournalRecord.Entries.newBuilder()
-                      .setFirstIndex(previousIndex + known + 1)
-                      .addAllEntries(fresh)
-                      .setCommitIndex(committedThrough)));
+    if (first > through) {
+      return;
     }
+    if (first <= log.lastIndex()) {
+      host.observer().on(Observer.Event.TAIL_REPLACED, id);
+    }
+    cutAfter(first - 1);
+    for (long index = first; index <= through; index++) {
+      log.append(pool.copy(entries.get((int) (index - previousIndex - 1))));
+    }
+    writeEntriesFrom(first, committedThrough);
+  }
+
+  /** The entries beyond the state, which may or may not have committed. */
+  List<Entry> tail() {
+    return log.parse(commitIndex(), log.lastIndex());
   }
 
   /** Folds in the entries up to an index. */
   void commit(long index, Outcomes outcomes) {
+    check(index <= log.lastIndex(), "only entries that are held are committed", id);
     Route before = state.route();
     fold(index, outcomes);
     // A vote in a new leg must not outlive its seal. Other commit points wait for an entry.
@@ -177,7 +197,7 @@ final class Ledger {
             .setCheckpoint(
                 JournalRecord.Checkpoint.newBuilder()
                     .setSnapshot(state.snapshot())
-                    .addAllTail(log.slice(commitIndex(), log.lastIndex(), Long.MAX_VALUE))
+                    .addAllTail(tail())
                     .setVote(vote)));
   }
 
@@ -254,18 +274,21 @@ final class Ledger {
   private void fold(long through, Outcomes outcomes) {
     while (commitIndex() < Math.min(through, log.lastIndex())) {
       long index = commitIndex() + 1;
-      Entry entry = log.entry(index);
+      EncodedEntry entry = log.entry(index);
+      BodyCase body = entry.body();
       Reply reply = state.apply(entry, index <= storeThrough ? toStore : (_, _) -> {});
       // A leg or a term begins only with an entry of another kind.
-      if (!entry.hasRecords() && !entry.hasCommit()) {
+      if (body != BodyCase.RECORDS && body != BodyCase.COMMIT) {
         derive();
       }
       host.observer().applied(id, index, entry);
-      if (entry.hasTrim() || entry.hasDeliver()) {
+      if (body == BodyCase.TRIM || body == BodyCase.DELIVER) {
         removeExpired();
       }
       // No-ops that helped to commit a seal give up their places to the next leg.
-      if (entry.hasSeal() && index < log.lastIndex() && log.entry(index + 1).hasNoOp()) {
+      if (body == BodyCase.SEAL
+          && index < log.lastIndex()
+          && log.entry(index + 1).body() == BodyCase.NO_OP) {
         log.truncateAfter(index);
       }
       outcomes.accept(index, reply);
@@ -279,16 +302,38 @@ final class Ledger {
     isMember = !state.route().getDeleted() && Routes.member(leg(), host.node()) != null;
   }
 
-  private boolean holds(long index, Entry entry) {
-    return index <= commitIndex()
-        || (index <= log.lastIndex() && log.ballot(index).equals(Ballot.of(entry)));
+  private boolean holds(long index, EncodedEntry entry) {
+    return index <= commitIndex() || (index <= log.lastIndex() && isInLog(index, entry));
+  }
+
+  private boolean isInLog(long index, EncodedEntry entry) {
+    return log.matches(index, entry.leg(), entry.term());
   }
 
   private void replaceAfter(long index, List<Entry> entries) {
+    cutAfter(index);
+    entries.forEach(entry -> log.append(pool.encode(entry)));
+  }
+
+  private void cutAfter(long index) {
     check(index >= commitIndex(), "a committed entry is never replaced", id);
     check(index <= log.lastIndex(), "a log has no gaps", id);
     log.truncateAfter(index);
-    entries.forEach(log::append);
+  }
+
+  private void writeEntriesFrom(long firstIndex, long committedThrough) {
+    host.journal()
+        .append(
+            out -> {
+              out.number(JournalRecord.PARTITION_FIELD_NUMBER, id.packed());
+              int entries = out.begin(JournalRecord.ENTRIES_FIELD_NUMBER);
+              out.number(FIRST_INDEX_FIELD_NUMBER, firstIndex);
+              for (long index = firstIndex; index <= log.lastIndex(); index++) {
+                log.entry(index).writeTo(JournalRecord.Entries.ENTRIES_FIELD_NUMBER, out);
+              }
+              out.number(COMMIT_INDEX_FIELD_NUMBER, committedThrough);
+              out.end(entries);
+            });
   }
 
   private void write(JournalRecord.Builder record) {

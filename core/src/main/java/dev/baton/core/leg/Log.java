@@ -3,10 +3,12 @@ package dev.baton.core.leg;
 import static dev.baton.core.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.codec.EncodedEntry;
+import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.proto.Entry;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,18 +16,14 @@ import org.jspecify.annotations.Nullable;
  * lie in a ring, each at its index modulo the ring's size.
  */
 final class Log {
-  /** The bytes in all of a node's logs. */
-  static final class Usage {
-    long bytes;
-  }
 
   private static final int MIN_SLOTS = 8;
 
   /** A ring that has grown beyond this shrinks again once it is nearly empty. */
   private static final int MAX_IDLE_SLOTS = 256;
 
-  private final Usage usage;
-  private @Nullable Entry[] entries = new Entry[MIN_SLOTS];
+  private final EntryPool pool;
+  private @Nullable EncodedEntry[] entries = new EncodedEntry[MIN_SLOTS];
   private long[] bytesThrough = new long[MIN_SLOTS];
   private long baseIndex;
   private long lastIndex;
@@ -33,8 +31,8 @@ final class Log {
   private long baseTerm;
   private long baseBytes;
 
-  Log(Usage usage, long baseIndex, Ballot baseBallot) {
-    this.usage = usage;
+  Log(EntryPool pool, long baseIndex, Ballot baseBallot) {
+    this.pool = pool;
     restartAfter(baseIndex, baseBallot);
   }
 
@@ -47,12 +45,26 @@ final class Log {
     return lastIndex;
   }
 
-  Entry entry(long index) {
+  /** Good until the log changes. */
+  EncodedEntry entry(long index) {
     return requireNonNull(entries[slot(index)]);
   }
 
+  long leg(long index) {
+    return index == baseIndex ? baseLeg : entry(index).leg();
+  }
+
+  long term(long index) {
+    return index == baseIndex ? baseTerm : entry(index).term();
+  }
+
   Ballot ballot(long index) {
-    return index == baseIndex ? new Ballot(baseLeg, baseTerm) : Ballot.of(entry(index));
+    return new Ballot(leg(index), term(index));
+  }
+
+  /** Whether the entry at an index was written in this leg and term. */
+  boolean matches(long index, long leg, long term) {
+    return leg(index) == leg && term(index) == term;
   }
 
   /** The size of the entries after one index and up to another. */
@@ -60,24 +72,31 @@ final class Log {
     return after == through ? 0 : bytesThrough(through) - bytesThrough(after);
   }
 
-  /** The entries after one index and up to another, ending with the one that reaches the size. */
-  List<Entry> slice(long after, long through, long maxBytes) {
-    var slice = new ArrayList<Entry>(Math.clamp(through - after, 0, MIN_SLOTS));
-    for (long index = after; index < through && bytes(after, index) < maxBytes; index++) {
-      slice.add(entry(index + 1));
+  /**
+   * Where a run of entries after an index ends: with the one that reaches a size, or at a limit.
+   */
+  long endOfRun(long after, long limit, long maxBytes) {
+    long end = after;
+    while (end < limit && bytes(after, end) < maxBytes) {
+      end++;
     }
-    return slice;
+    return end;
   }
 
-  void append(Entry entry) {
+  /** Copies of the entries after one index and up to another. */
+  List<Entry> parse(long after, long through) {
+    return LongStream.rangeClosed(after + 1, through).mapToObj(at -> entry(at).parse()).toList();
+  }
+
+  /** Takes over an entry from the pool. */
+  void append(EncodedEntry entry) {
     if (lastIndex - baseIndex == entries.length) {
       resize(entries.length * 2);
     }
     long bytesBefore = bytesThrough(lastIndex);
     int slot = slot(++lastIndex);
     entries[slot] = entry;
-    bytesThrough[slot] = bytesBefore + entry.getSerializedSize();
-    usage.bytes += entry.getSerializedSize();
+    bytesThrough[slot] = bytesBefore + entry.size();
   }
 
   void truncateAfter(long index) {
@@ -89,11 +108,10 @@ final class Log {
     if (index <= baseIndex) {
       return;
     }
-    Entry base = entry(index);
-    clear(baseIndex, index);
-    baseLeg = base.getLeg();
-    baseTerm = base.getTerm();
+    baseLeg = leg(index);
+    baseTerm = term(index);
     baseBytes = bytesThrough(index);
+    clear(baseIndex, index);
     baseIndex = index;
     if (entries.length > MAX_IDLE_SLOTS && lastIndex - baseIndex < MIN_SLOTS) {
       resize(MAX_IDLE_SLOTS);
@@ -109,14 +127,15 @@ final class Log {
   }
 
   private void clear(long after, long through) {
-    usage.bytes -= bytes(after, through);
+
     for (long index = after + 1; index <= through; index++) {
+      pool.giveBack(entry(index));
       entries[slot(index)] = null;
     }
   }
 
   private void resize(int slots) {
-    @Nullable Entry[] movedEntries = new Entry[slots];
+    @Nullable EncodedEntry[] movedEntries = new EncodedEntry[slots];
     var movedBytes = new long[slots];
     for (long index = baseIndex + 1; index <= lastIndex; index++) {
       movedEntries[(int) index & (slots - 1)] = entry(index);

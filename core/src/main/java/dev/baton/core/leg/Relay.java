@@ -1,7 +1,7 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.model.Ballot;
-import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,11 +54,15 @@ final class Relay {
     charges.removeIf(charge -> charge.giver().getNode() == node);
   }
 
-  void onAppend(Member from, Ballot sender, Append append) {
-    if ((charges.isEmpty() && append.getRelayToCount() == 0) || !isHeeded(sender, append)) {
+  void onAppend(Member from, AppendMessage append) {
+    if (charges.isEmpty() && append.relayTo.isEmpty()) {
       return;
     }
-    var heard = new Charge(from, sender, append.getRelayToList());
+    var sender = new Ballot(append.leg, append.term);
+    if (!isHeeded(sender, append)) {
+      return;
+    }
+    var heard = new Charge(from, sender, append.relayTo);
     List<Integer> before = shadows();
     charges.removeIf(
         charge -> charge.giver().equals(from) || (charge.isFromLeader() && heard.isFromLeader()));
@@ -70,11 +74,10 @@ final class Relay {
     }
   }
 
-  private boolean isHeeded(Ballot sender, Append append) {
+  private boolean isHeeded(Ballot sender, AppendMessage append) {
     boolean inTree = Audience.isEveryone(replica.id());
     // Facts that were asked for have no round, and a snapshot may have been overtaken.
-    if (append.getRelayToCount() == 0
-        && (append.getRound() == 0 || (inTree && append.hasSnapshot()))) {
+    if (append.relayTo.isEmpty() && (append.round == 0 || (inTree && append.snapshot != null))) {
       return false;
     }
     if (sender.term() == 0) {

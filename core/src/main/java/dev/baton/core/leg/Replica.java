@@ -1,10 +1,13 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.codec.AckMessage;
+import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EntryPool;
+import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Observer;
-import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.LegNotice;
@@ -55,7 +58,7 @@ public final class Replica {
     this.replicas = replicas;
     this.host = replicas.host();
     this.id = Routes.partition(snapshot.getRoute());
-    this.ledger = new Ledger(host, replicas.logUsage(), snapshot);
+    this.ledger = new Ledger(host, replicas.pool(), snapshot);
     this.feeds = new Feeds(this);
     this.follower = new Follower(this);
     this.election = new Election(this);
@@ -77,7 +80,7 @@ public final class Replica {
 
   /** The entries beyond the state, which may or may not have committed. */
   public List<Entry> tail() {
-    return ledger.log().slice(ledger.commitIndex(), ledger.log().lastIndex(), Long.MAX_VALUE);
+    return ledger.tail();
   }
 
   public @Nullable Leadership leadership() {
@@ -131,16 +134,34 @@ public final class Replica {
     ledger.log().restartAfter(ledger.commitIndex(), state().ballot());
   }
 
+  void onAppend(Member from, AppendMessage append) {
+    follower.onAppend(from, append);
+    flushSoon();
+  }
+
+  void onAck(Member from, AckMessage ack) {
+    if (ack.term != 0 && ack.leg == ledger.legNumber() && mayTakePart()) {
+      election.learnTerm(ack.term);
+      if (leadership == null) {
+        send(from, resignation(ack.term));
+      }
+    }
+    feeds.onAck(from, ack);
+    if (leadership == null) {
+      follower.onRelayedAck();
+    }
+    if (ack.leg > ledger.legNumber()) {
+      askForFacts(from);
+    }
+    flushSoon();
+  }
+
   void receive(Member from, PeerMessage message) {
     long leg = message.getLeg();
     long ownLeg = ledger.legNumber();
-    if (message.hasAppend()) {
-      follower.onAppend(from, leg, message.getAppend());
-      flushSoon();
-    } else if (message.hasFactsRequest()) {
+    if (message.hasFactsRequest()) {
       feeds.teach(from, message.getFactsRequest());
-    } else if (message.hasAck()) {
-      onAck(from, leg, message.getAck());
+
     } else if (leg > ownLeg) {
       askForFacts(from);
     } else if (leg < ownLeg) {
@@ -286,6 +307,16 @@ public final class Replica {
     return message.setPartition(id.packed()).setLeg(ledger.legNumber()).build();
   }
 
+  <M extends ReplicaMessage> M address(M message) {
+    message.partition = id.packed();
+    message.leg = ledger.legNumber();
+    return message;
+  }
+
+  AppendMessage newAppend() {
+    return address(replicas.newAppend());
+  }
+
   void send(int node, PeerMessage.Builder message) {
     host.peers().send(node, address(message));
   }
@@ -304,6 +335,10 @@ public final class Replica {
 
   Host host() {
     return host;
+  }
+
+  EntryPool pool() {
+    return replicas.pool();
   }
 
   Relaying relaying() {
@@ -329,29 +364,12 @@ public final class Replica {
   /** Whether the entries in memory take more than this share of the room for them. */
   boolean keepsOver(double share) {
     Log log = ledger.log();
-    return replicas.logUsage().bytes > share * MAX_KEPT_BYTES_ON_NODE
+    return replicas.pool().bytesInUse() > share * MAX_KEPT_BYTES_ON_NODE
         || log.bytes(log.baseIndex(), ledger.commitIndex()) > share * MAX_KEPT_BYTES;
   }
 
   boolean isHistoryWhole() {
     return historyWhole;
-  }
-
-  private void onAck(Member from, long leg, Ack ack) {
-    if (ack.getTerm() != 0 && leg == ledger.legNumber() && mayTakePart()) {
-      election.learnTerm(ack.getTerm());
-      if (leadership == null) {
-        send(from, resignation(ack.getTerm()));
-      }
-    }
-    feeds.onAck(from, leg, ack);
-    if (leadership == null) {
-      follower.onRelayedAck();
-    }
-    if (leg > ledger.legNumber()) {
-      askForFacts(from);
-    }
-    flushSoon();
   }
 
   private void askForFacts(Member teacher) {

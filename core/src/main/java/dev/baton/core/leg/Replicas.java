@@ -2,13 +2,14 @@ package dev.baton.core.leg;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.codec.AckMessage;
+import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Observer;
-import dev.baton.core.proto.Ack;
-import dev.baton.core.proto.Append;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
@@ -37,7 +38,8 @@ public final class Replicas {
   private final PartitionMap<Replica> replicas = new PartitionMap<>();
   private final Map<PartitionId, Route> tombstones = new HashMap<>();
   private final Map<PartitionId, Snapshot> adopting = new HashMap<>();
-  private final Log.Usage logUsage = new Log.Usage();
+  private final EntryPool pool = new EntryPool();
+  private final AppendMessage outgoing = new AppendMessage();
   private final Flusher flusher;
   private final Neighbours neighbours;
 
@@ -156,19 +158,58 @@ public final class Replicas {
             });
   }
 
-  public void receive(Member from, PeerMessage message) {
-    var partition = PartitionId.unpack(message.getPartition());
-    if (host.directory().participant(host.node(), partition) == null) {
+  public void onAppend(Member from, AppendMessage append) {
+    var partition = PartitionId.unpack(append.partition);
+    if (!isListening(partition)) {
       return;
     }
     Replica replica = replicas.get(partition);
-    if (replica == null && message.getAppend().hasSnapshot()) {
-      replica = create(message.getAppend().getSnapshot());
+    if (replica == null && append.snapshot != null) {
+      replica = create(append.snapshot);
     }
     if (replica != null) {
-      replica.receive(from, message);
+      replica.onAppend(from, append);
+      return;
+    }
+    tellOfLaterRoute(from, partition, append.leg);
+    if (!append.quiet) {
+      var refusal = new AckMessage();
+      refusal.partition = append.partition;
+      refusal.refused = true;
+      refusal.round = append.round;
+      refusal.wantsSnapshot = lowestAcceptedVersion(partition);
+      host.peers().send(from, refusal);
+    }
+  }
+
+  public void onAck(Member from, AckMessage ack) {
+    var partition = PartitionId.unpack(ack.partition);
+    if (!isListening(partition)) {
+      return;
+    }
+    Replica replica = replicas.get(partition);
+    if (replica != null) {
+      replica.onAck(from, ack);
     } else {
-      answerWithoutReplica(from, partition, message);
+      tellOfLaterRoute(from, partition, ack.leg);
+    }
+  }
+
+  /** Takes the rarer messages between replicas. */
+  public void receive(Member from, PeerMessage message) {
+    var partition = PartitionId.unpack(message.getPartition());
+    if (!isListening(partition)) {
+      return;
+    }
+    Replica replica = replicas.get(partition);
+    if (replica != null) {
+      replica.receive(from, message);
+      return;
+    }
+    tellOfLaterRoute(from, partition, message.getLeg());
+    if (message.hasVoteRequest() || message.hasLegNotice()) {
+      PeerMessage.Builder answer = PeerMessage.newBuilder().setPartition(partition.packed());
+      host.peers().send(from, answer.setFactsRequest(FactsRequest.getDefaultInstance()).build());
     }
   }
 
@@ -221,9 +262,7 @@ public final class Replicas {
       return true;
     }
     ControlContent state = control();
-    return state != null
-        && host.directory().participant(host.node(), partition) != null
-        && leg >= state.floors().of(partition);
+    return state != null && isListening(partition) && leg >= state.floors().of(partition);
   }
 
   Neighbours neighbours() {
@@ -246,8 +285,13 @@ public final class Replicas {
     return listener;
   }
 
-  Log.Usage logUsage() {
-    return logUsage;
+  EntryPool pool() {
+    return pool;
+  }
+
+  /** Every Append is put together in this one, and sent before the next is begun. */
+  AppendMessage newAppend() {
+    return outgoing.clear();
   }
 
   private void removeRecords(PartitionId partition) {
@@ -266,25 +310,15 @@ public final class Replicas {
     return replica;
   }
 
-  private void answerWithoutReplica(Member from, PartitionId partition, PeerMessage message) {
-    PeerMessage.Builder answer = PeerMessage.newBuilder().setPartition(partition.packed());
+  private boolean isListening(PartitionId partition) {
+    return host.directory().participant(host.node(), partition) != null;
+  }
+
+  private void tellOfLaterRoute(Member sender, PartitionId partition, long sendersLeg) {
     Route route = host.routes().get(partition);
-    if (route != null && (route.getDeleted() || route.getLeg().getNumber() > message.getLeg())) {
-      host.peers().send(from, RouteTable.message(route));
+    if (route != null && (route.getDeleted() || route.getLeg().getNumber() > sendersLeg)) {
+      host.peers().send(sender, RouteTable.message(route));
     }
-    Append append = message.getAppend();
-    if (message.hasAppend() && !append.getQuiet()) {
-      answer.setAck(
-          Ack.newBuilder()
-              .setRefused(true)
-              .setRound(append.getRound())
-              .setWantsSnapshot(lowestAcceptedVersion(partition)));
-    } else if (message.hasVoteRequest() || message.hasLegNotice()) {
-      answer.setFactsRequest(FactsRequest.getDefaultInstance());
-    } else {
-      return;
-    }
-    host.peers().send(from, answer.build());
   }
 
   /**

@@ -14,6 +14,10 @@ public record Ballot(long leg, long term) implements Comparable<Ballot> {
     return new Ballot(entry.getLeg(), entry.getTerm());
   }
 
+  public boolean is(long otherLeg, long otherTerm) {
+    return leg == otherLeg && term == otherTerm;
+  }
+
   @Override
   public int compareTo(Ballot other) {
     return leg != other.leg ? Long.compare(leg, other.leg) : Long.compare(term, other.term);

@@ -15,6 +15,12 @@ public final class Digests {
     return (int) crc.getValue();
   }
 
+  public static int checksum(byte[] payload, int length) {
+    var crc = new CRC32C();
+    crc.update(payload, 0, length);
+    return (int) crc.getValue();
+  }
+
   /** The batches before the first one whose payload is not what its producer sent. */
   public static List<Batch> intactPrefix(List<Batch> batches) {
     return batches.stream()

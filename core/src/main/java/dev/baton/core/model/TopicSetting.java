@@ -33,7 +33,7 @@ public enum TopicSetting {
 
   /** Configs are checked before they reach the catalog, so the text is a number. */
   public long of(Topic topic) {
-    String text = topic.getConfigsMap().get(key);
-    return text == null ? defaultValue : Long.parseLong(text);
+    String text = topic.getConfigsOrDefault(key, "");
+    return text.isEmpty() ? defaultValue : Long.parseLong(text);
   }
 }

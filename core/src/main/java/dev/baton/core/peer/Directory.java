@@ -1,5 +1,6 @@
 package dev.baton.core.peer;
 
+import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one knows of, itself included, and how each of them stands. */
 public final class Directory {
+  private static final long MAX_SPARE_OUTBOX_BYTES = 16 << 20;
   private static final Comparator<NodeInfo> BY_ID = Comparator.comparingInt(NodeInfo::getId);
 
   private final Member self;
@@ -35,6 +37,7 @@ public final class Directory {
   private final SlowNodes slowNodes;
   private final Throttle neverOn = new Throttle();
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
+  private final WriterPool outboxBuffers = new WriterPool(MAX_SPARE_OUTBOX_BYTES);
   private final Set<String> retiredClusters = new HashSet<>();
   private Standing standing = Standing.getDefaultInstance();
   private @Nullable List<NodeInfo> sortedNodes;
@@ -260,7 +263,7 @@ public final class Directory {
     }
     NodeInfo hello = envelope.getHello();
     boolean isNew = !links.containsKey(from.getNode());
-    Link link = links.computeIfAbsent(from.getNode(), _ -> new Link(hello, scheduler.nowMs()));
+    Link link = links.computeIfAbsent(from.getNode(), _ -> newLink(hello));
     if (!link.info.getCluster().equals(hello.getCluster())) {
       return ignore(from, "its id belongs to cluster " + link.info.getCluster());
     }
@@ -275,7 +278,7 @@ public final class Directory {
   @Nullable Link learnOf(NodeInfo node) {
     Link link = links.get(node.getId());
     if (link == null && node.getId() != self.getNode()) {
-      link = new Link(node, scheduler.nowMs());
+      link = newLink(node);
       links.put(node.getId(), link);
       nodesChanged();
       return link;
@@ -372,6 +375,10 @@ public final class Directory {
             }
           });
     }
+  }
+
+  private Link newLink(NodeInfo node) {
+    return new Link(node, scheduler.nowMs(), outboxBuffers);
   }
 
   private Stream<NodeInfo> everyone() {

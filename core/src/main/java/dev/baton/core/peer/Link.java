@@ -1,5 +1,6 @@
 package dev.baton.core.peer;
 
+import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Standing;
@@ -39,11 +40,12 @@ final class Link {
   /** Received since this node last sent anything, and so not yet confirmed. */
   long unconfirmedBytes;
 
-  final Outbox outbox = new Outbox();
+  final Outbox outbox;
   final Pieces pieces = new Pieces();
   boolean flushDue;
 
-  Link(NodeInfo info, long nowMs) {
+  Link(NodeInfo info, long nowMs, WriterPool buffers) {
+    this.outbox = new Outbox(buffers);
 
     this.info = info;
     this.changedAtMs = nowMs;

@@ -1,10 +1,18 @@
 package dev.baton.core.peer;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EncodedEnvelope;
+import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.codec.ReplicaMessage;
+import dev.baton.core.codec.WriterPool;
+import dev.baton.core.port.Network;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Piece;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 
 /**
@@ -21,16 +29,45 @@ final class Outbox {
 
   private record Sent(long sequence, int liveBytes, int bulkBytes) {}
 
-  private final Queue<PeerMessage> live = new ArrayDeque<>();
-  private final Queue<PeerMessage> bulk = new ArrayDeque<>();
+  private final WriterPool buffers;
+
+  /** Each holds the encoded messages of one envelope. Only the last takes more. */
+  private final Deque<ProtoWriter> live = new ArrayDeque<>(2);
+
+  private final Queue<ByteString> bulk = new ArrayDeque<>();
   private final Queue<Sent> unconfirmed = new ArrayDeque<>();
   private ByteString sending = ByteString.EMPTY;
   private int sendingOffset;
+
+  /** The recent peak, so that a buffer seldom has to grow. */
+  private int usualLiveBytes = 1;
+
   private long liveInFlight;
   private long bulkInFlight;
 
+  Outbox(WriterPool buffers) {
+    this.buffers = buffers;
+  }
+
   void add(PeerMessage message) {
-    (message.hasHistoryReply() || message.getAppend().hasSnapshot() ? bulk : live).add(message);
+    if (message.hasHistoryReply()) {
+      bulk.add(message.toByteString());
+    } else {
+      openBuffer().message(Envelope.MESSAGES_FIELD_NUMBER, message);
+    }
+  }
+
+  void add(ReplicaMessage message) {
+    if (message instanceof AppendMessage append && append.snapshot != null) {
+      var out = new ProtoWriter(0);
+      message.writeTo(out);
+      bulk.add(UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size()));
+    } else {
+      ProtoWriter out = openBuffer();
+      int field = out.begin(Envelope.MESSAGES_FIELD_NUMBER);
+      message.writeTo(out);
+      out.end(field);
+    }
   }
 
   /** Whether something waits, and there is room for it. */
@@ -38,23 +75,27 @@ final class Outbox {
     return isLiveReady() || isBulkReady();
   }
 
-  void fill(Envelope.Builder envelope) {
-    int liveBytes = 0;
-    while (isLiveReady() && liveBytes < MAX_ENVELOPE_BYTES) {
-      PeerMessage message = live.remove();
-      envelope.addMessages(message);
-      liveBytes += message.getSerializedSize();
-    }
+  /** Fills an envelope with what there is room for, and sends it. */
+  void send(Envelope.Builder header, Network network, String address) {
+    ProtoWriter messages = isLiveReady() ? live.removeFirst() : null;
+    int liveBytes = messages == null ? 0 : messages.size();
     int bulkBytes = 0;
     while (isBulkReady() && liveBytes + bulkBytes < MAX_ENVELOPE_BYTES) {
       Piece piece = nextPiece(MAX_ENVELOPE_BYTES - liveBytes - bulkBytes);
-      envelope.addPieces(piece);
+      header.addPieces(piece);
       bulkBytes += piece.getBytes().size();
     }
     if (liveBytes + bulkBytes > 0) {
-      unconfirmed.add(new Sent(envelope.getSequence(), liveBytes, bulkBytes));
+      unconfirmed.add(new Sent(header.getSequence(), liveBytes, bulkBytes));
       liveInFlight += liveBytes;
       bulkInFlight += bulkBytes;
+    }
+    if (messages == null) {
+      network.send(address, EncodedEnvelope.empty(header.build()));
+    } else {
+      network.send(address, new EncodedEnvelope(header.build(), messages.array(), 0, liveBytes));
+      usualLiveBytes = Math.max(liveBytes, usualLiveBytes - usualLiveBytes / 16);
+      buffers.giveBack(messages);
     }
   }
 
@@ -80,6 +121,13 @@ final class Outbox {
     confirm(Long.MAX_VALUE);
   }
 
+  private ProtoWriter openBuffer() {
+    if (live.isEmpty() || live.getLast().size() >= MAX_ENVELOPE_BYTES) {
+      live.addLast(buffers.take(usualLiveBytes));
+    }
+    return live.getLast();
+  }
+
   private boolean isLiveReady() {
     return !live.isEmpty() && liveInFlight < LIVE_WINDOW_BYTES;
   }
@@ -90,7 +138,7 @@ final class Outbox {
 
   private Piece nextPiece(int maxBytes) {
     if (sending.isEmpty()) {
-      sending = bulk.remove().toByteString();
+      sending = bulk.remove();
     }
     int end = Math.min(sendingOffset + maxBytes, sending.size());
     Piece piece =

@@ -1,16 +1,24 @@
 package dev.baton.core.peer;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.codec.AckMessage;
+import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EncodedEnvelope;
+import dev.baton.core.codec.MessageReader;
+import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
-import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a network that loses and reorders into ordered links that say when they have failed.
@@ -23,8 +31,7 @@ import org.agrona.collections.IntHashSet;
  */
 public final class Peers {
   /** Hears from the links. A reset comes before the messages that follow it. */
-  public interface Listener {
-    void onMessage(Member from, PeerMessage message);
+  public interface Listener extends MessageReader.Receiver {
 
     void onReset(int node);
   }
@@ -50,7 +57,8 @@ public final class Peers {
   private final Directory directory;
   private final Introductions introductions;
   private final Lateness lateness = new Lateness();
-  private final Pieces.Parser piecesParser = new Pieces.Parser();
+  private final MessageReader reader;
+  private final Pieces.Parser piecesParser;
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
   private IntPredicate needed = _ -> false;
@@ -70,6 +78,8 @@ public final class Peers {
     this.network = network;
     this.scheduler = scheduler;
     this.listener = listener;
+    this.reader = new MessageReader(new Delivery());
+    this.piecesParser = new Pieces.Parser(reader);
   }
 
   public void start() {
@@ -84,18 +94,28 @@ public final class Peers {
 
   /** Sends to the node's present incarnation. */
   public void send(int node, PeerMessage message) {
-    Link link = directory.link(node);
-    if (link != null && link.peer != null) {
-      link.pulse.use();
-      link.outbox.add(message);
-      flushSoon(link);
+    Outbox outbox = outboxInUse(node);
+    if (outbox != null) {
+      outbox.add(message);
+    }
+  }
+
+  public void send(int node, ReplicaMessage message) {
+    Outbox outbox = outboxInUse(node);
+    if (outbox != null) {
+      outbox.add(message);
     }
   }
 
   /** Sends only if the node has not restarted, as every answer must. */
   public void send(Member to, PeerMessage message) {
-    Link link = directory.link(to.getNode());
-    if (link != null && to.equals(link.peer)) {
+    if (isPresent(to)) {
+      send(to.getNode(), message);
+    }
+  }
+
+  public void send(Member to, ReplicaMessage message) {
+    if (isPresent(to)) {
       send(to.getNode(), message);
     }
   }
@@ -124,7 +144,8 @@ public final class Peers {
     }
   }
 
-  public void receive(Envelope envelope) {
+  public void receive(EncodedEnvelope encoded) {
+    Envelope envelope = encoded.header();
     Member from = envelope.getFrom();
     Link link = directory.linkFor(envelope);
     if (link == null) {
@@ -165,7 +186,7 @@ public final class Peers {
     directory.setStanding(link, envelope.getStanding());
     update(link, lost, resetByPeer);
     link.outbox.confirm(envelope.getConfirmsSequence());
-    deliver(from, link, envelope);
+    deliver(link, encoded);
     if (link.outbox.isReady() || link.unconfirmedBytes >= Outbox.MAX_ENVELOPE_BYTES) {
       flushSoon(link);
     }
@@ -187,19 +208,31 @@ public final class Peers {
     }
   }
 
-  private void deliver(Member from, Link link, Envelope envelope) {
-    link.unconfirmedBytes += envelope.getSerializedSize();
-    for (PeerMessage message : envelope.getMessagesList()) {
-      if (message.hasIntroduction()) {
-        introduce(message.getIntroduction());
-      } else {
-        listener.onMessage(from, message);
-      }
+  private boolean isPresent(Member incarnation) {
+    Link link = directory.link(incarnation.getNode());
+    return link != null && incarnation.equals(link.peer);
+  }
+
+  /** Null if the node has never been heard from. */
+  private @Nullable Outbox outboxInUse(int node) {
+    Link link = directory.link(node);
+    if (link == null || link.peer == null) {
+      return null;
     }
-    for (Piece piece : envelope.getPiecesList()) {
-      PeerMessage message = link.pieces.add(piece, piecesParser);
-      if (message != null) {
-        listener.onMessage(from, message);
+    link.pulse.use();
+    flushSoon(link);
+    return link.outbox;
+  }
+
+  private void deliver(Link link, EncodedEnvelope envelope) {
+    link.unconfirmedBytes += envelope.size();
+    // The link's own instance, so that comparing senders seldom has to look at their fields.
+    Member from = requireNonNull(link.peer);
+    reader.readAll(from, envelope);
+    for (int i = 0; i < envelope.header().getPiecesCount(); i++) {
+      ByteString whole = link.pieces.add(envelope.header().getPieces(i));
+      if (whole != null) {
+        piecesParser.read(from, whole);
       }
     }
   }
@@ -253,7 +286,8 @@ public final class Peers {
     }
     if (greet) {
       for (String address : introductions.unmetSeeds()) {
-        network.send(address, header().setHello(directory.selfInfo()).build());
+        network.send(
+            address, EncodedEnvelope.empty(header().setHello(directory.selfInfo()).build()));
       }
     }
     scheduler.after(HEARTBEAT_MS, this::beat);
@@ -280,9 +314,7 @@ public final class Peers {
       link.flushDue = false;
       link.unconfirmedBytes = 0;
       do {
-        Envelope.Builder envelope = envelopeFor(link);
-        link.outbox.fill(envelope);
-        network.send(link.info.getPeerAddress(), envelope.build());
+        link.outbox.send(envelopeFor(link), network, link.info.getPeerAddress());
       } while (link.outbox.isReady());
     }
   }
@@ -308,5 +340,27 @@ public final class Peers {
 
   private Envelope.Builder header() {
     return Envelope.newBuilder().setFrom(self).setStanding(directory.standing());
+  }
+
+  /** Introductions end at the link. */
+  private final class Delivery implements MessageReader.Receiver {
+    @Override
+    public void onAppend(Member from, AppendMessage append) {
+      listener.onAppend(from, append);
+    }
+
+    @Override
+    public void onAck(Member from, AckMessage ack) {
+      listener.onAck(from, ack);
+    }
+
+    @Override
+    public void onMessage(Member from, PeerMessage message) {
+      if (message.hasIntroduction()) {
+        introduce(message.getIntroduction());
+      } else {
+        listener.onMessage(from, message);
+      }
+    }
   }
 }

@@ -1,36 +1,39 @@
 package dev.baton.core.peer;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.codec.MessageReader;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Piece;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a link's bulk messages together again. */
 final class Pieces {
-  /** Parses from one array for all links. From the pieces, Protobuf would copy a payload twice. */
+  /** Reads from one array for all links. From the pieces, Protobuf would copy a payload twice. */
   static final class Parser {
     private static final int MAX_KEPT_BYTES = 4 << 20;
 
-    private byte[] whole = new byte[0];
+    private final MessageReader reader;
+    private byte[] kept = new byte[0];
 
-    PeerMessage parse(ByteString pieces) throws InvalidProtocolBufferException {
+    Parser(MessageReader reader) {
+      this.reader = reader;
+    }
+
+    void read(Member from, ByteString pieces) {
       int size = pieces.size();
-      if (size > MAX_KEPT_BYTES) {
-        return PeerMessage.parseFrom(pieces);
+      if (size > kept.length && size <= MAX_KEPT_BYTES) {
+        kept = new byte[Math.min(2 * size, MAX_KEPT_BYTES)];
       }
-      if (size > whole.length) {
-        whole = new byte[Math.min(2 * size, MAX_KEPT_BYTES)];
-      }
+      byte[] whole = size > kept.length ? new byte[size] : kept;
       pieces.copyTo(whole, 0);
-      return PeerMessage.parser().parseFrom(whole, 0, size);
+      reader.read(from, whole, 0, size);
     }
   }
 
   private ByteString received = ByteString.EMPTY;
 
   /** Gives the message that this piece completes. The rest of one that lost a piece is ignored. */
-  @Nullable PeerMessage add(Piece piece, Parser parser) {
+  @Nullable ByteString add(Piece piece) {
     if (piece.getOffset() == 0) {
       clear();
     } else if (piece.getOffset() != received.size()) {
@@ -40,13 +43,9 @@ final class Pieces {
     if (!piece.getLast()) {
       return null;
     }
-    try {
-      return parser.parse(received);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("the pieces of a message do not fit together", e);
-    } finally {
-      clear();
-    }
+    ByteString whole = received;
+    clear();
+    return whole;
   }
 
   void clear() {

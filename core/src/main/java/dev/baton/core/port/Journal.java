@@ -1,10 +1,17 @@
 package dev.baton.core.port;
 
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.proto.JournalRecord;
+import java.util.function.Consumer;
 
 /** The node's one log of writes. After a crash it replays a prefix that holds all durable ones. */
 public interface Journal {
-  void append(JournalRecord record);
+  /** Has the fields of one {@link JournalRecord} written, inside this call. */
+  void append(Consumer<ProtoWriter> record);
+
+  default void append(JournalRecord record) {
+    append(out -> out.fieldsOf(record));
+  }
 
   /** Runs the action once all records appended so far are fsynced. Actions run in order. */
   void whenDurable(Runnable action);

@@ -1,8 +1,8 @@
 package dev.baton.core.port;
 
-import dev.baton.core.proto.Envelope;
+import dev.baton.core.codec.EncodedEnvelope;
 
 /** Carries envelopes to other nodes. It may lose, delay, repeat or reorder them. */
 public interface Network {
-  void send(String peerAddress, Envelope envelope);
+  void send(String peerAddress, EncodedEnvelope envelope);
 }

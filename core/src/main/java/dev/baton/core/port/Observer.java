@@ -1,7 +1,7 @@
 package dev.baton.core.port;
 
+import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Vitals;
 
@@ -81,7 +81,7 @@ public interface Observer {
   default void leading(PartitionId partition, long leg, long term) {}
 
   /** The node has folded a committed entry into its state, live or in recovery. */
-  default void applied(PartitionId partition, long index, Entry entry) {}
+  default void applied(PartitionId partition, long index, EncodedEntry entry) {}
 
   default void stageChanged(Standing.Stage stage) {}
 

@@ -1,6 +1,7 @@
 package dev.baton.core.service;
 
 import dev.baton.core.call.Service;
+import dev.baton.core.codec.Stamp;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
@@ -117,7 +118,8 @@ final class DataService implements Service {
       }
     }
     term.propose(
-        entryOf(records),
+        records,
+        stamp(records),
         reply -> {
           outOfOrder.answerOrPark(records, reply, done);
           retention.onAppended();
@@ -142,18 +144,16 @@ final class DataService implements Service {
     }
   }
 
-  private Entry.Builder entryOf(Records records) {
-    Entry.Builder entry = Entry.newBuilder();
-    Records.Builder stamped = retention.stamp(records);
-    if (records.getReceivedBy() == 0) {
-      stamped.setReceivedBy(host.node());
-    }
+  private Stamp stamp(Records records) {
     int level = host.directory().standing().getFeatureLevel();
-    if (records.hasProducerId() && level >= FeatureLevel.STEADY_AGES) {
-      stamped.setElapsedMs(admission.takeElapsedMs());
-      entry.setFeatureLevel(Math.min(level, FeatureLevel.FENCES));
-    }
-    return entry.setRecords(stamped);
+    boolean ages = records.hasProducerId() && level >= FeatureLevel.STEADY_AGES;
+    long nowMs = host.scheduler().wallClockMs();
+    return new Stamp(
+        ages ? Math.min(level, FeatureLevel.FENCES) : 0,
+        nowMs,
+        retention.chunkToClose(nowMs).orElse(Stamp.ABSENT),
+        records.getReceivedBy() == 0 ? host.node() : records.getReceivedBy(),
+        ages ? admission.takeElapsedMs() : Stamp.ABSENT);
   }
 
   private void commit(Request request, Consumer<Reply> done) {

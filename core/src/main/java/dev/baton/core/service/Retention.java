@@ -8,7 +8,6 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.state.History;
@@ -56,14 +55,6 @@ final class Retention {
       keepBytes = bytes;
       enforce();
     }
-  }
-
-  /** Adds what the leader decides: the time of the append, and whether a new chunk begins. */
-  Records.Builder stamp(Records records) {
-    long nowMs = host.scheduler().wallClockMs();
-    Records.Builder stamped = records.toBuilder().setAppendTimeMs(nowMs);
-    chunkToClose(nowMs).ifPresent(stamped::setClosesChunk);
-    return stamped;
   }
 
   /** The first offset of the open chunk, if it has grown large or old enough. */

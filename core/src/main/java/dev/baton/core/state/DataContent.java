@@ -1,5 +1,7 @@
 package dev.baton.core.state;
 
+import dev.baton.core.codec.RecordsView;
+import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -108,46 +110,46 @@ public final class DataContent implements Content {
    * committed fact, and a retry is never answered before its original has committed.
    */
   Reply append(
-      Records sent, int featureLevel, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
-    long offset = sent.getScheduledCount() == 0 ? records.nextOffset() : NO_OFFSET;
-    if (sent.hasProducerId()) {
+      RecordsView sent, int featureLevel, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
+    long offset = sent.scheduled.isEmpty() ? records.nextOffset() : NO_OFFSET;
+    if (sent.hasProducerId) {
       if (featureLevel >= FeatureLevel.FENCES) {
         producers.leaveLegacyRules();
       }
-      long elapsedMs = sent.hasElapsedMs() ? sent.getElapsedMs() : -1;
+
       Reply verdict =
           producers.admit(
-              sent.getProducerId(),
-              sent.getProducerEpoch(),
-              sent.getFirstSequence(),
-              sent.getCount(),
-              sent.getFingerprint(),
-              sent.getPredecessor() == Records.Predecessor.NONE,
-              sent.getReceivedBy(),
+              sent.producerId,
+              sent.producerEpoch,
+              sent.firstSequence,
+              sent.count,
+              sent.fingerprint,
+              sent.predecessor == Records.Predecessor.NONE_VALUE,
+              sent.receivedBy,
               offset,
-              producers.advance(elapsedMs, sent.getAppendTimeMs()));
+              producers.advance(sent.elapsedMs, sent.appendTimeMs));
       if (verdict != null) {
         return Replies.isOk(verdict)
             ? verdict.toBuilder().setStartOffset(startOffset).build()
             : verdict;
       }
     }
-    if (sent.hasClosesChunk()) {
-      records.closeChunkAt(sent.getClosesChunk());
+    if (sent.closesChunk != Stamp.ABSENT) {
+      records.closeChunkAt(sent.closesChunk);
     }
-    int immediate = sent.getCount() - sent.getScheduledCount();
+    int immediate = sent.count - sent.scheduled.size();
     if (immediate > 0) {
       Batch.Builder batch =
           Batch.newBuilder()
               .setCount(immediate)
               .setLeaderEpoch(leaderEpoch)
-              .setMaxTimestamp(sent.getMaxTimestamp())
-              .setPayload(sent.getPayload())
-              .setChecksum(sent.getChecksum());
-      records.append(batch, sent.getAppendTimeMs(), store);
+              .setMaxTimestamp(sent.maxTimestamp)
+              .setPayload(sent.copyPayload())
+              .setChecksum(sent.checksum);
+      records.append(batch, sent.appendTimeMs, store);
     }
-    for (int i = 0; i < sent.getScheduledCount(); i++) {
-      schedule.add(sent.getScheduled(i), sent.getAppendTimeMs(), store);
+    for (int i = 0; i < sent.scheduled.size(); i++) {
+      schedule.add(sent.scheduled.get(i), sent.appendTimeMs, store);
     }
     return Reply.newBuilder().setOffset(offset).setStartOffset(startOffset).build();
   }

@@ -6,8 +6,7 @@ import dev.baton.core.proto.ControlState;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * For each partition, the lowest leg in which a cluster's nodes may take part.
@@ -19,7 +18,7 @@ public final class Floors {
   private static final long[] NONE = {};
 
   /** By topic, and then by index. */
-  private final Map<Integer, long[]> legs = new TreeMap<>();
+  private final Int2ObjectHashMap<long[]> legs = new Int2ObjectHashMap<>();
 
   private final BitSet barredTopics;
 
@@ -38,7 +37,7 @@ public final class Floors {
 
   /** Those that have floors for single partitions. */
   public List<Integer> topics() {
-    return List.copyOf(legs.keySet());
+    return legs.keySet().stream().sorted().toList();
   }
 
   void raise(PartitionId partition, long leg) {
@@ -60,13 +59,13 @@ public final class Floors {
 
   void writeTo(ControlState.Builder state) {
     state.setBarredTopics(ByteString.copyFrom(barredTopics.toByteArray()));
-    legs.forEach(
-        (topic, ofTopic) -> {
-          for (int index = 0; index < ofTopic.length; index++) {
-            if (ofTopic[index] > 0) {
-              state.putFloors(new PartitionId(topic, index).packed(), ofTopic[index]);
-            }
-          }
-        });
+    for (int topic : topics()) {
+      long[] ofTopic = legs.getOrDefault(topic, NONE);
+      for (int index = 0; index < ofTopic.length; index++) {
+        if (ofTopic[index] > 0) {
+          state.putFloors(new PartitionId(topic, index).packed(), ofTopic[index]);
+        }
+      }
+    }
   }
 }

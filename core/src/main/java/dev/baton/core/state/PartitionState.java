@@ -2,6 +2,7 @@ package dev.baton.core.state;
 
 import static dev.baton.core.model.Invariants.check;
 
+import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -55,14 +56,22 @@ public final class PartitionState {
     return (DataContent) content;
   }
 
-  /** Folds in the next entry. Its payloads go to the store. */
   public Reply apply(Entry entry, BiConsumer<PartitionId, Batch> store) {
-    check(entry.getLeg() == route.getLeg().getNumber(), "an entry belongs to the open leg", route);
+    return apply(EncodedEntry.of(entry), store);
+  }
+
+  /** Folds in the next entry. Its payloads go to the store. */
+  public Reply apply(EncodedEntry encoded, BiConsumer<PartitionId, Batch> store) {
+    check(encoded.leg() == route.getLeg().getNumber(), "an entry belongs to the open leg", route);
     check(!route.getDeleted(), "nothing follows a final seal", route);
-    terms.add(++index, entry);
+    terms.add(++index, encoded);
+    return encoded.body() == Entry.BodyCase.RECORDS
+        ? data().append(encoded.records(), encoded.featureLevel(), route.getLeaderEpoch(), store)
+        : fold(encoded.parse(), store);
+  }
+
+  private Reply fold(Entry entry, BiConsumer<PartitionId, Batch> store) {
     return switch (entry.getBodyCase()) {
-      case RECORDS ->
-          data().append(entry.getRecords(), entry.getFeatureLevel(), route.getLeaderEpoch(), store);
       case FORGET_PRODUCERS -> data().producers().forget(entry.getForgetProducers());
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
       case COMMIT -> data().commits().commit(entry.getCommit());
@@ -76,7 +85,7 @@ public final class PartitionState {
       case SEAL -> seal(entry.getSeal());
       case WEIGH -> reroute(route.toBuilder().setWeight(entry.getWeigh().getWeight()));
       case RELEASE -> release();
-      case NO_OP, BODY_NOT_SET -> throw new IllegalStateException("cannot fold " + entry);
+      case RECORDS, NO_OP, BODY_NOT_SET -> throw new IllegalStateException("cannot fold " + entry);
     };
   }
 

@@ -2,8 +2,8 @@ package dev.baton.core.state;
 
 import static dev.baton.core.model.Invariants.check;
 
+import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.model.Ballot;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,10 +32,11 @@ public final class TermHistory {
     return last;
   }
 
-  void add(long index, Entry entry) {
-    if (entry.getLeg() != last.leg() || entry.getTerm() != last.term()) {
-      check(Ballot.of(entry).compareTo(last) > 0, "ballots rise along a log", entry);
-      last = Ballot.of(entry);
+  void add(long index, EncodedEntry entry) {
+    if (!last.is(entry.leg(), entry.term())) {
+      var ballot = new Ballot(entry.leg(), entry.term());
+      check(ballot.compareTo(last) > 0, "ballots rise along a log", entry);
+      last = ballot;
       starts.add(
           Snapshot.TermStart.newBuilder()
               .setLeg(last.leg())

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's topics. Each change can be repeated without harm. */
@@ -28,6 +29,10 @@ public final class TopicTable {
   private static final int MAX_PURGED_NAMES = 1_000;
 
   private final Map<Integer, Topic> byNumber = new TreeMap<>();
+
+  /** The same again, for the look-up that every request makes. */
+  private final Int2ObjectHashMap<Topic> hashedByNumber = new Int2ObjectHashMap<>();
+
   private final Map<String, Topic> byName = new HashMap<>();
 
   /** What a topic that is created again takes over, by name and oldest first. */
@@ -48,7 +53,7 @@ public final class TopicTable {
   }
 
   public @Nullable Topic get(int number) {
-    return byNumber.get(number);
+    return hashedByNumber.get(number);
   }
 
   public @Nullable Topic get(String name) {
@@ -116,6 +121,7 @@ public final class TopicTable {
   Reply purge(int number, List<ProducerRange> lastProducers) {
     Topic topic = byNumber.remove(number);
     if (topic != null) {
+      hashedByNumber.remove(number);
       byName.remove(topic.getName());
       partitions -= topic.getFirstLegsCount();
       remember(
@@ -157,6 +163,7 @@ public final class TopicTable {
 
   private Reply put(Topic topic) {
     Topic old = byNumber.put(topic.getNumber(), topic);
+    hashedByNumber.put(topic.getNumber(), topic);
     byName.put(topic.getName(), topic);
     partitions += topic.getFirstLegsCount() - (old == null ? 0 : old.getFirstLegsCount());
     return Replies.OK;

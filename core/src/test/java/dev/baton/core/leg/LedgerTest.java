@@ -3,6 +3,9 @@ package dev.baton.core.leg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EncodedEntry;
+import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.JournalRecord;
@@ -63,7 +66,7 @@ class LedgerTest {
 
   @Test
   void storesThePartOfItsTailThatASnapshotVouchesFor() {
-    ledger.add(0, List.of(Samples.entry(1, "acknowledged"), Samples.entry(1, "overwritten")), 0);
+    add(ledger, 0, List.of(Samples.entry(1, "acknowledged"), Samples.entry(1, "overwritten")), 0);
 
     ledger.install(
         stateAfter(Samples.entry(1, "acknowledged"), Samples.entry(2, "b"), Samples.entry(2, "c")));
@@ -77,7 +80,7 @@ class LedgerTest {
 
   @Test
   void keepsATailThatReachesBeyondASnapshot() {
-    ledger.add(0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
+    add(ledger, 0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
 
     ledger.install(stateAfter(Samples.entry(1, "a")));
 
@@ -86,8 +89,8 @@ class LedgerTest {
 
   @Test
   void aLateCopyOfEarlierEntriesDoesNotCutTheTail() {
-    ledger.add(0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
-    ledger.add(0, List.of(Samples.entry(1, "a")), 0);
+    add(ledger, 0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
+    add(ledger, 0, List.of(Samples.entry(1, "a")), 0);
 
     assertThat(tail(ledger)).hasSize(2);
     assertThat(node.journal.records()).hasSize(1);
@@ -95,14 +98,14 @@ class LedgerTest {
 
   @Test
   void refusesEntriesThatLeaveAGapOrContradictItsLog() {
-    ledger.add(0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
+    add(ledger, 0, List.of(Samples.entry(1, "a"), Samples.entry(1, "b")), 0);
     ledger.commit(1, Ledger.Outcomes.IGNORE);
     List<Entry> rival = List.of(Samples.entry(2, "rival"));
 
-    assertThat(ledger.continuesWith(3, new Ballot(1, 1), rival)).isFalse();
-    assertThat(ledger.continuesWith(2, new Ballot(1, 2), rival)).isFalse();
-    assertThat(ledger.continuesWith(0, Ballot.NONE, rival)).isFalse();
-    assertThat(ledger.continuesWith(1, new Ballot(1, 1), rival)).isTrue();
+    assertThat(continuesWith(3, new Ballot(1, 1), rival)).isFalse();
+    assertThat(continuesWith(2, new Ballot(1, 2), rival)).isFalse();
+    assertThat(continuesWith(0, Ballot.NONE, rival)).isFalse();
+    assertThat(continuesWith(1, new Ballot(1, 1), rival)).isTrue();
   }
 
   @Test
@@ -121,7 +124,8 @@ class LedgerTest {
     Seal.Builder seal =
         Seal.newBuilder().setNext(Samples.leg(2, Samples.CLUSTER, List.of(1, 2, 4)));
     ledger.enterTerm(5, Samples.member(2));
-    ledger.add(
+    add(
+        ledger,
         0,
         List.of(
             Entry.newBuilder().setLeg(1).setTerm(1).setSeal(seal).build(),
@@ -144,7 +148,7 @@ class LedgerTest {
         case 0 -> live.checkpoint();
         case 1 -> live.enterTerm(live.term() + 1, Samples.member(2 + random.nextInt(2)));
         case 2 ->
-            live.add(agreed, List.of(Samples.entry(1_000 + step, "doomed")), live.commitIndex());
+            add(live, agreed, List.of(Samples.entry(1_000 + step, "doomed")), live.commitIndex());
         case 3 -> {
           int index = Math.min((int) live.commitIndex() + 1 + random.nextInt(12), LENGTH);
           live.install(truth.snapshots.get(index));
@@ -153,7 +157,7 @@ class LedgerTest {
         case 4, 5 ->
             live.commit(random.nextLong(live.commitIndex(), agreed + 1), Ledger.Outcomes.IGNORE);
         default -> {
-          live.add(agreed, truth.entries.subList(agreed, ahead), live.commitIndex());
+          add(live, agreed, truth.entries.subList(agreed, ahead), live.commitIndex());
           agreed = ahead;
         }
       }
@@ -171,16 +175,33 @@ class LedgerTest {
   }
 
   private static Ledger open(TestNode node, Snapshot snapshot) {
-    return new Ledger(node.host, new Log.Usage(), snapshot);
+    return new Ledger(node.host, new EntryPool(), snapshot);
   }
 
   private static List<Entry> tail(Ledger ledger) {
-    return ledger.log().slice(ledger.commitIndex(), ledger.log().lastIndex(), Long.MAX_VALUE);
+    return ledger.tail();
   }
 
   private static Snapshot stateAfter(Entry... entries) {
     var state = new PartitionState(Samples.emptyPartition());
     Stream.of(entries).forEach(entry -> state.apply(entry, Samples.NO_STORE));
     return state.snapshot();
+  }
+
+  private static void add(Ledger to, long after, List<Entry> entries, long committedThrough) {
+    to.add(
+        after,
+        entries.stream().map(EncodedEntry::of).toList(),
+        after + entries.size(),
+        committedThrough);
+  }
+
+  private boolean continuesWith(long after, Ballot previous, List<Entry> entries) {
+    var append = new AppendMessage();
+    append.previousIndex = after;
+    append.previousLeg = previous.leg();
+    append.previousTerm = previous.term();
+    entries.forEach(entry -> append.entries.add(EncodedEntry.of(entry)));
+    return ledger.continuesWith(append);
   }
 }

@@ -1,7 +1,9 @@
 package dev.baton.core.leg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.testing.Samples;
@@ -14,12 +16,14 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class LogTest {
-  private final Log.Usage usage = new Log.Usage();
-  private final Log log = new Log(usage, 0, Ballot.NONE);
+  private static final long SMALLEST_BUFFER = 256;
+
+  private final EntryPool pool = new EntryPool();
+  private final Log log = new Log(pool, 0, Ballot.NONE);
 
   @Property
   void agreesWithAPlainListWhateverIsDoneToIt(@ForAll Random random) {
-    var shared = new Log.Usage();
+    var shared = new EntryPool();
     var subject = new Log(shared, 0, Ballot.NONE);
     var all = new ArrayList<Entry>();
     int base = 0;
@@ -41,38 +45,48 @@ class LogTest {
           subject.restartAfter(base, Ballot.of(entry));
         }
         default -> {
-          subject.append(entry);
+          subject.append(shared.encode(entry));
           all.add(entry);
         }
       }
       List<Entry> kept = all.subList(base, all.size());
       assertThat(subject.baseIndex()).isEqualTo(base);
-      assertThat(subject.slice(base, subject.lastIndex(), Long.MAX_VALUE)).isEqualTo(kept);
+      assertThat(subject.parse(base, subject.lastIndex())).isEqualTo(kept);
       assertThat(subject.ballot(base))
           .isEqualTo(base == 0 ? Ballot.NONE : Ballot.of(all.get(base - 1)));
       assertThat(subject.bytes(base, all.size()))
-          .isEqualTo(kept.stream().mapToLong(Entry::getSerializedSize).sum())
-          .isEqualTo(shared.bytes);
+          .isEqualTo(kept.stream().mapToLong(Entry::getSerializedSize).sum());
+      assertThat(shared.bytesInUse()).isEqualTo(kept.size() * SMALLEST_BUFFER);
     }
   }
 
   @Test
-  void aSliceEndsWithTheEntryThatReachesTheSize() {
-    Stream.of("a", "b", "c").forEach(payload -> log.append(Samples.entry(1, payload)));
+  void aRunEndsWithTheEntryThatReachesTheSize() {
+    Stream.of("a", "b", "c").forEach(payload -> log.append(pool.encode(Samples.entry(1, payload))));
     long size = log.bytes(0, 1);
 
-    assertThat(log.slice(0, 3, 1)).containsExactly(Samples.entry(1, "a"));
-    assertThat(log.slice(0, 3, size)).hasSize(1);
-    assertThat(log.slice(0, 3, size + 1)).hasSize(2);
+    assertThat(log.endOfRun(0, 3, 1)).isEqualTo(1);
+    assertThat(log.endOfRun(0, 3, size)).isEqualTo(1);
+    assertThat(log.endOfRun(0, 3, size + 1)).isEqualTo(2);
   }
 
   @Test
   void forgettingNeverGoesBack() {
-    Stream.of("a", "b", "c").forEach(payload -> log.append(Samples.entry(1, payload)));
+    Stream.of("a", "b", "c").forEach(payload -> log.append(pool.encode(Samples.entry(1, payload))));
     log.forgetThrough(2);
     log.forgetThrough(1);
 
     assertThat(log.baseIndex()).isEqualTo(2);
-    assertThat(usage.bytes).isEqualTo(log.entry(3).getSerializedSize());
+    assertThat(pool.bytesInUse()).isEqualTo(SMALLEST_BUFFER);
+  }
+
+  @Test
+  void anEntryThatHasBeenForgottenCannotBeRead() {
+    log.append(pool.encode(Samples.entry(1, "a")));
+    var kept = log.entry(1);
+
+    log.forgetThrough(1);
+
+    assertThatIllegalStateException().isThrownBy(kept::parse);
   }
 }

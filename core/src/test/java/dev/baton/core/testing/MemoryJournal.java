@@ -1,15 +1,17 @@
 package dev.baton.core.testing;
 
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.JournalRecord;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A journal that keeps everything, and syncs in no time. */
 public record MemoryJournal(Scheduler scheduler, List<JournalRecord> records) implements Journal {
   @Override
-  public void append(JournalRecord record) {
-    records.add(record);
+  public void append(Consumer<ProtoWriter> record) {
+    records.add(Encodings.parse(JournalRecord.parser(), record));
   }
 
   @Override

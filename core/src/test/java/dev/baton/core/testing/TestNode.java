@@ -1,6 +1,8 @@
 package dev.baton.core.testing;
 
 import dev.baton.core.call.Calls;
+import dev.baton.core.codec.AckMessage;
+import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.leg.Host;
 import dev.baton.core.peer.Directory;
 import dev.baton.core.peer.Peers;
@@ -46,6 +48,16 @@ public final class TestNode implements Peers.Listener {
 
   public boolean sees(int node) {
     return host.directory().isUp(node);
+  }
+
+  @Override
+  public void onAppend(Member from, AppendMessage append) {
+    received.add(Encodings.parse(PeerMessage.parser(), append::writeTo));
+  }
+
+  @Override
+  public void onAck(Member from, AckMessage ack) {
+    received.add(Encodings.parse(PeerMessage.parser(), ack::writeTo));
   }
 
   @Override

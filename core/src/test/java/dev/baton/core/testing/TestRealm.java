@@ -1,7 +1,7 @@
 package dev.baton.core.testing;
 
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.port.Network;
-import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import java.util.HashMap;
@@ -34,7 +34,7 @@ public final class TestRealm {
   public TestNode start(NodeInfo.Builder info) {
     Member self =
         Samples.member(info.getId()).toBuilder().setIncarnation(++lastIncarnation).build();
-    Network network = (address, envelope) -> send(info.getPeerAddress(), address, envelope);
+    Network network = (address, envelope) -> send(info.getPeerAddress(), address, envelope.copy());
     var node = new TestNode(self, info.build(), List.of("node1"), network, scheduler);
     byAddress.put(info.getPeerAddress(), node);
     node.host.peers().start();
@@ -50,10 +50,10 @@ public final class TestRealm {
     scheduler.runFor(1_000);
   }
 
-  private void send(String fromAddress, String toAddress, Envelope envelope) {
+  private void send(String fromAddress, String toAddress, EncodedEnvelope envelope) {
     TestNode from = byAddress.get(fromAddress);
     TestNode to = byAddress.get(toAddress);
-    if (from != null && to != null && from.host.self().equals(envelope.getFrom())) {
+    if (from != null && to != null && from.host.self().equals(envelope.header().getFrom())) {
       for (int delayMs : weather.delaysMs(from.host.node(), to.host.node())) {
         scheduler.after(delayMs, () -> to.host.peers().receive(envelope));
       }

@@ -61,15 +61,6 @@ class PacedLoop extends SingleThreadIoEventLoop {
     return handled;
   }
 
-  boolean keepsBeat() {
-    return true;
-  }
-
-  /** Counts something that another loop has read on this one's behalf. */
-  void countEvent() {
-    events++;
-  }
-
   private void reconsider() {
     if (pacing && events < EVENTS_PER_SAMPLE_TO_GO_ON) {
       pacing = false;
@@ -77,7 +68,7 @@ class PacedLoop extends SingleThreadIoEventLoop {
     } else if (samplesUntilAttempt > 0) {
       samplesUntilAttempt--;
     } else if (events >= EVENTS_PER_SAMPLE_TO_START) {
-      pacing = keepsBeat();
+      pacing = true;
     }
     events = 0;
     sampleNanos = turnNanos;

@@ -7,7 +7,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 
 /**
@@ -20,42 +19,14 @@ import java.util.function.Consumer;
 public final class ProtocolLoop extends PacedLoop implements Scheduler {
   private final long originNanos = System.nanoTime();
   private final Queue<Runnable> afterTurn = new ArrayDeque<>();
-  private final boolean keepsBeat;
+
   private final Consumer<Throwable> fatal;
 
   public ProtocolLoop(Consumer<Throwable> fatal) {
-    this("protocol", /* keepsBeat= */ true, fatal);
-  }
+    super(
+        null, new ThreadPerTaskExecutor(new DefaultThreadFactory("protocol", /* daemon= */ true)));
 
-  private ProtocolLoop(String name, boolean keepsBeat, Consumer<Throwable> fatal) {
-    super(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, /* daemon= */ true)));
-    this.keepsBeat = keepsBeat;
     this.fatal = fatal;
-  }
-
-  /**
-   * A further loop, for this one's peer connections. Its failures are as fatal. It keeps no beat,
-   * as what it carries has been gathered by one already.
-   */
-  public ProtocolLoop newPeerLoop() {
-    return new ProtocolLoop("peers", /* keepsBeat= */ false, this::fail);
-  }
-
-  /** Handles a message on this loop, from whichever thread. A loop that has ended drops it. */
-  public void take(Runnable message) {
-    if (inEventLoop()) {
-      guard(message);
-      return;
-    }
-    try {
-      execute(
-          () -> {
-            countEvent();
-            message.run();
-          });
-    } catch (RejectedExecutionException _) {
-      // The node is stopping, and any message may be lost.
-    }
   }
 
   /** Runs the action here and now. Anything that it throws is fatal. */
@@ -112,11 +83,6 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
       guard(afterTurn.remove());
     }
     super.afterRunningAllTasks();
-  }
-
-  @Override
-  boolean keepsBeat() {
-    return keepsBeat;
   }
 
   /** Netty asks this before it sleeps. */

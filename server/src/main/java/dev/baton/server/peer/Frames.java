@@ -1,13 +1,12 @@
 package dev.baton.server.peer;
 
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,35 +21,36 @@ final class Frames {
 
   private static final int MAX_SCRATCH_BYTES = 16 << 20;
 
-  /** Such a body is mostly payloads, so it is written straight into the socket's buffer. */
-  private static final int MIN_UNSTAGED_BYTES = 128 << 10;
-
   private byte[] scratch = new byte[256 << 10];
   private final CRC32C crc = new CRC32C();
 
-  ByteBuf encode(Envelope envelope, ByteBufAllocator allocator) {
-    int length = envelope.getSerializedSize();
-    ByteBuf frame = allocator.ioBuffer(HEADER_BYTES + length).writeInt(length);
-    if (length < MIN_UNSTAGED_BYTES) {
-      byte[] body = arrayFor(length);
-      write(envelope, CodedOutputStream.newInstance(body, 0, length));
-      return frame.writeInt(checksum(ByteBuffer.wrap(body, 0, length))).writeBytes(body, 0, length);
-    }
-    ByteBuffer body = frame.nioBuffer(HEADER_BYTES, length);
-    write(envelope, CodedOutputStream.newInstance(body.duplicate()));
-    return frame.writeInt(checksum(body)).writerIndex(HEADER_BYTES + length);
+  ByteBuf encode(EncodedEnvelope envelope, ByteBufAllocator allocator) {
+    int headerBytes = envelope.header().getSerializedSize();
+    byte[] header = arrayFor(headerBytes);
+    write(envelope.header(), CodedOutputStream.newInstance(header, 0, headerBytes));
+    crc.reset();
+    crc.update(header, 0, headerBytes);
+    crc.update(envelope.bytes(), envelope.offset(), envelope.length());
+    return allocator
+        .ioBuffer(HEADER_BYTES + envelope.size())
+        .writeInt(envelope.size())
+        .writeInt((int) crc.getValue())
+        .writeBytes(header, 0, headerBytes)
+        .writeBytes(envelope.bytes(), envelope.offset(), envelope.length());
   }
 
-  /** Consumes a body. The envelope's byte strings are copies, so keeping one pins nothing else. */
-  Envelope decode(ByteBuf in, int length, int checksum) throws PeerException {
+  /** Consumes a body. The envelope is good until the next call on this instance. */
+  EncodedEnvelope decode(ByteBuf in, int length, int checksum) throws PeerException {
     byte[] body = arrayFor(length);
     in.readBytes(body, 0, length);
-    if (checksum(ByteBuffer.wrap(body, 0, length)) != checksum) {
+    crc.reset();
+    crc.update(body, 0, length);
+    if ((int) crc.getValue() != checksum) {
       throw new PeerException("a frame has a wrong checksum");
     }
     try {
-      return Envelope.parser().parseFrom(body, 0, length);
-    } catch (InvalidProtocolBufferException _) {
+      return EncodedEnvelope.read(body, length);
+    } catch (IllegalArgumentException _) {
       throw new PeerException("a frame holds no envelope");
     }
   }
@@ -70,11 +70,5 @@ final class Frames {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private int checksum(ByteBuffer body) {
-    crc.reset();
-    crc.update(body);
-    return (int) crc.getValue();
   }
 }

@@ -1,6 +1,6 @@
 package dev.baton.server.peer;
 
-import dev.baton.core.proto.Envelope;
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Member;
 import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Encryption;
@@ -31,7 +31,7 @@ public final class PeerListener {
   private final ProtocolLoop loop;
   private final Secret secret;
   private final Encryption encryption;
-  private final Consumer<Envelope> receive;
+  private final Consumer<EncodedEnvelope> receive;
   private final Consumer<Member> connectionLost;
   private final Frames frames = new Frames();
   private final Complaints complaints = new Complaints(LoggerFactory.getLogger(PeerListener.class));
@@ -43,7 +43,7 @@ public final class PeerListener {
       ProtocolLoop loop,
       Secret secret,
       Encryption encryption,
-      Consumer<Envelope> receive,
+      Consumer<EncodedEnvelope> receive,
       Consumer<Member> connectionLost) {
     this.loop = loop;
     this.secret = secret;
@@ -93,11 +93,11 @@ public final class PeerListener {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      var envelope = (Envelope) message;
-      if (sender != null && !sender.equals(envelope.getFrom())) {
+      var envelope = (EncodedEnvelope) message;
+      if (sender != null && !sender.equals(envelope.header().getFrom())) {
         newest.remove(sender, this);
       }
-      sender = envelope.getFrom();
+      sender = envelope.header().getFrom();
       // An older connection stays open: a node may dial this one under two names.
       newest.merge(sender, this, (one, other) -> one.number > other.number ? one : other);
       loop.guard(() -> receive.accept(envelope));

@@ -1,7 +1,7 @@
 package dev.baton.server.peer;
 
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.port.Network;
-import dev.baton.core.proto.Envelope;
 import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
@@ -41,8 +41,8 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  public void send(String peerAddress, Envelope envelope) {
-    if (envelope.getSerializedSize() > Frames.MAX_BODY_BYTES) {
+  public void send(String peerAddress, EncodedEnvelope envelope) {
+    if (envelope.size() > Frames.MAX_BODY_BYTES) {
       complaints.warn(
           "Dropped an envelope of over " + Frames.MAX_BODY_BYTES + " bytes for " + peerAddress);
     } else if (!loop.isShuttingDown()) {
@@ -63,7 +63,7 @@ public final class PeerNetwork implements Network {
    */
   private final class Link {
     private final String address;
-    private final List<Envelope> queue = new ArrayList<>();
+    private final List<EncodedEnvelope> queue = new ArrayList<>();
     private long queuedBytes;
     private @Nullable Channel channel;
     private boolean dialling;
@@ -74,7 +74,7 @@ public final class PeerNetwork implements Network {
       this.address = address;
     }
 
-    void send(Envelope envelope) {
+    void send(EncodedEnvelope envelope) {
       if (channel != null && channel.isActive()) {
         write(channel, envelope);
         return;
@@ -83,12 +83,12 @@ public final class PeerNetwork implements Network {
         dial();
       }
       if (dialling && queue.size() < MAX_QUEUED_ENVELOPES && queuedBytes < MAX_QUEUED_BYTES) {
-        queue.add(envelope);
-        queuedBytes += envelope.getSerializedSize();
+        queue.add(envelope.copy());
+        queuedBytes += envelope.size();
       }
     }
 
-    private void write(Channel open, Envelope envelope) {
+    private void write(Channel open, EncodedEnvelope envelope) {
       if (open.isWritable()) {
         var _ = open.writeAndFlush(frames.encode(envelope, open.alloc()), open.voidPromise());
       } else if (open.isActive()) {

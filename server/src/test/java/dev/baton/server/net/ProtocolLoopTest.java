@@ -35,34 +35,6 @@ class ProtocolLoopTest {
   }
 
   @Test
-  void messagesFromThePeerLoopKeepTheirOrderAndItsFailuresAreFatal() throws InterruptedException {
-    ProtocolLoop peers = loop.newPeerLoop();
-    var failure = new IllegalStateException();
-    try {
-      peers.take(
-          () -> {
-            loop.take(() -> ran.add("envelope"));
-            loop.take(() -> ran.add(loop.inEventLoop() ? "loss" : "on the wrong thread"));
-            throw failure;
-          });
-
-      assertThat(List.of(next(ran), next(ran))).containsExactly("envelope", "loss");
-      assertThat(next(failures)).isSameAs(failure);
-    } finally {
-      Loopback.stop(peers);
-    }
-  }
-
-  @Test
-  void aLoopThatHasEndedDropsAMessage() {
-    Loopback.stop(loop);
-
-    loop.take(() -> ran.add("late"));
-
-    assertThat(ran).isEmpty();
-  }
-
-  @Test
   void soonWithinSoonYieldsToTasks() throws InterruptedException {
     loop.execute(
         () ->

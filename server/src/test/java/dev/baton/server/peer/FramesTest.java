@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.PeerMessage;
@@ -12,7 +13,9 @@ import dev.baton.core.proto.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.MessageToMessageDecoder;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -41,7 +44,7 @@ class FramesTest {
     List<Envelope> sent =
         sizes.stream().map(n -> n == 0 ? Envelope.getDefaultInstance() : carrying(n)).toList();
     ByteBuf stream = encode(sent);
-    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+    var channel = decoder();
     var random = new SplittableRandom(seed);
 
     while (stream.isReadable()) {
@@ -56,7 +59,7 @@ class FramesTest {
   void nothingIsDeliveredFromAFlippedBitOn(@ForAll @IntRange(max = 8 * 100) int bit) {
     ByteBuf stream = encode(List.of(carrying(100), carrying(5)));
     stream.setByte(bit / 8, stream.getByte(bit / 8) ^ (1 << (bit % 8)));
-    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+    var channel = decoder();
 
     channel.pipeline().fireChannelRead(stream);
 
@@ -67,7 +70,7 @@ class FramesTest {
   void aStreamOfNoiseDeliversNothingAndTakesLittleMemory(
       @ForAll @IntRange(min = 1, max = Frames.MAX_BODY_BYTES) int length, @ForAll byte[] noise) {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+    var channel = decoder();
     long before = threads.getCurrentThreadAllocatedBytes();
 
     channel
@@ -82,7 +85,7 @@ class FramesTest {
   void aVeryLargeEnvelopeArrivesInPieces() {
     Envelope sent = carrying(20 << 20);
     ByteBuf stream = encode(List.of(sent, carrying(5)));
-    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+    var channel = decoder();
 
     while (stream.isReadable()) {
       channel.writeInbound(stream.readBytes(Math.min(100_000, stream.readableBytes())));
@@ -93,7 +96,7 @@ class FramesTest {
 
   @Test
   void anOversizedFrameIsRefusedByItsHeader() {
-    var channel = new EmbeddedChannel(new FrameDecoder(frames));
+    var channel = decoder();
     ByteBuf header = Unpooled.buffer().writeInt(Frames.MAX_BODY_BYTES + 1).writeInt(0);
 
     assertThatThrownBy(() -> channel.writeInbound(header))
@@ -104,10 +107,22 @@ class FramesTest {
   private ByteBuf encode(List<Envelope> envelopes) {
     ByteBuf stream = Unpooled.buffer();
     for (Envelope envelope : envelopes) {
-      ByteBuf frame = frames.encode(envelope, UnpooledByteBufAllocator.DEFAULT);
+      ByteBuf frame = frames.encode(EncodedEnvelope.of(envelope), UnpooledByteBufAllocator.DEFAULT);
       stream.writeBytes(frame);
       frame.release();
     }
     return stream;
+  }
+
+  private EmbeddedChannel decoder() {
+    var keeper =
+        new MessageToMessageDecoder<EncodedEnvelope>() {
+          @Override
+          protected void decode(
+              ChannelHandlerContext context, EncodedEnvelope lent, List<Object> out) {
+            out.add(lent.parse());
+          }
+        };
+    return new EmbeddedChannel(new FrameDecoder(frames), keeper);
   }
 }

@@ -3,6 +3,7 @@ package dev.baton.server.peer;
 import static dev.baton.server.security.TestFiles.issue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Envelope;
 import dev.baton.server.Loopback;
 import dev.baton.server.net.Encryption;
@@ -55,7 +56,8 @@ class PeerTlsTest {
     var network = new PeerNetwork(loop, secret, tls(ours, HERE), Optional.empty());
     var envelopes = List.of(FramesTest.carrying(1), FramesTest.carrying(3_000_000));
 
-    loop.execute(() -> envelopes.forEach(envelope -> network.send(address, envelope)));
+    loop.execute(
+        () -> envelopes.forEach(envelope -> network.send(address, EncodedEnvelope.of(envelope))));
 
     assertThat(List.of(Loopback.next(received), Loopback.next(received))).isEqualTo(envelopes);
   }
@@ -86,7 +88,8 @@ class PeerTlsTest {
   }
 
   private String listen(Encryption encryption) {
-    var listener = new PeerListener(loop, secret, encryption, received::add, _ -> {});
+    var listener =
+        new PeerListener(loop, secret, encryption, lent -> received.add(lent.parse()), _ -> {});
     return Loopback.address(Loopback.portOf(listener.bind(Loopback.ANY_PORT)));
   }
 

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.server.Loopback;
@@ -105,35 +106,6 @@ class PeerTransportTest {
   }
 
   @Test
-  void whatWaitsForTheCoreIsLimitedForAllPeersTogether() throws InterruptedException {
-    var core = newLoop();
-    var sockets = newLoop();
-    var peers = new PeerPort(core, sockets, new Secret(SECRET), Encryption.NONE, Optional.empty());
-    int port = portOf(peers.bind(Loopback.ANY_PORT, received::add, lost::add));
-    Thread reader = sockets.submit(Thread::currentThread).syncUninterruptibly().getNow();
-    var stall = new CompletableFuture<Void>();
-    core.execute(stall::join);
-    Envelope tenth = FramesTest.carrying(PeerPort.MAX_WAITING_BYTES / 10);
-    int senders = 12;
-    try {
-      Stream.generate(() -> new Sender(Optional.empty()))
-          .limit(senders)
-          .forEach(sender -> sender.send(port, tenth));
-      while (core.pendingTasks() < 9 || reader.getState() != Thread.State.TIMED_WAITING) {
-        assertThat(core.pendingTasks()).isLessThan(10);
-        Thread.sleep(1);
-      }
-      assertThat(core.pendingTasks()).isEqualTo(9);
-    } finally {
-      stall.complete(null);
-    }
-    // The tenth waited, and was not dropped. The rest may have been given up by their senders.
-    for (int arrived = 0; arrived < 10; arrived++) {
-      next(received);
-    }
-  }
-
-  @Test
   void aListenerThatStopsReadingCostsABoundedBacklog() throws InterruptedException {
     var listenerLoop = newLoop();
     int port = listen(listenerLoop, 0, received::add);
@@ -161,7 +133,7 @@ class PeerTransportTest {
   @Test
   void aFrameWithoutTheSecretIsNeverDelivered() throws IOException {
     int port = listen(newLoop(), 0, received::add);
-    var frame = new Frames().encode(FROM_ANN, UnpooledByteBufAllocator.DEFAULT);
+    var frame = new Frames().encode(EncodedEnvelope.of(FROM_ANN), UnpooledByteBufAllocator.DEFAULT);
     String helloAndWrongProof = "BATN\0\1\0\1" + "x".repeat(64);
 
     try (Socket stranger = Loopback.connect(port)) {
@@ -210,7 +182,13 @@ class PeerTransportTest {
   }
 
   private int listen(ProtocolLoop loop, int port, Consumer<Envelope> receive) {
-    var listener = new PeerListener(loop, new Secret(SECRET), Encryption.NONE, receive, lost::add);
+    var listener =
+        new PeerListener(
+            loop,
+            new Secret(SECRET),
+            Encryption.NONE,
+            lent -> receive.accept(lent.parse()),
+            lost::add);
     return portOf(listener.bind(Loopback.at(port)));
   }
 
@@ -223,7 +201,7 @@ class PeerTransportTest {
     }
 
     void send(int port, Envelope envelope) {
-      loop.execute(() -> network.send(address(port), envelope));
+      loop.execute(() -> network.send(address(port), EncodedEnvelope.of(envelope)));
     }
 
     Envelope repeatUntilReceived(int port, Envelope envelope) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.baton.storage.journal;
 
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.port.Journal;
 import dev.baton.core.proto.JournalRecord;
@@ -11,10 +12,9 @@ import dev.baton.storage.host.Workers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +41,12 @@ public final class FileJournal implements Journal, Closeable {
   private final Workers workers;
   private final Supplier<Backlog> storeBacklog;
   private final long minLimitBytes;
-  private final List<JournalRecord> lingering = new ArrayList<>();
+
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable JournalWriter writer;
+
+  /** The records since the submitted position, as a frame's body has them. */
+  private ProtoWriter lingering = new ProtoWriter(0);
 
   // startPosition <= durablePosition <= submittedPosition <= position
   private long startPosition;
@@ -96,14 +99,13 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   @Override
-  public void append(JournalRecord record) {
+  public void append(Consumer<ProtoWriter> record) {
     Invariants.check(writer != null, "the journal is replayed before any append");
-    Invariants.check(
-        record.getSerializedSize() <= MAX_RECORD_BYTES, "a journal record is at most 512 MiB");
-    lingering.add(record);
-    position += Frame.bytesOf(record);
-    if (position - submittedPosition >= LINGER_BYTES) {
-      scheduleTurn();
+    int bytes = Frame.addRecord(lingering, record);
+    Invariants.check(bytes <= MAX_RECORD_BYTES, "a journal record is at most 512 MiB");
+    position += bytes;
+    if (position - submittedPosition >= Math.min(LINGER_BYTES, folder.maxFrameBytes() / 2)) {
+      submit();
     } else if (!lingerScheduled) {
       lingerScheduled = true;
       workers.onLoopAfter(LINGER_MS, this::endLinger);
@@ -192,7 +194,7 @@ public final class FileJournal implements Journal, Closeable {
 
   private void turn() {
     turnScheduled = false;
-    if (awaitedPosition > submittedPosition || position - submittedPosition >= LINGER_BYTES) {
+    if (awaitedPosition > submittedPosition) {
       submit();
     }
     runWaiters();
@@ -204,9 +206,8 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   private void submit() {
-    if (!lingering.isEmpty()) {
-      Objects.requireNonNull(writer).submit(lingering);
-      lingering.clear();
+    if (position > submittedPosition) {
+      lingering = Objects.requireNonNull(writer).exchange(lingering);
       submittedPosition = position;
     }
   }

@@ -1,11 +1,13 @@
 package dev.baton.storage.journal;
 
-import com.google.protobuf.CodedOutputStream;
-import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.storage.disk.Checksums;
-import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,20 +24,21 @@ record Frame(long position, int bodyBytes, int bodyChecksum) {
   static final int HEADER_BYTES = 24;
   static final int MAGIC = 0xB470F4A3;
 
-  static int bytesOf(JournalRecord record) {
-    return Integer.BYTES + record.getSerializedSize();
+  private static final VarHandle LENGTH =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  /** Adds a record to some of a body, and says by how much that has grown. */
+  static int addRecord(ProtoWriter body, Consumer<ProtoWriter> record) {
+    int start = body.skip(Integer.BYTES);
+    record.accept(body);
+    LENGTH.set(body.array(), start, body.size() - start - Integer.BYTES);
+    return body.size() - start;
   }
 
   /** Fills an empty buffer with a whole frame, and flips it. */
-  static ByteBuffer encode(ByteBuffer out, long position, List<JournalRecord> records, long salt)
-      throws IOException {
+  static ByteBuffer encode(ByteBuffer out, long position, List<ProtoWriter> parts, long salt) {
     out.position(HEADER_BYTES);
-    for (JournalRecord record : records) {
-      out.putInt(record.getSerializedSize());
-      CodedOutputStream encoder = CodedOutputStream.newInstance(out);
-      record.writeTo(encoder);
-      encoder.flush();
-    }
+    parts.forEach(part -> out.put(part.array(), 0, part.size()));
     ByteBuffer body = out.slice(HEADER_BYTES, out.position() - HEADER_BYTES);
     ByteBuffer header = out.slice(0, HEADER_BYTES);
     header.putInt(MAGIC).putLong(position).putInt(body.limit()).putInt(Checksums.of(body));

@@ -1,6 +1,7 @@
 package dev.baton.storage.journal;
 
-import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.codec.WriterPool;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Scratch;
 import dev.baton.storage.host.Workers;
@@ -16,13 +17,18 @@ import java.util.function.LongConsumer;
 
 /** Group commit: each write and sync takes all the records that arrived during the last one. */
 final class JournalWriter implements Closeable {
+
+  private static final int MAX_SPARE_BYTES = 16 << 20;
+
   private final JournalFolder folder;
   private final Workers workers;
   private final LongConsumer onDurable;
   private final Queue<JournalFile> prepared = new ConcurrentLinkedQueue<>();
 
   // Shared with the protocol loop, under this object's lock.
-  private final Queue<JournalRecord> queue = new ArrayDeque<>();
+  private final Queue<ProtoWriter> queue = new ArrayDeque<>();
+  private final WriterPool buffers = new WriterPool(MAX_SPARE_BYTES);
+  private int usualBytes;
   private boolean writing;
   private boolean awaitingFile;
 
@@ -50,15 +56,22 @@ final class JournalWriter implements Closeable {
     position = tail.position();
   }
 
-  void submit(List<JournalRecord> records) {
+  /** Takes whole records to write, and gives an empty buffer for the next. */
+  ProtoWriter exchange(ProtoWriter records) {
+    ProtoWriter next;
+    boolean wasWriting;
     synchronized (this) {
-      queue.addAll(records);
-      if (writing) {
-        return;
-      }
+      queue.add(records);
+      usualBytes =
+          Math.min(Math.max(records.size(), usualBytes - usualBytes / 16), folder.maxFrameBytes());
+      next = buffers.take(usualBytes);
+      wasWriting = writing;
       writing = true;
     }
-    workers.onJournalWriter(this::writeFrame);
+    if (!wasWriting) {
+      workers.onJournalWriter(this::writeFrame);
+    }
+    return next;
   }
 
   @Override
@@ -70,16 +83,17 @@ final class JournalWriter implements Closeable {
     if (mustAwaitNextFile()) {
       return;
     }
-    List<JournalRecord> records = takeRecords();
+    List<ProtoWriter> parts = takeParts();
     int bodyBytes = 0;
-    for (JournalRecord record : records) {
-      bodyBytes += Frame.bytesOf(record);
+    for (ProtoWriter part : parts) {
+      bodyBytes += part.size();
     }
     rollIfFull();
     if (filePosition == JournalFile.HEADER_BYTES) {
       folder.started(current, position);
     }
-    write(records, bodyBytes);
+    write(parts, bodyBytes);
+    giveBack(parts);
     file.sync();
     filePosition += Frame.HEADER_BYTES + bodyBytes;
     position += bodyBytes;
@@ -94,9 +108,9 @@ final class JournalWriter implements Closeable {
     continueOrRest();
   }
 
-  private void write(List<JournalRecord> records, int bodyBytes) throws IOException {
+  private void write(List<ProtoWriter> parts, int bodyBytes) throws IOException {
     ByteBuffer buffer = frame.take(Frame.HEADER_BYTES + bodyBytes);
-    file.write(filePosition, Frame.encode(buffer, position, records, current.salt(filePosition)));
+    file.write(filePosition, Frame.encode(buffer, position, parts, current.salt(filePosition)));
   }
 
   /**
@@ -137,17 +151,21 @@ final class JournalWriter implements Closeable {
     }
   }
 
-  private synchronized List<JournalRecord> takeRecords() {
-    var records = new ArrayList<JournalRecord>();
+  private synchronized List<ProtoWriter> takeParts() {
+    var parts = new ArrayList<ProtoWriter>();
     long bodyBytes = 0;
     while (!queue.isEmpty()) {
-      bodyBytes += Frame.bytesOf(queue.element());
-      if (bodyBytes > folder.maxFrameBytes() && !records.isEmpty()) {
+      bodyBytes += queue.element().size();
+      if (bodyBytes > folder.maxFrameBytes() && !parts.isEmpty()) {
         break;
       }
-      records.add(queue.remove());
+      parts.add(queue.remove());
     }
-    return records;
+    return parts;
+  }
+
+  private synchronized void giveBack(List<ProtoWriter> parts) {
+    parts.forEach(buffers::giveBack);
   }
 
   private synchronized boolean isIdle() {

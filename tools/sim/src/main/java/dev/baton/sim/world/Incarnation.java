@@ -7,6 +7,8 @@ import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.codec.EncodedEntry;
+import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
@@ -211,7 +213,7 @@ public final class Incarnation {
         () -> {
           realm.trace().envelope(id(), envelope, "");
           realm.witnesses().forEach(witness -> witness.received(id(), envelope));
-          node.receive(envelope);
+          node.receive(EncodedEnvelope.of(envelope));
         });
   }
 
@@ -238,9 +240,11 @@ public final class Incarnation {
     return answer.getFirst();
   }
 
-  private void send(String address, Envelope envelope) {
+  /** The wires carry the generated form, so every run checks the two codecs against each other. */
+  private void send(String address, EncodedEnvelope encoded) {
     Machine receiver = realm.at(address);
     if (receiver != null && isAlive()) {
+      Envelope envelope = encoded.parse();
       realm.witnesses().forEach(witness -> witness.sent(envelope));
       realm.wires().send(machine, receiver, envelope);
     }
@@ -271,7 +275,8 @@ public final class Incarnation {
     }
 
     @Override
-    public void applied(PartitionId partition, long index, Entry entry) {
+    public void applied(PartitionId partition, long index, EncodedEntry encoded) {
+      Entry entry = encoded.parse();
       trace.note(id(), partition, () -> "applied " + index + " " + Trace.text(entry));
       if (entry.getCatalogChange().hasRetire()) {
         realm.askedToRetire(entry.getCatalogChange().getRetire().getCluster());

@@ -1,0 +1,121 @@
+package dev.baton.core.codec;
+
+import static dev.baton.core.model.Invariants.check;
+
+import dev.baton.core.proto.Entry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link Entry} as bytes. Its leader encodes it once, and the journal and the links copy those
+ * bytes as they are. One from an {@link EntryPool} is good until it is given back, and one in an
+ * {@link AppendMessage} for as long as that is.
+ */
+public final class EncodedEntry {
+  private final ProtoReader in = new ProtoReader();
+  private final RecordsView records = new RecordsView();
+  private byte @Nullable [] bytes;
+  private int offset;
+  private int length;
+  private long leg;
+  private long term;
+  private int featureLevel;
+  private int bodyOffset;
+  private int bodyLength;
+  private Entry.BodyCase body = Entry.BodyCase.BODY_NOT_SET;
+
+  /** What holds the bytes, if they are the pool's. */
+  @Nullable ProtoWriter buffer;
+
+  EncodedEntry() {}
+
+  public static EncodedEntry of(Entry entry) {
+    byte[] bytes = entry.toByteArray();
+    return new EncodedEntry().wrap(bytes, 0, bytes.length);
+  }
+
+  public long leg() {
+    return leg;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public int featureLevel() {
+    return featureLevel;
+  }
+
+  public Entry.BodyCase body() {
+    return body;
+  }
+
+  public int size() {
+    return length;
+  }
+
+  /** Good for as long as this entry is. */
+  public RecordsView records() {
+    check(body == Entry.BodyCase.RECORDS, "only an entry of records has them");
+    return records.read(bytes(), bodyOffset, bodyLength);
+  }
+
+  /** A copy, which may be kept. */
+  public Entry parse() {
+    return ProtoReader.parse(Entry.parser(), bytes(), offset, length);
+  }
+
+  /** Writes the entry as a field of another message. */
+  public void writeTo(int field, ProtoWriter out) {
+    out.bytes(field, bytes(), offset, length);
+  }
+
+  @Override
+  public String toString() {
+    return parse().toString();
+  }
+
+  EncodedEntry wrap(byte[] source, int sourceOffset, int sourceLength) {
+    bytes = source;
+    offset = sourceOffset;
+    length = sourceLength;
+    leg = 0;
+    term = 0;
+    featureLevel = 0;
+    body = Entry.BodyCase.BODY_NOT_SET;
+    for (in.open(source, offset, length); in.next(); ) {
+      switch (in.field()) {
+        case Entry.LEG_FIELD_NUMBER -> leg = in.number();
+        case Entry.TERM_FIELD_NUMBER -> term = in.number();
+        case Entry.FEATURE_LEVEL_FIELD_NUMBER -> featureLevel = (int) in.number();
+        default -> {
+          Entry.BodyCase kind = Entry.BodyCase.forNumber(in.field());
+          if (kind != null) {
+            body = kind;
+            bodyOffset = in.offset();
+            bodyLength = in.length();
+          }
+        }
+      }
+    }
+    return this;
+  }
+
+  void copyTo(ProtoWriter out) {
+    int start = out.skip(length);
+    System.arraycopy(bytes(), offset, out.array(), start, length);
+  }
+
+  /** From now on any use fails, where it would otherwise see another entry's bytes. */
+  void invalidate() {
+    bytes = null;
+    buffer = null;
+    in.close();
+    records.clear();
+  }
+
+  @SuppressWarnings("NullAway") // The check throws.
+  private byte[] bytes() {
+    check(bytes != null, "an entry is not used once it has been given back");
+    return bytes;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.baton.core.codec;
+
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+
+/** Decodes the messages from a node's peers, one at a time. */
+public final class MessageReader {
+  /** Takes each message in the form that its kind has. */
+  public interface Receiver {
+    void onAppend(Member from, AppendMessage append);
+
+    void onAck(Member from, AckMessage ack);
+
+    /** Any other kind. */
+    void onMessage(Member from, PeerMessage message);
+  }
+
+  private final ProtoReader messages = new ProtoReader();
+  private final ProtoReader fields = new ProtoReader();
+  private final ProtoReader body = new ProtoReader();
+  private final AppendMessage append = new AppendMessage();
+  private final AckMessage ack = new AckMessage();
+  private final Receiver receiver;
+
+  public MessageReader(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  public void readAll(Member from, EncodedEnvelope envelope) {
+    for (messages.open(envelope.bytes(), envelope.offset(), envelope.length()); messages.next(); ) {
+      if (messages.field() == Envelope.MESSAGES_FIELD_NUMBER) {
+        read(from, envelope.bytes(), messages.offset(), messages.length());
+      }
+    }
+  }
+
+  /** Reads one {@link PeerMessage}. */
+  public void read(Member from, byte[] bytes, int offset, int length) {
+    long partition = 0;
+    long leg = 0;
+    ReplicaMessage message = null;
+    for (fields.open(bytes, offset, length); fields.next(); ) {
+      switch (fields.field()) {
+        case PeerMessage.PARTITION_FIELD_NUMBER -> partition = fields.number();
+        case PeerMessage.LEG_FIELD_NUMBER -> leg = fields.number();
+        case PeerMessage.APPEND_FIELD_NUMBER -> {
+          append.read(body.open(fields));
+          message = append;
+        }
+        case PeerMessage.ACK_FIELD_NUMBER -> {
+          ack.read(body.open(fields));
+          message = ack;
+        }
+        default -> {}
+      }
+    }
+    if (message == null) {
+      receiver.onMessage(from, ProtoReader.parse(PeerMessage.parser(), bytes, offset, length));
+      return;
+    }
+    message.partition = partition;
+    message.leg = leg;
+    switch (message) {
+      case AppendMessage _ -> receiver.onAppend(from, append);
+      case AckMessage _ -> receiver.onAck(from, ack);
+    }
+  }
+}

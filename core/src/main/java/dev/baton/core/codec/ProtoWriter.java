@@ -1,0 +1,143 @@
+package dev.baton.core.codec;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
+import static dev.baton.core.model.Invariants.check;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+
+/** Writes Protobuf's wire format into an array that grows, and that can be used again. */
+public final class ProtoWriter {
+  /** A nested message's length is filled in at its end, so it is padded to this many bytes. */
+  private static final int LENGTH_BYTES = 4;
+
+  private static final int MAX_NESTED_BYTES = (1 << 7 * LENGTH_BYTES) - 1;
+  private static final int MAX_SCALAR_FIELD_BYTES = 15;
+
+  private byte[] bytes;
+  private int size;
+
+  public ProtoWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  /** Good until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Leaves out a zero, as Protobuf does. */
+  public void number(int field, long value) {
+    if (value != 0) {
+      optionalNumber(field, value);
+    }
+  }
+
+  public void optionalNumber(int field, long value) {
+    reserve(MAX_SCALAR_FIELD_BYTES);
+    varint(field << 3 | WIRETYPE_VARINT);
+    varint(value);
+  }
+
+  public void flag(int field, boolean value) {
+    number(field, value ? 1 : 0);
+  }
+
+  public void fixed32(int field, int value) {
+    reserve(MAX_SCALAR_FIELD_BYTES);
+    varint(field << 3 | WIRETYPE_FIXED32);
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      bytes[size++] = (byte) (value >>> shift);
+    }
+  }
+
+  public void bytes(int field, byte[] source, int offset, int length) {
+    openField(field, length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+  }
+
+  public void bytes(int field, ByteString source) {
+    openField(field, source.size());
+    source.copyTo(bytes, size);
+    size += source.size();
+  }
+
+  public void message(int field, MessageLite message) {
+    openField(field, message.getSerializedSize());
+    fieldsOf(message);
+  }
+
+  /** Writes a message's fields as those of the message that is being written. */
+  public void fieldsOf(MessageLite message) {
+    int length = message.getSerializedSize();
+    reserve(length);
+    try {
+      message.writeTo(CodedOutputStream.newInstance(bytes, size, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    size += length;
+  }
+
+  /** Starts a nested message. The result goes to {@link #end}. */
+  public int begin(int field) {
+    reserve(MAX_SCALAR_FIELD_BYTES);
+    varint(field << 3 | WIRETYPE_LENGTH_DELIMITED);
+    return skip(LENGTH_BYTES);
+  }
+
+  public void end(int begun) {
+    int length = size - begun - LENGTH_BYTES;
+    check(length <= MAX_NESTED_BYTES, "a nested message is under 256 MiB");
+    bytes[begun] = (byte) (length | 0x80);
+    bytes[begun + 1] = (byte) (length >>> 7 | 0x80);
+    bytes[begun + 2] = (byte) (length >>> 14 | 0x80);
+    bytes[begun + 3] = (byte) (length >>> 21);
+  }
+
+  /** Leaves room for the caller to fill in, and says where it starts. */
+  public int skip(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
+  }
+
+  private void openField(int field, int length) {
+    reserve(MAX_SCALAR_FIELD_BYTES + length);
+    varint(field << 3 | WIRETYPE_LENGTH_DELIMITED);
+    varint(length);
+  }
+
+  private void varint(long value) {
+    byte[] out = bytes;
+    int at = size;
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      out[at++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    out[at] = (byte) rest;
+    size = at + 1;
+  }
+
+  private void reserve(int more) {
+    if (more > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), 2 * size));
+    }
+  }
+}

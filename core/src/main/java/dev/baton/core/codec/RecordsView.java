@@ -1,0 +1,91 @@
+package dev.baton.core.codec;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Scheduled;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The {@link Records} in an {@link EncodedEntry}, whose schema explains the fields. */
+public final class RecordsView {
+  public boolean hasProducerId;
+  public long producerId;
+  public int producerEpoch;
+  public int firstSequence;
+  public int count;
+  public long maxTimestamp;
+  public int checksum;
+  public long appendTimeMs;
+  public long closesChunk;
+  public List<Scheduled> scheduled = List.of();
+  public int receivedBy;
+  public long elapsedMs;
+  public int fingerprint;
+  public int predecessor;
+  public boolean anyQuorum;
+
+  private final ProtoReader in = new ProtoReader();
+  private int payloadOffset;
+  private int payloadLength;
+
+  RecordsView() {}
+
+  public ByteString copyPayload() {
+    return ByteString.copyFrom(in.array(), payloadOffset, payloadLength);
+  }
+
+  RecordsView read(byte[] bytes, int offset, int length) {
+    clear();
+    for (in.open(bytes, offset, length); in.next(); ) {
+      switch (in.field()) {
+        case Records.PRODUCER_ID_FIELD_NUMBER -> {
+          hasProducerId = true;
+          producerId = in.number();
+        }
+        case Records.PRODUCER_EPOCH_FIELD_NUMBER -> producerEpoch = (int) in.number();
+        case Records.FIRST_SEQUENCE_FIELD_NUMBER -> firstSequence = (int) in.number();
+        case Records.COUNT_FIELD_NUMBER -> count = (int) in.number();
+        case Records.MAX_TIMESTAMP_FIELD_NUMBER -> maxTimestamp = in.number();
+        case Records.PAYLOAD_FIELD_NUMBER -> {
+          payloadOffset = in.offset();
+          payloadLength = in.length();
+        }
+        case Records.CHECKSUM_FIELD_NUMBER -> checksum = (int) in.number();
+        case Records.APPEND_TIME_MS_FIELD_NUMBER -> appendTimeMs = in.number();
+        case Records.CLOSES_CHUNK_FIELD_NUMBER -> closesChunk = in.number();
+        case Records.SCHEDULED_FIELD_NUMBER -> {
+          scheduled = scheduled.isEmpty() ? new ArrayList<>() : scheduled;
+          scheduled.add(in.message(Scheduled.parser()));
+        }
+        case Records.RECEIVED_BY_FIELD_NUMBER -> receivedBy = (int) in.number();
+        case Records.ELAPSED_MS_FIELD_NUMBER -> elapsedMs = in.number();
+        case Records.FINGERPRINT_FIELD_NUMBER -> fingerprint = (int) in.number();
+        case Records.PREDECESSOR_FIELD_NUMBER -> predecessor = (int) in.number();
+        case Records.ANY_QUORUM_FIELD_NUMBER -> anyQuorum = in.flag();
+        default -> {}
+      }
+    }
+    return this;
+  }
+
+  void clear() {
+    in.close();
+    hasProducerId = false;
+    producerId = 0;
+    producerEpoch = 0;
+    firstSequence = 0;
+    count = 0;
+    maxTimestamp = 0;
+    payloadOffset = 0;
+    payloadLength = 0;
+    checksum = 0;
+    appendTimeMs = 0;
+    closesChunk = Stamp.ABSENT;
+    scheduled = List.of();
+    receivedBy = 0;
+    elapsedMs = Stamp.ABSENT;
+    fingerprint = 0;
+    predecessor = 0;
+    anyQuorum = false;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.baton.core.codec;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Spare buffers, by size. The one given back last is taken first, while it is still in the
+ * processor's cache. One that is never given back is merely collected. It belongs to one thread.
+ */
+public final class WriterPool {
+  private static final int SMALLEST_BITS = 8;
+  private static final int LARGEST_BITS = 22;
+
+  /** At each index, those that hold at least {@code 1 << index} bytes. */
+  private final List<Deque<ProtoWriter>> spare = new ArrayList<>();
+
+  private long roomBytes;
+
+  public WriterPool(long maxSpareBytes) {
+    roomBytes = maxSpareBytes;
+    while (spare.size() <= LARGEST_BITS) {
+      spare.add(new ArrayDeque<>(0));
+    }
+  }
+
+  /** An empty buffer that holds at least so many bytes without growing. */
+  public ProtoWriter take(int bytes) {
+    int bits =
+        Math.max(
+            SMALLEST_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bytes - 1, 0)));
+    if (bits > LARGEST_BITS) {
+      return new ProtoWriter(bytes);
+    }
+    ProtoWriter writer = spare.get(bits).pollLast();
+    if (writer == null) {
+      return new ProtoWriter(1 << bits);
+    }
+    roomBytes += writer.array().length;
+    writer.clear();
+    return writer;
+  }
+
+  public void giveBack(ProtoWriter writer) {
+    int capacity = writer.array().length;
+    int bits = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(capacity);
+    if (bits <= LARGEST_BITS && capacity <= roomBytes) {
+      roomBytes -= capacity;
+      spare.get(bits).addLast(writer);
+    }
+  }
+}
