@@ -13,6 +13,7 @@ import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.metadata.ApiVersionsApi;
 import dev.baton.kafka.metadata.MetadataApi;
 import dev.baton.kafka.produce.ProduceApi;
+import dev.baton.kafka.produce.ProduceMessage;
 import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
@@ -43,7 +44,6 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
-import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -116,9 +116,11 @@ final class Services implements AutoCloseable {
     var ids = new ProducerIdApi(broker);
     var fetch = new FetchApi(broker, directory, leaders, redirects);
     var offsets = new ListOffsetsApi(broker, directory, redirects);
-    apis.put(ApiKeys.PRODUCE, Api.prepared(3, 13, ProduceRequestData.class, produce::prepare));
+    apis.put(
+        ApiKeys.PRODUCE,
+        Api.parsed(3, 13, ProduceMessage.class, ProduceMessage::new, produce::prepare));
     apis.put(ApiKeys.INIT_PRODUCER_ID, Api.of(0, 5, InitProducerIdRequestData.class, ids::serve));
-    apis.put(ApiKeys.FETCH, Api.of(4, 18, FetchRequestData.class, fetch::serve));
+    apis.put(ApiKeys.FETCH, Api.prepared(4, 18, FetchRequestData.class, fetch::prepare));
     apis.put(ApiKeys.LIST_OFFSETS, Api.of(1, 11, ListOffsetsRequestData.class, offsets::serve));
     apis.put(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH,

@@ -56,9 +56,7 @@ public final class Gate implements AutoCloseable {
       return api;
     }
     Rules.Rule rule = Rules.of(key);
-    return new Api(
-        api.minVersion(),
-        api.maxVersion(),
+    return api.withHandler(
         (exchange, request) ->
             new Passage(this, rule, exchange, request, api.handler().prepare(exchange, request)));
   }

@@ -13,13 +13,13 @@ final class Passage implements Runnable, Exchange.Censor {
   private final Gate gate;
   private final Rules.Rule rule;
   private final Exchange exchange;
-  private final ApiMessage request;
+  private final Object request;
   private final Runnable handler;
 
   /** Set once the request has been cut down, since a handler that awaits the catalog runs again. */
   private @Nullable Screening screening;
 
-  Passage(Gate gate, Rules.Rule rule, Exchange exchange, ApiMessage request, Runnable handler) {
+  Passage(Gate gate, Rules.Rule rule, Exchange exchange, Object request, Runnable handler) {
     this.gate = gate;
     this.rule = rule;
     this.exchange = exchange;
@@ -58,7 +58,7 @@ final class Passage implements Runnable, Exchange.Censor {
   }
 
   @Override
-  public boolean passes(ApiMessage response) {
+  public boolean passes(Object response) {
     if (screening == null || gate.check(exchange.client()) == null) {
       return false;
     }

@@ -4,6 +4,7 @@ import static dev.baton.core.proto.Acl.Operation.ALTER;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE;
 import static dev.baton.core.proto.Acl.Operation.DESCRIBE_CONFIGS;
 import static dev.baton.core.proto.Acl.Operation.READ;
+import static dev.baton.core.proto.Acl.Operation.WRITE;
 
 import dev.baton.core.proto.Acl;
 import java.util.EnumMap;
@@ -22,7 +23,6 @@ import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
@@ -36,7 +36,6 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
-import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -45,7 +44,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** The rights that each API needs, which are those that it needs in Kafka. */
 public final class Rules {
   interface Rule {
-    void screen(Screening screening, ApiMessage request);
+    void screen(Screening screening, Object request);
   }
 
   /** So an API that is added without a rule is closed, not open. */
@@ -56,9 +55,9 @@ public final class Rules {
   private static final Map<ApiKeys, Rule> RULES = new EnumMap<>(ApiKeys.class);
 
   static {
-    add(new ProduceRequestData(), DataRules::produce);
+    RULES.put(ApiKeys.PRODUCE, (s, _) -> s.screenTopics(WRITE));
     add(new InitProducerIdRequestData(), DataRules::initProducerId);
-    add(new FetchRequestData(), DataRules::fetch);
+    RULES.put(ApiKeys.FETCH, (s, _) -> s.screenTopics(READ));
     add(new ListOffsetsRequestData(), DataRules::listOffsets);
     add(new OffsetForLeaderEpochRequestData(), DataRules::epochEnds);
     add(new MetadataRequestData(), DataRules::metadata);

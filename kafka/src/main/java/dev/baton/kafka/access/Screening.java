@@ -47,20 +47,16 @@ final class Screening {
   private final Session session;
   private final Directory directory;
   private final Exchange exchange;
-  private final ApiMessage request;
+  private final Object request;
   private final Runnable handler;
   private final List<Runnable> cuts = new ArrayList<>();
-  private final List<Consumer<ApiMessage>> amendments = new ArrayList<>();
+  private final List<Consumer<Object>> amendments = new ArrayList<>();
   private @Nullable ApiMessage ownAnswer;
   private @Nullable String denial;
   private boolean refusesAnything;
 
   Screening(
-      Session session,
-      Directory directory,
-      Exchange exchange,
-      ApiMessage request,
-      Runnable handler) {
+      Session session, Directory directory, Exchange exchange, Object request, Runnable handler) {
     this.session = session;
     this.directory = directory;
     this.exchange = exchange;
@@ -176,9 +172,14 @@ final class Screening {
     return errors.size();
   }
 
-  /** As {@link #strip}, for a request that its handler has already taken apart. */
-  void refuseTopics(Api.TopicCheck verdict) {
-    cuts.add(() -> ((Api.TopicStep) handler).refuseTopics(verdict));
+  /** As {@link #strip}, for a handler that lays out its own answer. */
+  void screenTopics(Acl.Operation operation) {
+    var step = (Api.TopicStep) handler;
+    Api.TopicCheck verdict =
+        (name, id) -> topic(operation, name, id, Errors.NOT_LEADER_OR_FOLLOWER);
+    if (!step.allTopicsPass(verdict)) {
+      cuts.add(() -> step.refuseTopics(verdict));
+    }
   }
 
   /** Has the request changed before the handler sees it. */
@@ -206,14 +207,14 @@ final class Screening {
     return ownAnswer;
   }
 
-  void amend(ApiMessage response) {
+  void amend(Object response) {
     amendments.forEach(change -> change.accept(response));
   }
 
   /** Kafka's request classes know where each API and version carries its errors. */
   private ApiMessage errorResponse(Errors error) {
     try {
-      var bytes = MessageUtil.toByteBufferAccessor(request, version());
+      var bytes = MessageUtil.toByteBufferAccessor((ApiMessage) request, version());
       return AbstractRequest.parseRequest(exchange.header().apiKey(), version(), bytes)
           .request
           .getErrorResponse(error.exception())

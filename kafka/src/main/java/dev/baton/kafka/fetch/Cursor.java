@@ -28,6 +28,9 @@ final class Cursor {
   /** Whether the session has it in line for a look. */
   boolean queued;
 
+  /** Its part of the answer that is being gathered, if it has one. */
+  FetchAnswer.@Nullable Share share;
+
   /** Null while the catalog does not show the partition. */
   @Nullable PartitionId partition;
 

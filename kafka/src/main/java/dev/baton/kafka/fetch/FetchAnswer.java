@@ -1,19 +1,9 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.proto.Batch;
-import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.Redirects.Redirect;
-import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
-import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +12,7 @@ final class FetchAnswer {
   /** One partition's part. */
   static final class Share {
     final Cursor cursor;
-    final List<Batch> batches = new ArrayList<>();
+    final List<Batch> batches = new ArrayList<>(2);
     int bytes;
     long nextOffset;
     boolean reading;
@@ -33,28 +23,38 @@ final class FetchAnswer {
     Errors error = Errors.NONE;
     @Nullable Redirect redirect;
 
+    // Copied from the cursor at the end, which moves on while the response is written.
+    long startOffset;
+    long endOffset;
+    int knownEpoch;
+
     Share(Cursor cursor) {
       this.cursor = cursor;
       this.nextOffset = cursor.offset;
     }
   }
 
-  private static final short FIRST_VERSION_WITH_HINTS = 16;
-
-  private final SequencedMap<Cursor, Share> shares = new LinkedHashMap<>();
+  private final List<Share> shares = new ArrayList<>(4);
+  private int batches;
   private int bytes;
 
   /** Puts the partition in the response, even if it has no records. */
   Share include(Cursor cursor) {
-    return shares.computeIfAbsent(cursor, Share::new);
+    Share share = cursor.share;
+    if (share == null) {
+      share = new Share(cursor);
+      cursor.share = share;
+      shares.add(share);
+    }
+    return share;
   }
 
-  @Nullable Share find(Cursor cursor) {
-    return shares.get(cursor);
+  List<Share> shares() {
+    return shares;
   }
 
-  SequencedCollection<Share> shares() {
-    return shares.sequencedValues();
+  int batches() {
+    return batches;
   }
 
   int bytes() {
@@ -62,65 +62,24 @@ final class FetchAnswer {
   }
 
   void add(Share share, Batch batch) {
-    share.batches.add(inKnownEpoch(batch, share.cursor.leaderEpoch));
-    share.bytes += batch.getPayload().size();
+    int size = batch.getPayload().size();
+    share.batches.add(batch);
+    share.bytes += size;
     share.nextOffset = batch.getBaseOffset() + batch.getCount();
-    bytes += batch.getPayload().size();
+    batches++;
+    bytes += size;
   }
 
-  /**
-   * An old leader serves batches of the next epoch. Java would note that epoch at its next commit,
-   * take the hint that follows for old news, and keep asking the old leader until its next refresh.
-   */
-  private static Batch inKnownEpoch(Batch batch, int knownEpoch) {
-    return knownEpoch < 0 || batch.getLeaderEpoch() <= knownEpoch
-        ? batch
-        : batch.toBuilder().setLeaderEpoch(knownEpoch).build();
-  }
-
-  FetchResponseData toResponse(int sessionId, short version) {
-    var response = new FetchResponseData().setSessionId(sessionId);
-    Map<Cursor.TopicKey, FetchableTopicResponse> topics = new LinkedHashMap<>();
-    for (Share share : shares.values()) {
-      PartitionData partition = partitionOf(share);
-      if (share.redirect != null && version >= FIRST_VERSION_WITH_HINTS) {
-        hint(response, partition, share.redirect);
-      }
-      topics
-          .computeIfAbsent(
-              share.cursor.key.topic(),
-              key -> new FetchableTopicResponse().setTopic(key.name()).setTopicId(key.id()))
-          .partitions()
-          .add(partition);
+  /** Ends the gathering. */
+  FetchReply close(int sessionId) {
+    for (int i = 0; i < shares.size(); i++) {
+      Share share = shares.get(i);
+      boolean served = share.error == Errors.NONE;
+      share.startOffset = served ? share.cursor.startOffset : -1;
+      share.endOffset = served ? share.cursor.endOffset : -1;
+      share.knownEpoch = share.cursor.leaderEpoch;
+      share.cursor.share = null;
     }
-    return response.setResponses(List.copyOf(topics.values()));
-  }
-
-  /** With no transactions, everything up to the high watermark is stable. */
-  private static PartitionData partitionOf(Share share) {
-    boolean served = share.error == Errors.NONE;
-    long endOffset = served ? share.cursor.endOffset : -1;
-    return new PartitionData()
-        .setPartitionIndex(share.cursor.key.index())
-        .setErrorCode(share.error.code())
-        .setHighWatermark(endOffset)
-        .setLastStableOffset(endOffset)
-        .setLogStartOffset(served ? share.cursor.startOffset : -1)
-        .setRecords(new OutgoingRecords(share.batches, share.bytes));
-  }
-
-  private static void hint(FetchResponseData response, PartitionData partition, Redirect redirect) {
-    Endpoint leader = redirect.leader();
-    partition.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(redirect.leaderEpoch());
-    if (response.nodeEndpoints().find(leader.id()) == null) {
-      response
-          .nodeEndpoints()
-          .add(
-              new NodeEndpoint()
-                  .setNodeId(leader.id())
-                  .setHost(leader.host())
-                  .setPort(leader.port())
-                  .setRack(leader.rack()));
-    }
+    return new FetchReply(sessionId, shares);
   }
 }

@@ -5,11 +5,14 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -22,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * eviction. A client that reconnects starts a new one, as it does when Kafka has evicted it.
  */
 public final class FetchApi {
-  private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   private final Broker broker;
   private final Directory directory;
@@ -35,12 +37,16 @@ public final class FetchApi {
     this.broker = broker;
     this.directory = directory;
     this.leaders = leaders;
-    this.context = new LongPoll.Context(broker, directory, redirects);
+    this.context = new LongPoll.Context(broker, directory, redirects, new FetchSpacing());
     this.waiting = new WaitingPolls(broker.scheduler());
     leaders.onGain(waiting::gained);
   }
 
-  public void serve(Exchange exchange, FetchRequestData request) {
+  public Runnable prepare(Exchange exchange, FetchRequestData request) {
+    return new Step(exchange, request);
+  }
+
+  private void serve(Exchange exchange, FetchRequestData request, Map<Cursor.Key, Errors> refused) {
     Client client = exchange.client();
     if (client.isClosed()) {
       exchange.finish();
@@ -52,14 +58,14 @@ public final class FetchApi {
     leaders.followCatalog();
     Fetcher fetcher = client.resident() instanceof Fetcher known ? known : new Fetcher();
     client.setResident(fetcher);
-    fetcher.fetch(exchange, request);
+    fetcher.fetch(exchange, request, refused);
   }
 
   private boolean namesMissingPartition(FetchRequestData request) {
     for (var asked : request.topics()) {
       Topic topic = directory.topic(asked.topic(), asked.topicId());
       for (var partition : asked.partitions()) {
-        if (Directory.partition(topic, partition.partition()) == null) {
+        if (!Directory.has(topic, partition.partition())) {
           return true;
         }
       }
@@ -68,7 +74,7 @@ public final class FetchApi {
   }
 
   private static boolean usesTopicIds(Exchange exchange) {
-    return exchange.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+    return exchange.version() >= FetchReply.FIRST_VERSION_WITH_TOPIC_IDS;
   }
 
   private boolean hasRoom(FetchRequestData request) {
@@ -79,21 +85,79 @@ public final class FetchApi {
     return partitions <= Limits.SESSION_PARTITIONS;
   }
 
+  private static boolean isFull(FetchRequestData request) {
+    int epoch = request.sessionEpoch();
+    return epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
+  }
+
+  /**
+   * A session holds only partitions that have passed the access check. A consumer that asks for
+   * others gets no session, because it would not ask for them again once it has the right.
+   */
+  private final class Step implements Api.TopicStep {
+    private final Exchange exchange;
+    private final FetchRequestData request;
+    private Map<Cursor.Key, Errors> refused = Map.of();
+    private boolean losesSession;
+
+    Step(Exchange exchange, FetchRequestData request) {
+      this.exchange = exchange;
+      this.request = request;
+    }
+
+    @Override
+    public void run() {
+      if (losesSession) {
+        Fetcher.refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
+      } else {
+        serve(exchange, request, refused);
+      }
+    }
+
+    @Override
+    public boolean allTopicsPass(Api.TopicCheck check) {
+      for (var topic : request.topics()) {
+        if (check.of(topic.topic(), topic.topicId()) != Errors.NONE) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public void refuseTopics(Api.TopicCheck check) {
+      losesSession = !isFull(request);
+      refused = new LinkedHashMap<>();
+      var allowed = new ArrayList<FetchRequestData.FetchTopic>();
+      for (var topic : request.topics()) {
+        Errors error = check.of(topic.topic(), topic.topicId());
+        if (error == Errors.NONE) {
+          allowed.add(topic);
+        } else {
+          var key = new Cursor.TopicKey(topic.topic(), topic.topicId());
+          topic.partitions().forEach(it -> refused.put(new Cursor.Key(key, it.partition()), error));
+        }
+      }
+      request.setTopics(allowed).setSessionEpoch(FetchMetadata.FINAL_EPOCH);
+    }
+  }
+
   /** The fetching side of one connection. */
   private final class Fetcher implements Client.Resident {
     private final List<LongPoll> polls = new ArrayList<>(1);
     private @Nullable FetchSession kept;
 
-    void fetch(Exchange exchange, FetchRequestData request) {
-      int epoch = request.sessionEpoch();
-      if (epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH) {
-        fetchInFull(exchange, request);
+    void fetch(Exchange exchange, FetchRequestData request, Map<Cursor.Key, Errors> refused) {
+      if (isFull(request)) {
+        LongPoll poll = poll(exchange, request, sessionForFull(exchange, request));
+        refused.forEach(poll::includeRefusal);
+        poll.start(true);
         return;
       }
       FetchSession session = kept;
       if (session == null || session.id() != request.sessionId()) {
         refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
-      } else if (session.poll() != null || !session.advance(epoch)) {
+      } else if (session.poll() != null || !session.advance(request.sessionEpoch())) {
         refuse(exchange, Errors.INVALID_FETCH_SESSION_EPOCH);
       } else if (session.usesTopicIds() != usesTopicIds(exchange)) {
         endSession();
@@ -102,7 +166,7 @@ public final class FetchApi {
         endSession();
         refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
       } else {
-        poll(exchange, request, session, false);
+        poll(exchange, request, session).start(false);
       }
     }
 
@@ -117,7 +181,7 @@ public final class FetchApi {
       endSession();
     }
 
-    private void fetchInFull(Exchange exchange, FetchRequestData request) {
+    private FetchSession sessionForFull(Exchange exchange, FetchRequestData request) {
       boolean wantsSession = request.sessionEpoch() == FetchMetadata.INITIAL_EPOCH;
       if (wantsSession || request.sessionId() != FetchMetadata.INVALID_SESSION_ID) {
         endSession();
@@ -126,15 +190,12 @@ public final class FetchApi {
         int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
         var session = new FetchSession(broker, id, usesTopicIds(exchange));
         kept = session;
-        poll(exchange, request, session, true);
-      } else {
-        int none = FetchMetadata.INVALID_SESSION_ID;
-        poll(exchange, request, new FetchSession(broker, none, usesTopicIds(exchange)), true);
+        return session;
       }
+      return new FetchSession(broker, FetchMetadata.INVALID_SESSION_ID, usesTopicIds(exchange));
     }
 
-    private void poll(
-        Exchange exchange, FetchRequestData request, FetchSession session, boolean full) {
+    private LongPoll poll(Exchange exchange, FetchRequestData request, FetchSession session) {
       boolean lasting = session.id() != FetchMetadata.INVALID_SESSION_ID;
       int sizeBefore = session.size();
       session.update(request);
@@ -157,7 +218,7 @@ public final class FetchApi {
               });
       polls.add(poll);
       waiting.add(poll);
-      poll.start(full);
+      return poll;
     }
 
     private void endSession() {

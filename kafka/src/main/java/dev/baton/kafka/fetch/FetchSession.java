@@ -25,6 +25,7 @@ final class FetchSession {
   private final Map<Integer, Integer> cursorsByTopic = new HashMap<>();
   private final Deque<Cursor> changed = new ArrayDeque<>();
   private int nextEpoch = 1;
+  private long nextAnswerAtMs;
   private @Nullable LongPoll poll;
 
   FetchSession(Broker broker, int id, boolean usesTopicIds) {
@@ -135,6 +136,15 @@ final class FetchSession {
 
   Iterable<Cursor> cursors() {
     return cursors.values();
+  }
+
+  /** Records wait until then, so that more can share the answer. */
+  long nextAnswerAtMs() {
+    return nextAnswerAtMs;
+  }
+
+  void setNextAnswerAtMs(long atMs) {
+    nextAnswerAtMs = atMs;
   }
 
   /** The fetch in progress. A session has one at a time. */

@@ -13,6 +13,7 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LongPoll {
   /** What all of a node's fetches work with. */
-  record Context(Broker broker, Directory directory, Redirects redirects) {}
+  record Context(Broker broker, Directory directory, Redirects redirects, FetchSpacing spacing) {}
 
   /** How soon to look again at a partition that is in the middle of a change. */
   private static final long RETRY_MS = 20;
@@ -37,6 +38,7 @@ final class LongPoll {
   private final Broker broker;
   private final Directory directory;
   private final Redirects redirects;
+  private final FetchSpacing spacing;
   private final Exchange exchange;
   private final FetchSession session;
   private final Consumer<LongPoll> whenAnswered;
@@ -63,6 +65,9 @@ final class LongPoll {
   /** {@link #advance} is running, or is about to. */
   private boolean advancing;
 
+  /** It looks at nothing yet, as its consumer has just been answered. See {@link FetchSpacing}. */
+  private boolean resting;
+
   private boolean answered;
 
   LongPoll(
@@ -74,6 +79,7 @@ final class LongPoll {
     this.broker = context.broker();
     this.directory = context.directory();
     this.redirects = context.redirects();
+    this.spacing = context.spacing();
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
@@ -90,7 +96,18 @@ final class LongPoll {
     if (full) {
       session.cursors().forEach(answer::include);
     }
-    advance();
+    long restMs = Math.min(session.nextAnswerAtMs() - startedAtMs, maxWaitMs);
+    if (restMs > 0 && !due) {
+      resting = true;
+      deadline = broker.scheduler().after(restMs, this::endRest);
+    } else {
+      advance();
+    }
+  }
+
+  /** Answers for a partition that the session does not hold. */
+  void includeRefusal(Cursor.Key key, Errors error) {
+    answer.include(new Cursor(key)).error = error;
   }
 
   long startedAtMs() {
@@ -103,7 +120,7 @@ final class LongPoll {
 
   /** Continues once the events that are ready now have had their effect. */
   void wake() {
-    if (!advancing && !answered) {
+    if (!advancing && !answered && !resting) {
       advancing = true;
       broker.scheduler().soon(this::advance);
     }
@@ -112,7 +129,16 @@ final class LongPoll {
   /** Answers with what there is, without waiting any longer for more. */
   void end() {
     due = true;
+    resting = false;
     wake();
+  }
+
+  private void endRest() {
+    resting = false;
+    deadline = null;
+    if (!advancing) {
+      advance();
+    }
   }
 
   private void advance() {
@@ -128,7 +154,8 @@ final class LongPoll {
     if (readsInProgress == 0 && mayAnswer()) {
       respond();
     } else if (deadline == null) {
-      deadline = broker.scheduler().after(maxWaitMs, this::end);
+      long leftMs = startedAtMs + maxWaitMs - broker.scheduler().nowMs();
+      deadline = broker.scheduler().after(Math.max(leftMs, 0), this::end);
     }
   }
 
@@ -146,7 +173,7 @@ final class LongPoll {
   }
 
   private void examine(Cursor cursor) {
-    Share share = answer.find(cursor);
+    Share share = cursor.share;
     if (share != null && share.complete) {
       return;
     }
@@ -318,7 +345,9 @@ final class LongPoll {
     session.setPoll(null);
     // A consumer that asks for the same offset again does not say so, and must get the same answer.
     // Those that were crowded out go first, since only a first batch may be oversized.
-    for (Share share : answer.shares().reversed()) {
+    List<Share> shares = answer.shares();
+    for (int i = shares.size() - 1; i >= 0; i--) {
+      Share share = shares.get(i);
       if (share.cursor.queued
           && share.cursor.endOffset < 0
           && share.error == Errors.NONE
@@ -329,12 +358,16 @@ final class LongPoll {
         session.queueFirst(share.cursor);
       }
     }
-    for (Share share : answer.shares()) {
+    for (Share share : shares) {
       if (!share.batches.isEmpty()) {
         session.queue(share.cursor);
       }
     }
-    exchange.answer(answer.toResponse(session.id(), exchange.version()));
+    long nowMs = broker.scheduler().nowMs();
+    long nextAtMs = spacing.nextAnswerAtMs(answer.batches(), answer.bytes(), nowMs);
+    // One that has more to read, or an error to act on, comes straight back.
+    session.setNextAnswerAtMs(due ? nowMs : nextAtMs);
+    exchange.answer(answer.close(session.id()));
     whenAnswered.accept(this);
   }
 }

@@ -1,11 +1,12 @@
 package dev.baton.kafka.produce;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.model.Digests;
 import dev.baton.core.proto.Records;
 import dev.baton.kafka.wire.Limits;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
@@ -13,24 +14,25 @@ import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedCompressionTypeException;
 import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the batches of one Produce request, so that whatever is stored can also be read. */
 final class BatchChecker {
-  /** Each record of a compressed batch is expanded into an array of its own. */
+  /** The records of a compressed batch are expanded one at a time. */
   private static final int RECORD_BYTES = Limits.REQUEST_BYTES;
 
   /** What a smaller record counts as, since checking it takes as long. */
   private static final int MIN_RECORD_BYTES = 128;
 
-  /** A batch as a log entry's body, and its size as it was sent. */
-  record Checked(Records records, int sentBytes) {}
+  private static final short FIRST_VERSION_WITH_ZSTD = 7;
 
   private static final FastThreadLocal<BufferSupplier> BUFFERS =
       new FastThreadLocal<>() {
@@ -43,7 +45,7 @@ final class BatchChecker {
   private final short version;
   private final short acks;
   private final ScheduleSplitter splitter = new ScheduleSplitter();
-  private final Fingerprint fingerprint = new Fingerprint();
+  private final RecordScanner scanner = new RecordScanner();
   private long decompressedBytes;
 
   BatchChecker(short version, short acks) {
@@ -65,45 +67,67 @@ final class BatchChecker {
    *
    * @throws ApiException the one that Kafka has for the fault
    */
-  Checked check(@Nullable BaseRecords sent) {
-    if (!(sent instanceof MemoryRecords records)) {
+  Records check(byte @Nullable [] sent) {
+    if (sent == null) {
       throw new InvalidRecordException("A partition must have exactly one record batch");
     }
     try {
-      ProduceRequest.validateRecords(version, records);
-      byte[] payload = new byte[records.firstBatchSize()];
-      records.buffer().get(payload);
-      return new Checked(check(payload), payload.length);
+      ByteBuffer bytes = ByteBuffer.wrap(sent);
+      return check(onlyBatch(bytes), bytes);
     } catch (ApiException e) {
       throw e;
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       // Each codec has its own way to say that it was given nonsense.
       throw new CorruptRecordException("The record batch cannot be read: " + e.getMessage(), e);
     }
   }
 
-  private Records check(byte[] bytes) {
-    RecordBatch batch = MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).firstBatch();
+  /** As in Kafka, what follows the batch is ignored unless it is another. */
+  private DefaultRecordBatch onlyBatch(ByteBuffer bytes) {
+    var batches = MemoryRecords.readableRecords(bytes).batchIterator();
+    if (!batches.hasNext()) {
+      throw new InvalidRecordException("A partition must have exactly one record batch");
+    }
+    if (!(batches.next() instanceof DefaultRecordBatch batch)
+        || batch.magic() != RecordBatch.MAGIC_VALUE_V2) {
+      throw new InvalidRecordException("A record batch must have the magic number 2");
+    }
+    if (version < FIRST_VERSION_WITH_ZSTD && batch.compressionType() == CompressionType.ZSTD) {
+      throw new UnsupportedCompressionTypeException("Produce v" + version + " may not use zstd");
+    }
+    if (batch.sizeInBytes() < bytes.limit() && batches.hasNext()) {
+      throw new InvalidRecordException("A partition must have exactly one record batch");
+    }
+    bytes.limit(batch.sizeInBytes());
+    return batch;
+  }
+
+  private Records check(DefaultRecordBatch batch, ByteBuffer bytes) throws IOException {
     batch.ensureValid();
     var records = Records.newBuilder().setCount(checkHeader(batch)).setAnyQuorum(acks >= 0);
-    Contents contents = checkRecords(batch);
-    if (contents.hasScheduled()) {
+    scanner.startBatch(batch.baseTimestamp());
+    if (batch.isCompressed()) {
+      scanCompressed(batch, records.getCount());
+    } else {
+      scanPlain(bytes.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD), records.getCount());
+    }
+    if (scanner.hasScheduled()) {
       try (var each = batch.streamingIterator(BUFFERS.get(), RECORD_BYTES)) {
         splitter.split(batch, each, records);
       }
     } else {
-      ByteString payload = UnsafeByteOperations.unsafeWrap(bytes);
+
       records
-          .setMaxTimestamp(contents.maxTimestamp())
-          .setPayload(payload)
-          .setChecksum(Digests.checksum(payload));
+          .setMaxTimestamp(scanner.maxTimestamp())
+          .setPayload(UnsafeByteOperations.unsafeWrap(bytes.array(), 0, bytes.limit()))
+          .setChecksum(Digests.checksum(bytes.array(), bytes.limit()));
     }
     if (batch.hasProducerId()) {
       records
           .setProducerId(batch.producerId())
           .setProducerEpoch(batch.producerEpoch())
           .setFirstSequence(batch.baseSequence())
-          .setFingerprint(fingerprint.value());
+          .setFingerprint(scanner.fingerprint());
     }
     return records.build();
   }
@@ -133,34 +157,66 @@ final class BatchChecker {
     return count;
   }
 
-  /** Some clients leave the highest timestamp in the batch's header unset. */
-  private record Contents(long maxTimestamp, boolean hasScheduled) {}
-
-  private Contents checkRecords(RecordBatch batch) {
-    fingerprint.reset();
-    boolean hasScheduled = false;
-    long maxTimestamp = RecordBatch.NO_TIMESTAMP;
-    // Unlike skipKeyValueIterator, this checks each record's fields against its stated size.
-    try (var records = batch.streamingIterator(BUFFERS.get(), RECORD_BYTES)) {
-      for (long offset = 0; records.hasNext(); offset++) {
-        if (decompressedBytes > Limits.DECOMPRESSED_BYTES) {
-          throw new RecordTooLargeException(
-              "The request's records expand to over " + Limits.DECOMPRESSED_BYTES + " bytes");
-        }
-        var record = records.next();
-        if (record.offset() != offset) {
-          throw new InvalidRecordException("Record " + offset + " has offset " + record.offset());
-        }
-        decompressedBytes += Math.max(record.sizeInBytes(), MIN_RECORD_BYTES);
-        maxTimestamp = Math.max(maxTimestamp, record.timestamp());
-        fingerprint.add(record);
-        hasScheduled |= ScheduleSplitter.isScheduled(record);
+  private void scanPlain(ByteBuffer records, int count) {
+    for (int i = 0; i < count; i++) {
+      if (!records.hasRemaining()) {
+        throw wrongCount(count);
       }
-    } catch (RuntimeException e) {
-      // The record that failed may have been expanded in full, and so may one in each other batch.
-      decompressedBytes += batch.isCompressed() ? RECORD_BYTES : 0;
-      throw e;
+      int bodyBytes = ByteUtils.readVarint(records);
+      countExpanded(bodyBytes);
+      scanner.scan(records, bodyBytes);
     }
-    return new Contents(maxTimestamp, hasScheduled);
+    if (records.hasRemaining()) {
+      throw wrongCount(count);
+    }
+  }
+
+  private void scanCompressed(DefaultRecordBatch batch, int count) throws IOException {
+    boolean passed = false;
+    try (InputStream records = batch.recordInputStream(BUFFERS.get())) {
+      ByteBuffer record = ByteBuffer.allocate(0);
+      for (int i = 0; i < count; i++) {
+        int bodyBytes = readSize(records, count);
+        countExpanded(bodyBytes);
+        if (bodyBytes > record.capacity()) {
+          record =
+              ByteBuffer.allocate(
+                  Math.max(bodyBytes, Math.min(2 * record.capacity(), RECORD_BYTES)));
+        }
+        int read = records.readNBytes(record.array(), 0, bodyBytes);
+        scanner.scan(record.clear().limit(read), bodyBytes);
+      }
+      if (records.read() >= 0) {
+        throw wrongCount(count);
+      }
+      passed = true;
+    } finally {
+      // The record that failed may have been expanded in full, and so may one in each other batch.
+      decompressedBytes += passed ? 0 : RECORD_BYTES;
+    }
+  }
+
+  private static int readSize(InputStream records, int count) throws IOException {
+    try {
+      return ByteUtils.readVarint(records);
+    } catch (IllegalArgumentException endOfStream) {
+      throw wrongCount(count);
+    }
+  }
+
+  private void countExpanded(int bodyBytes) {
+    if (decompressedBytes > Limits.DECOMPRESSED_BYTES) {
+      throw new RecordTooLargeException(
+          "The request's records expand to over " + Limits.DECOMPRESSED_BYTES + " bytes");
+    }
+    if (bodyBytes < 0 || bodyBytes > RECORD_BYTES) {
+      throw new InvalidRecordException(
+          "A record has " + bodyBytes + " bytes, where the limit is " + RECORD_BYTES);
+    }
+    decompressedBytes += Math.max(bodyBytes, MIN_RECORD_BYTES);
+  }
+
+  private static InvalidRecordException wrongCount(int count) {
+    return new InvalidRecordException("The batch does not hold exactly " + count + " records");
   }
 }

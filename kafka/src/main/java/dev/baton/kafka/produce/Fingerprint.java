@@ -3,6 +3,7 @@ package dev.baton.kafka.produce;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,10 @@ final class Fingerprint {
 
   static int of(Iterable<Record> records) {
     var fingerprint = new Fingerprint();
-    records.forEach(fingerprint::add);
+    for (Record record : records) {
+      fingerprint.add(record.key());
+      fingerprint.add(record.value());
+    }
     return fingerprint.value();
   }
 
@@ -25,9 +29,12 @@ final class Fingerprint {
     crc.reset();
   }
 
-  void add(Record record) {
-    add(record.key());
-    add(record.value());
+  /** A record's key and then its value, whose length is -1 for null. */
+  void add(byte[] bytes, int offset, int length) {
+    crc.update(length);
+    if (length > 0) {
+      crc.update(bytes, offset, length);
+    }
   }
 
   int value() {
@@ -35,9 +42,7 @@ final class Fingerprint {
   }
 
   private void add(@Nullable ByteBuffer field) {
-    crc.update(field == null ? -1 : field.remaining());
-    if (field != null) {
-      crc.update(field);
-    }
+    byte[] bytes = field == null ? new byte[0] : Utils.toArray(field);
+    add(bytes, 0, field == null ? -1 : bytes.length);
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the scheduled records out of one Produce request's batches. */
 final class ScheduleSplitter {
-  private static final String HEADER = "baton-deliver-at";
+  static final String HEADER = "baton-deliver-at";
   private static final Duration HORIZON = Duration.ofDays(366);
 
   /** Eighteen digits always fit a long. */
@@ -37,7 +37,7 @@ final class ScheduleSplitter {
 
   private int madeBytes;
 
-  static boolean isScheduled(Record record) {
+  private static boolean isScheduled(Record record) {
     for (Header header : record.headers()) {
       if (header.key().equals(HEADER)) {
         return true;

@@ -54,10 +54,12 @@ public final class Directory {
     return topic == null || topic.getDeleting() ? null : topic;
   }
 
+  public static boolean has(@Nullable Topic topic, int index) {
+    return topic != null && TopicIds.has(topic, index);
+  }
+
   public static @Nullable PartitionId partition(@Nullable Topic topic, int index) {
-    return topic != null && index >= 0 && index < topic.getFirstLegsCount()
-        ? new PartitionId(topic.getNumber(), index)
-        : null;
+    return topic != null && has(topic, index) ? new PartitionId(topic.getNumber(), index) : null;
   }
 
   /**

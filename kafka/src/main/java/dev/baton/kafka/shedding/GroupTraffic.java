@@ -49,7 +49,7 @@ public final class GroupTraffic {
     groups.handle(
         client.groupClient(),
         spared,
-        exchange.header(),
+        exchange.header().toKafka(),
         request,
         response -> {
           exchange.answer(Operations.allowAll(request, response));

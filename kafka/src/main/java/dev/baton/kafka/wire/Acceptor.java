@@ -62,7 +62,7 @@ public final class Acceptor extends ChannelInitializer<Channel> {
   private Lanes lanesOf(EventLoop clientLoop) {
     Executor protocol = tasks -> runOn(protocolLoop, tasks);
     Executor socket = tasks -> runOn(clientLoop, tasks);
-    return new Lanes(new Lane(clientLoop, protocol), new Lane(protocolLoop, socket));
+    return new Lanes(Lane.toProtocol(clientLoop, protocol), Lane.toSockets(protocolLoop, socket));
   }
 
   private static void runOn(EventLoop loop, Runnable task) {

@@ -2,17 +2,23 @@ package dev.baton.kafka.wire;
 
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** One kind of request: the versions that Baton speaks, and what serves it. */
-public record Api(short minVersion, short maxVersion, Handler<ApiMessage> handler) {
+public record Api(short minVersion, short maxVersion, Parser<?> parser, Handler<Object> handler) {
+  /** Reads a request's body, on the client's loop. */
+  public interface Parser<R> {
+    R parse(RequestReader in, short version);
+  }
+
+  /** A request of Baton's own class whose sender may not repeat it, even with no answer. */
+  public interface MaybeSentOnce {
+    boolean isSentOnce();
+  }
+
   /** Serves a request in two steps, one on each loop. */
   public interface Handler<R> {
-    /**
-     * Runs on the client's loop, and gives the step for the protocol loop. Record batches in the
-     * request are views of the socket's buffer, and die when this call returns.
-     */
+    /** Runs on the client's loop, and gives the step for the protocol loop. */
     Runnable prepare(Exchange exchange, R request);
   }
 
@@ -23,6 +29,8 @@ public record Api(short minVersion, short maxVersion, Handler<ApiMessage> handle
 
   /** A step that was prepared before its request could be authorized. */
   public interface TopicStep extends Runnable {
+    boolean allTopicsPass(TopicCheck check);
+
     /** Leaves out each topic that fails the check, and answers for it with the check's error. */
     void refuseTopics(TopicCheck check);
   }
@@ -33,10 +41,21 @@ public record Api(short minVersion, short maxVersion, Handler<ApiMessage> handle
   }
 
   public static <R> Api prepared(int min, int max, Class<R> type, Handler<R> handler) {
+    return parsed(min, max, type, (in, version) -> type.cast(in.readGenerated(version)), handler);
+  }
+
+  /** For a request that is not read into Kafka's class for it. */
+  public static <R> Api parsed(
+      int min, int max, Class<R> type, Parser<R> parser, Handler<R> handler) {
     return new Api(
         (short) min,
         (short) max,
+        parser,
         (exchange, request) -> handler.prepare(exchange, type.cast(request)));
+  }
+
+  public Api withHandler(Handler<Object> other) {
+    return new Api(minVersion, maxVersion, parser, other);
   }
 
   boolean speaks(short version) {

@@ -4,12 +4,10 @@ import dev.baton.groups.routing.GroupClient;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +58,8 @@ public final class Client {
 
   private @Nullable List<Exchange> held;
   private @Nullable Resident resident;
-  private @Nullable RequestHeader lastRequest;
+  private @Nullable ApiKeys lastApi;
+  private String clientId = "";
 
   Client(
       Clients clients, Connection connection, Lane toSocket, Lane fromSocket, InetAddress address) {
@@ -112,13 +111,12 @@ public final class Client {
 
   /** For the log. The client's own id is cut short, and keeps only printable characters. */
   public String describe() {
-    if (lastRequest == null) {
+    if (lastApi == null) {
       return "a client on " + host;
     }
-    String name = Objects.requireNonNullElse(lastRequest.clientId(), "").replaceAll("[^ -~]", "?");
+    String name = clientId.replaceAll("[^ -~]", "?");
     String user = login == null ? "" : " as " + login.user();
-    return "\"%.100s\" on %s%s (last request: %s)"
-        .formatted(name, host, user, lastRequest.apiKey().name);
+    return "\"%.100s\" on %s%s (last request: %s)".formatted(name, host, user, lastApi.name);
   }
 
   public ClientProfile profile() {
@@ -200,7 +198,8 @@ public final class Client {
   }
 
   void received(Exchange exchange) {
-    lastRequest = exchange.header();
+    lastApi = exchange.header().apiKey();
+    clientId = exchange.header().clientId();
     requestsSeen++;
     requestsInFlight++;
     ApiKeys key = exchange.header().apiKey();
@@ -236,7 +235,7 @@ public final class Client {
           try {
             T result = work.get();
             fromSocket.add(() -> then.accept(result));
-          } catch (RuntimeException e) {
+          } catch (RuntimeException | Error e) {
             fromSocket.add(() -> failed(exchange, e));
           }
         });
@@ -262,7 +261,7 @@ public final class Client {
   }
 
   /** A request that a handler cannot cope with costs its sender the connection, and no more. */
-  private void failed(Exchange exchange, RuntimeException cause) {
+  private void failed(Exchange exchange, Throwable cause) {
     LOG.error("Closing a client on {}: its {} failed", host, exchange.header().apiKey(), cause);
     closeNow();
     if (!exchange.isFinished()) {

@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
  * A client's socket, on its client loop. Requests start as they arrive and are answered in that
@@ -59,6 +58,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Queue<Exchange> inFlight = new ArrayDeque<>(4);
   private State state = State.OPEN;
   private ByteBuf unread = Unpooled.EMPTY_BUFFER;
+  private String clientId = "";
   private long requestsStarted;
   private boolean awaitingNodeRoom;
   private boolean resting;
@@ -254,11 +254,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void startRequest(Phase phase) {
     int size = takeReservation();
-    var frame = unread.nioBuffer(unread.readerIndex() + Frames.PREFIX_BYTES, size);
+    var frame = unread.internalNioBuffer(unread.readerIndex() + Frames.PREFIX_BYTES, size);
     unread.skipBytes(Frames.PREFIX_BYTES + size);
     Exchange exchange;
     try {
-      Frames.Parsed request = Frames.parse(frame, apis, phase);
+      Frames.Parsed request = Frames.parse(frame, apis, phase, clientId);
+      clientId = request.header().clientId();
       if (state == State.MUTE && !request.isSentOnce()) {
         allowance.release(size);
         return;
@@ -269,7 +270,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (restMs > 0) {
         rest(restMs);
       }
-    } catch (RuntimeException malformed) {
+    } catch (RuntimeException | Error malformed) {
       allowance.release(size);
       drop(malformed.toString());
       return;
@@ -284,14 +285,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void write(Exchange exchange) {
-    ApiMessage response = exchange.response();
+    Object response = exchange.response();
     if (response == null || state == State.MUTE || state == State.GONE) {
       return;
     }
     try {
       ByteBuf frame = Frames.encode(exchange.header(), response, socket.alloc());
       socket.write(frame, socket.voidPromise());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
     }
   }

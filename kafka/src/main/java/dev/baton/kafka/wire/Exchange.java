@@ -4,14 +4,13 @@ import dev.baton.core.model.Invariants;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
 /** A request on its way to an answer. Only the getters may be used off the protocol loop. */
 public final class Exchange {
   /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
   public interface Censor {
-    boolean passes(ApiMessage response);
+    boolean passes(Object response);
   }
 
   private enum CatalogCheck {
@@ -21,7 +20,7 @@ public final class Exchange {
   }
 
   private final Client client;
-  private final RequestHeader header;
+  private final Header header;
   private final NodeRoom room;
   int requestBytes;
   long expandedBytes;
@@ -29,12 +28,14 @@ public final class Exchange {
   Runnable work = () -> {};
   private CatalogCheck catalogCheck = CatalogCheck.NOT_ASKED;
   private @Nullable Censor censor;
-  private @Nullable ApiMessage response;
+
+  /** An {@link ApiMessage} or a {@link Response}. */
+  private @Nullable Object response;
 
   /** Publishes the response to the client's loop. */
   private volatile boolean finished;
 
-  Exchange(Client client, RequestHeader header, int requestBytes, NodeRoom room) {
+  Exchange(Client client, Header header, int requestBytes, NodeRoom room) {
     this.room = room;
     this.client = client;
     this.header = header;
@@ -45,12 +46,12 @@ public final class Exchange {
     return client;
   }
 
-  public RequestHeader header() {
+  public Header header() {
     return header;
   }
 
   public short version() {
-    return header.apiVersion();
+    return header.version();
   }
 
   /** Counts what preparing the request has made against the limits. Only while it is prepared. */
@@ -81,6 +82,14 @@ public final class Exchange {
 
   /** The response is encoded on the client's loop, so nothing in it may change afterwards. */
   public void answer(ApiMessage response) {
+    send(response);
+  }
+
+  public void answer(Response response) {
+    send(response);
+  }
+
+  private void send(Object response) {
     if (!client.isBarred() && (censor == null || censor.passes(response))) {
       this.response = response;
     }
@@ -124,7 +133,7 @@ public final class Exchange {
     return finished;
   }
 
-  @Nullable ApiMessage response() {
+  @Nullable Object response() {
     return response;
   }
 }

@@ -1,7 +1,6 @@
 package dev.baton.kafka.wire;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.groups.request.ClientCall;
 import io.netty.buffer.ByteBuf;
@@ -10,28 +9,23 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
-import org.apache.kafka.common.record.internal.BaseRecords;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
 
 /** Turns bytes into requests, and responses into bytes. */
 final class Frames {
   /** A request, which may still refer to the bytes that it came from. */
-  record Parsed(RequestHeader header, ApiMessage body, Api api, int fields) {
+  record Parsed(Header header, Object body, Api api, int fields) {
     /** Whether its sender will not repeat it, even with no answer. */
     boolean isSentOnce() {
-      return (body instanceof ProduceRequestData produce && produce.acks() == 0)
-          || ClientCall.isFarewell(body);
+      return body instanceof Api.MaybeSentOnce own
+          ? own.isSentOnce()
+          : ClientCall.isFarewell((ApiMessage) body);
     }
   }
 
@@ -41,64 +35,68 @@ final class Frames {
   /** The size and the API's key, which is enough to know whether there is room for a request. */
   static final int HEAD_BYTES = PREFIX_BYTES + Short.BYTES;
 
+  /** The correlation id, and no tagged fields. */
+  private static final int MAX_RESPONSE_HEADER_BYTES = Integer.BYTES + 1;
+
   /** Stands for the header that a bare token and its answer do not have. */
-  private static final RequestHeader BARE_TOKEN =
-      new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
+  private static final Header BARE_TOKEN = new Header(ApiKeys.SASL_AUTHENTICATE, (short) 0, 0, "");
 
   private Frames() {}
 
   /** Throws if the request is malformed, or is of a kind or version that was not advertised. */
-  static Parsed parse(ByteBuffer frame, Map<ApiKeys, Api> apis, Phase phase) {
+  static Parsed parse(ByteBuffer frame, Map<ApiKeys, Api> apis, Phase phase, String lastClientId) {
     if (phase == Phase.BARE_TOKENS) {
       var token = new SaslAuthenticateRequestData().setAuthBytes(Utils.toArray(frame));
       return new Parsed(BARE_TOKEN, token, requireNonNull(apis.get(ApiKeys.SASL_AUTHENTICATE)), 1);
     }
-    ApiKeys key = ApiKeys.forId(frame.getShort(frame.position()));
-    var reader = new CountingReader(frame, key);
-    RequestHeader header = readHeader(reader, key);
+    ApiKeys key = ApiKeys.forId(frame.getShort());
+    short version = frame.getShort();
+    var reader = new RequestReader(frame, key, isFlexible(key, version));
+    var header = new Header(key, version, reader.readInt(), reader.readClientId(lastClientId));
+    reader.endStruct();
     if (phase == Phase.LOGGING_IN && !Phase.LOGIN_APIS.contains(key)) {
       throw new InvalidRequestException(key.name + " came before a SASL login");
     }
     Api api = apis.get(key);
-    if (api != null && api.speaks(header.apiVersion())) {
-      ApiMessage body = key.messageType.newRequest();
-      body.read(reader, header.apiVersion());
+    if (api != null && api.speaks(version)) {
+      Object body = api.parser().parse(reader, version);
       return new Parsed(header, body, api, reader.fields());
     }
     if (api != null && key == ApiKeys.API_VERSIONS) {
-      var oldest = new RequestHeader(key, (short) 0, header.clientId(), header.correlationId());
+      var oldest = new Header(key, (short) 0, header.correlationId(), header.clientId());
       return new Parsed(oldest, key.messageType.newRequest(), askForOlderVersion(api), 1);
     }
-    throw new InvalidRequestException(key.name + " v" + header.apiVersion() + " is not supported");
+    throw new InvalidRequestException(key.name + " v" + version + " is not supported");
   }
 
-  /** As {@link RequestHeader#parse}, but a header's tagged fields count against the limit too. */
-  private static RequestHeader readHeader(CountingReader reader, ApiKeys key) {
-    ByteBuffer frame = reader.buffer();
-    short version = key.requestHeaderVersion(frame.getShort(frame.position() + Short.BYTES));
-    var header = new RequestHeaderData(reader, version);
-    return new RequestHeader(
-        header.setClientId(requireNonNullElse(header.clientId(), "")), version);
+  private static boolean isFlexible(ApiKeys key, short version) {
+    return key.requestHeaderVersion(version) >= 2;
   }
 
   @SuppressWarnings("ReferenceEquality") // A client could send an equal header.
-  static ByteBuf encode(RequestHeader request, ApiMessage response, ByteBufAllocator allocator) {
+  static ByteBuf encode(Header request, Object answer, ByteBufAllocator allocator) {
     if (request == BARE_TOKEN) {
-      byte[] token = ((SaslAuthenticateResponseData) response).authBytes();
+      byte[] token = ((SaslAuthenticateResponseData) answer).authBytes();
       return allocator.ioBuffer().writeInt(token.length).writeBytes(token);
     }
-    ResponseHeader header = request.toResponseHeader();
-    var sizes = new ObjectSerializationCache();
-    int size =
-        header.data().size(sizes, header.headerVersion())
-            + response.size(sizes, request.apiVersion());
-    ByteBuf frame = allocator.ioBuffer(PREFIX_BYTES + size);
+    ApiKeys key = request.apiKey();
+    short version = request.version();
+    Response response =
+        answer instanceof Response own ? own : Generated.of((ApiMessage) answer, version);
+    int maxBytes = PREFIX_BYTES + MAX_RESPONSE_HEADER_BYTES + response.maxBytes();
+    ByteBuf frame = allocator.ioBuffer(maxBytes);
     try {
-      var writer = new Writer(frame.nioBuffer(0, PREFIX_BYTES + size));
-      writer.writeInt(size);
-      header.data().write(writer, sizes, header.headerVersion());
-      response.write(writer, sizes, request.apiVersion());
-      return frame.writerIndex(PREFIX_BYTES + size);
+      ByteBuffer bytes = frame.internalNioBuffer(0, maxBytes);
+      int start = bytes.position();
+      var out = new ResponseWriter(bytes.position(start + PREFIX_BYTES), isFlexible(key, version));
+      out.writeInt(request.correlationId());
+      // ApiVersions has the old header in every version, so that any client can read it.
+      if (key.responseHeaderVersion(version) > 0) {
+        out.endStruct();
+      }
+      response.writeTo(out, version);
+      int size = bytes.position() - start;
+      return frame.setInt(0, size - PREFIX_BYTES).writerIndex(size);
     } catch (RuntimeException e) {
       frame.release();
       throw e;
@@ -118,18 +116,17 @@ final class Frames {
     return Api.of(0, 0, ApiMessage.class, (exchange, _) -> exchange.answer(refusal));
   }
 
-  private static final class Writer extends ByteBufferAccessor {
-    Writer(ByteBuffer out) {
-      super(out);
+  /** A response in Kafka's own class. */
+  private record Generated(ApiMessage message, ObjectSerializationCache sizes, int maxBytes)
+      implements Response {
+    static Generated of(ApiMessage message, short version) {
+      var sizes = new ObjectSerializationCache();
+      return new Generated(message, sizes, message.size(sizes, version));
     }
 
     @Override
-    public void writeRecords(BaseRecords records) {
-      if (records instanceof OutgoingRecords outgoing) {
-        outgoing.writeTo(buffer());
-      } else {
-        super.writeRecords(records);
-      }
+    public void writeTo(ResponseWriter out, short version) {
+      message.write(out, sizes, version);
     }
   }
 }

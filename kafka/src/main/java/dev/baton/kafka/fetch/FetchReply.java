@@ -1,0 +1,113 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.proto.Batch;
+import dev.baton.kafka.fetch.FetchAnswer.Share;
+import dev.baton.kafka.wire.OutgoingRecords;
+import dev.baton.kafka.wire.Response;
+import dev.baton.kafka.wire.ResponseWriter;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The layout of a Fetch response. Its batches are copied straight into the socket's buffer. */
+record FetchReply(int sessionId, List<Share> shares) implements Response {
+  static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
+
+  private static final short FIRST_VERSION_WITH_LOG_START = 5;
+  private static final short FIRST_VERSION_WITH_SESSIONS = 7;
+  private static final short FIRST_VERSION_WITH_READ_REPLICA = 11;
+  private static final short FIRST_VERSION_WITH_HINTS = 16;
+  private static final int CURRENT_LEADER_TAG = 1;
+
+  /** All but the strings and records of a partition alone in its topic, or of the response. */
+  private static final int MAX_FIXED_BYTES = 88;
+
+  @Override
+  public int maxBytes() {
+    int bytes = MAX_FIXED_BYTES;
+    for (int i = 0; i < shares.size(); i++) {
+      Share share = shares.get(i);
+      bytes += MAX_FIXED_BYTES + share.bytes;
+      bytes +=
+          i > 0 && haveOneTopic(share, shares.get(i - 1))
+              ? 0
+              : ResponseWriter.maxBytes(share.cursor.key.topic().name());
+      bytes += share.redirect == null ? 0 : ResponseWriter.maxBytes(share.redirect.leader());
+    }
+    return bytes;
+  }
+
+  @Override
+  public void writeTo(ResponseWriter out, short version) {
+    out.writeInt(0); // No throttle.
+    if (version >= FIRST_VERSION_WITH_SESSIONS) {
+      out.writeShort(Errors.NONE.code());
+      out.writeInt(sessionId);
+    }
+    Collection<List<Share>> topics = byTopic();
+    out.writeLength(topics.size());
+    for (List<Share> partitions : topics) {
+      Cursor.TopicKey topic = partitions.getFirst().cursor.key.topic();
+      out.writeTopic(topic.name(), topic.id(), version >= FIRST_VERSION_WITH_TOPIC_IDS);
+      out.writeLength(partitions.size());
+      for (int i = 0; i < partitions.size(); i++) {
+        writePartition(out, version, partitions.get(i));
+      }
+      out.endStruct();
+    }
+    out.endWithEndpoints();
+  }
+
+  /** Each topic must come once: Sarama keeps only the last of its mentions. */
+  private Collection<List<Share>> byTopic() {
+    for (int i = 1; i < shares.size(); i++) {
+      if (!haveOneTopic(shares.get(i), shares.getFirst())) {
+        return shares.stream()
+            .collect(
+                Collectors.groupingBy(
+                    share -> share.cursor.key.topic(), LinkedHashMap::new, Collectors.toList()))
+            .values();
+      }
+    }
+    return shares.isEmpty() ? List.of() : List.of(shares);
+  }
+
+  private static boolean haveOneTopic(Share one, Share other) {
+    return one.cursor.key.topic().equals(other.cursor.key.topic());
+  }
+
+  private static void writePartition(ResponseWriter out, short version, Share share) {
+    out.writeInt(share.cursor.key.index());
+    out.writeShort(share.error.code());
+    out.writeLong(share.endOffset);
+    // With no transactions, everything up to the high watermark is stable, and none is aborted.
+    out.writeLong(share.endOffset);
+    if (version >= FIRST_VERSION_WITH_LOG_START) {
+      out.writeLong(share.startOffset);
+    }
+    out.writeLength(0);
+    if (version >= FIRST_VERSION_WITH_READ_REPLICA) {
+      out.writeInt(-1);
+    }
+    out.writeLength(share.bytes);
+    for (int i = 0; i < share.batches.size(); i++) {
+      Batch batch = share.batches.get(i);
+      OutgoingRecords.write(batch, shownEpoch(batch, share.knownEpoch), out.buffer());
+    }
+    if (share.redirect != null && version >= FIRST_VERSION_WITH_HINTS) {
+      out.endWithLeader(CURRENT_LEADER_TAG, share.redirect.leader(), share.redirect.leaderEpoch());
+    } else {
+      out.endStruct();
+    }
+  }
+
+  /**
+   * An old leader serves batches of the next epoch. Java would note that epoch at its next commit,
+   * take the hint that follows for old news, and keep asking the old leader until its next refresh.
+   */
+  private static int shownEpoch(Batch batch, int knownEpoch) {
+    return knownEpoch < 0 ? batch.getLeaderEpoch() : Math.min(batch.getLeaderEpoch(), knownEpoch);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.baton.kafka.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Request;
+import dev.baton.kafka.shedding.Redirects.Redirect;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One partition's part of a Produce request, and then of its answer. */
+final class PartitionWrite {
+  /** A topic is named by its id from v13 on. The field that is not used is empty. */
+  final String topicName;
+
+  final Uuid topicId;
+  final int index;
+  final byte @Nullable [] sent;
+
+  /** Set once the batch has passed its checks. */
+  @Nullable Request request;
+
+  Errors error = Errors.NONE;
+  @Nullable String errorMessage;
+  long baseOffset = -1;
+  long logStartOffset = -1;
+  @Nullable Redirect redirect;
+
+  PartitionWrite(String topicName, Uuid topicId, int index, byte @Nullable [] sent) {
+    this.topicName = topicName;
+    this.topicId = topicId;
+    this.index = index;
+    this.sent = sent;
+  }
+
+  Request request() {
+    return requireNonNull(request);
+  }
+
+  Records records() {
+    return request().getWrite().getRecords();
+  }
+
+  boolean hasFailed() {
+    return error != Errors.NONE;
+  }
+
+  void fail(Errors cause, @Nullable String message) {
+    error = cause;
+    errorMessage = message;
+  }
+
+  boolean isOfSameTopic(PartitionWrite other) {
+    return topicId.equals(other.topicId) && topicName.equals(other.topicName);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.baton.kafka.produce;
+
+import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.ClientProfile;
+import dev.baton.kafka.wire.RequestReader;
+import dev.baton.kafka.wire.Response;
+import dev.baton.kafka.wire.ResponseWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * The layout of a Produce request and of its response, which has the same topics and partitions.
+ */
+public final class ProduceMessage implements Api.MaybeSentOnce, Response {
+  private static final short FIRST_VERSION_WITH_LOG_START = 5;
+  private static final short FIRST_VERSION_WITH_MESSAGES = 8;
+  private static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
+  private static final int CURRENT_LEADER_TAG = 0;
+
+  /** All but the strings of a partition that is alone in its topic, or of the response itself. */
+  private static final int MAX_FIXED_BYTES = 80;
+
+  final boolean transactional;
+  final short acks;
+  final List<PartitionWrite> writes = new ArrayList<>(1);
+  int throttleMs;
+
+  /** Reads a request, and copies its batches. */
+  public ProduceMessage(RequestReader in, short version) {
+    transactional = in.readNullableString() != null;
+    acks = in.readShort();
+    // The timeout: a write is held for as long as any other, whatever its client would allow.
+    in.readInt();
+    boolean byId = version >= FIRST_VERSION_WITH_TOPIC_IDS;
+    for (int topics = in.readCount(); topics > 0; topics--) {
+      String name = byId ? "" : in.readString();
+      Uuid id = byId ? in.readUuid() : Uuid.ZERO_UUID;
+      for (int partitions = in.readCount(); partitions > 0; partitions--) {
+        writes.add(new PartitionWrite(name, id, in.readInt(), in.readNullableBytes()));
+        in.endStruct();
+      }
+      in.endStruct();
+    }
+    in.endStruct();
+  }
+
+  @Override
+  public boolean isSentOnce() {
+    return acks == 0;
+  }
+
+  @Override
+  public int maxBytes() {
+    int bytes = MAX_FIXED_BYTES;
+    for (int i = 0; i < writes.size(); i++) {
+      PartitionWrite write = writes.get(i);
+      bytes += MAX_FIXED_BYTES + ResponseWriter.maxBytes(write.errorMessage);
+      bytes += startsTopic(i) ? ResponseWriter.maxBytes(write.topicName) : 0;
+      bytes += write.redirect == null ? 0 : ResponseWriter.maxBytes(write.redirect.leader());
+    }
+    return bytes;
+  }
+
+  @Override
+  public void writeTo(ResponseWriter out, short version) {
+    int topics = 0;
+    for (int i = 0; i < writes.size(); i++) {
+      topics += startsTopic(i) ? 1 : 0;
+    }
+    out.writeLength(topics);
+    for (int from = 0; from < writes.size(); ) {
+      from = writeTopic(out, version, from);
+    }
+    out.writeInt(throttleMs);
+    out.endWithEndpoints();
+  }
+
+  private boolean startsTopic(int at) {
+    return at == 0 || !writes.get(at).isOfSameTopic(writes.get(at - 1));
+  }
+
+  /** Says where the next topic starts. */
+  private int writeTopic(ResponseWriter out, short version, int from) {
+    int to = from + 1;
+    while (to < writes.size() && !startsTopic(to)) {
+      to++;
+    }
+    PartitionWrite first = writes.get(from);
+    out.writeTopic(first.topicName, first.topicId, version >= FIRST_VERSION_WITH_TOPIC_IDS);
+    out.writeLength(to - from);
+    for (int i = from; i < to; i++) {
+      writePartition(out, version, writes.get(i));
+    }
+    out.endStruct();
+    return to;
+  }
+
+  private static void writePartition(ResponseWriter out, short version, PartitionWrite write) {
+    out.writeInt(write.index);
+    out.writeShort(write.error.code());
+    out.writeLong(write.baseOffset);
+    out.writeLong(-1); // No log append time.
+    if (version >= FIRST_VERSION_WITH_LOG_START) {
+      out.writeLong(write.logStartOffset);
+    }
+    if (version >= FIRST_VERSION_WITH_MESSAGES) {
+      out.writeLength(0); // No errors of single records.
+      out.writeString(write.errorMessage);
+    }
+    if (write.redirect != null && version >= ClientProfile.FIRST_PRODUCE_WITH_HINTS) {
+      out.endWithLeader(CURRENT_LEADER_TAG, write.redirect.leader(), write.redirect.leaderEpoch());
+    } else {
+      out.endStruct();
+    }
+  }
+}

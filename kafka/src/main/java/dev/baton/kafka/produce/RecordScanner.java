@@ -1,0 +1,100 @@
+package dev.baton.kafka.produce;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+
+/**
+ * Checks the records of one batch where they lie, by the rules of Kafka's {@code DefaultRecord},
+ * which would make half a dozen objects for each.
+ */
+final class RecordScanner {
+  private static final byte[] SCHEDULE_HEADER = ScheduleSplitter.HEADER.getBytes(US_ASCII);
+
+  private final Fingerprint fingerprint = new Fingerprint();
+  private long baseTimestamp;
+  private int scanned;
+  private long maxTimestamp;
+  private boolean hasScheduled;
+
+  void startBatch(long timestampOfBase) {
+    baseTimestamp = timestampOfBase;
+    scanned = 0;
+    maxTimestamp = -1;
+    hasScheduled = false;
+    fingerprint.reset();
+  }
+
+  /** Some clients leave the highest timestamp in the batch's header unset. */
+  long maxTimestamp() {
+    return maxTimestamp;
+  }
+
+  boolean hasScheduled() {
+    return hasScheduled;
+  }
+
+  int fingerprint() {
+    return fingerprint.value();
+  }
+
+  /** Moves past the next record's body, which is said to have this size, in a heap buffer. */
+  void scan(ByteBuffer in, int bodyBytes) {
+    int start = in.position();
+    try {
+      scanFields(in);
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
+      throw new InvalidRecordException("Record " + scanned + " has an invalid structure", e);
+    }
+    if (in.position() - start != bodyBytes) {
+      throw new InvalidRecordException(
+          "Record %d has %d bytes, not %d".formatted(scanned, in.position() - start, bodyBytes));
+    }
+    scanned++;
+  }
+
+  private void scanFields(ByteBuffer in) {
+    in.get(); // Attributes, which are unused.
+    maxTimestamp = Math.max(maxTimestamp, baseTimestamp + ByteUtils.readVarlong(in));
+    int offset = ByteUtils.readVarint(in);
+    if (offset != scanned) {
+      throw new InvalidRecordException("Record " + scanned + " has offset " + offset);
+    }
+    addToFingerprint(in); // The key.
+    addToFingerprint(in); // The value.
+    int headers = ByteUtils.readVarint(in);
+    if (headers < 0) {
+      throw new InvalidRecordException("Record " + scanned + " has " + headers + " headers");
+    }
+    for (; headers > 0; headers--) {
+      int keyBytes = skipField(in);
+      if (keyBytes < 0) {
+        throw new InvalidRecordException("Record " + scanned + " has a header with no key");
+      }
+      int end = in.arrayOffset() + in.position();
+      hasScheduled |=
+          Arrays.equals(
+              in.array(), end - keyBytes, end, SCHEDULE_HEADER, 0, SCHEDULE_HEADER.length);
+      skipField(in);
+    }
+  }
+
+  private void addToFingerprint(ByteBuffer in) {
+    int length = skipField(in);
+    fingerprint.add(in.array(), in.arrayOffset() + in.position() - length, length);
+  }
+
+  /** Gives its length, or -1 for null. */
+  private static int skipField(ByteBuffer in) {
+    int length = Math.max(ByteUtils.readVarint(in), -1);
+    if (length > in.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    in.position(in.position() + Math.max(length, 0));
+    return length;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.baton.kafka.wire;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a request, and counts its numbers and lengths meanwhile. Two bytes on the wire can become
+ * an object and a look-up, so a request's size says little of what it costs.
+ */
+public final class RequestReader extends ByteBufferAccessor {
+  /** Names end up in hash tables, and Kafka's own get slow with many that are alike. */
+  private static final int NAME_FIELDS = 10;
+
+  private final ApiKeys key;
+  private final boolean flexible;
+  private final int maxFields;
+  private final int stringFields;
+  private int fields;
+
+  RequestReader(ByteBuffer frame, ApiKeys key, boolean flexible) {
+    super(frame);
+    this.flexible = flexible;
+    this.key = key;
+    maxFields = Math.max(Limits.REQUEST_FIELDS, Limits.CONSUMER_PARTITIONS * partitionFields(key));
+    // A commit has a string for every partition, its metadata, which nothing looks up.
+    stringFields = key == ApiKeys.OFFSET_COMMIT ? 0 : NAME_FIELDS;
+  }
+
+  int fields() {
+    return fields;
+  }
+
+  /** The length of an array. */
+  public int readCount() {
+    int count = flexible ? readUnsignedVarint() - 1 : readInt();
+    if (count < 0 || count > remaining()) {
+      throw new InvalidRequestException("its " + key.name + " has an array of " + count);
+    }
+    return count;
+  }
+
+  public String readString() {
+    String text = readNullableString();
+    if (text == null) {
+      throw new InvalidRequestException("its " + key.name + " lacks a string");
+    }
+    return text;
+  }
+
+  public @Nullable String readNullableString() {
+    int length = flexible ? readUnsignedVarint() - 1 : readShort();
+    if (length > Short.MAX_VALUE) {
+      throw new InvalidRequestException(
+          "its " + key.name + " has a string of " + length + " bytes");
+    }
+    return length < 0 ? null : readString(length);
+  }
+
+  public byte @Nullable [] readNullableBytes() {
+    int length = flexible ? readUnsignedVarint() - 1 : readInt();
+    return length < 0 ? null : super.readArray(length);
+  }
+
+  /** Skips a structure's tagged fields. */
+  public void endStruct() {
+    for (int tags = flexible ? readUnsignedVarint() : 0; tags > 0; tags--) {
+      readUnsignedVarint();
+      readArray(readUnsignedVarint());
+    }
+  }
+
+  /** The body, in Kafka's own class. */
+  ApiMessage readGenerated(short version) {
+    ApiMessage body = key.messageType.newRequest();
+    body.read(this, version);
+    return body;
+  }
+
+  /** Never in the compact form. A client repeats its id, which is then not decoded again. */
+  String readClientId(String last) {
+    int length = Math.max(readShort(), 0);
+    ByteBuffer frame = buffer();
+    boolean same = length == last.length() && length <= frame.remaining();
+    for (int i = 0; same && i < length; i++) {
+      same = frame.get(frame.position() + i) == last.charAt(i);
+    }
+    if (!same) {
+      return readString(length);
+    }
+    frame.position(frame.position() + length);
+    return last;
+  }
+
+  @Override
+  public short readShort() {
+    count(1);
+    return super.readShort();
+  }
+
+  @Override
+  public int readInt() {
+    count(1);
+    return super.readInt();
+  }
+
+  @Override
+  public int readUnsignedVarint() {
+    count(1);
+    return super.readUnsignedVarint();
+  }
+
+  @Override
+  public byte[] readArray(int size) {
+    count(stringFields);
+    return super.readArray(size);
+  }
+
+  /**
+   * A consumer names all its partitions in one request, and repeats that for ever if it is refused.
+   * Each takes so many fields, of which one is its share of its topic's.
+   */
+  private static int partitionFields(ApiKeys key) {
+    return switch (key) {
+      case FETCH -> 6;
+      case OFFSET_COMMIT -> 5;
+      case LIST_OFFSETS -> 4;
+      default -> 2;
+    };
+  }
+
+  private void count(int weight) {
+    fields += weight;
+    if (fields > maxFields) {
+      throw new InvalidRequestException("its " + key.name + " has over " + maxFields + " fields");
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package dev.baton.kafka.wire;
+
+/**
+ * An answer that lays itself out. Produce and Fetch do, since Kafka's classes would build and size
+ * a tree of objects for every record. It is written on the client's loop, so it must no longer
+ * change.
+ */
+public interface Response {
+  /** At least as many as it writes, in any version. */
+  int maxBytes();
+
+  void writeTo(ResponseWriter out, short version);
+}

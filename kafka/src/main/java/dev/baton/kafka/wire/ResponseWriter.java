@@ -1,0 +1,111 @@
+package dev.baton.kafka.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.baton.kafka.routing.Endpoint;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the parts of a response whose form depends on whether its version is flexible. */
+public final class ResponseWriter extends ByteBufferAccessor {
+  /** The most that a length or a count takes. */
+  private static final int LENGTH_BYTES = 5;
+
+  private static final int MAX_BYTES_PER_CHAR = 3;
+
+  private final boolean flexible;
+  private Set<Endpoint> namedLeaders = Set.of();
+
+  ResponseWriter(ByteBuffer out, boolean flexible) {
+    super(out);
+    this.flexible = flexible;
+  }
+
+  public static int maxBytes(@Nullable String text) {
+    return LENGTH_BYTES + (text == null ? 0 : MAX_BYTES_PER_CHAR * text.length());
+  }
+
+  public static int maxBytes(Endpoint node) {
+    return 2 * Integer.BYTES + maxBytes(node.host()) + maxBytes(node.rack()) + 1;
+  }
+
+  /** Of an array, or of records. */
+  public void writeLength(int length) {
+    if (flexible) {
+      writeUnsignedVarint(length + 1);
+    } else {
+      writeInt(length);
+    }
+  }
+
+  public void writeString(@Nullable String text) {
+    byte[] bytes = text == null ? null : text.getBytes(UTF_8);
+    int length = bytes == null ? -1 : bytes.length;
+    if (length > Short.MAX_VALUE) {
+      throw new IllegalArgumentException("a string has " + length + " bytes");
+    }
+    if (flexible) {
+      writeUnsignedVarint(length + 1);
+    } else {
+      writeShort((short) length);
+    }
+    if (bytes != null) {
+      writeByteArray(bytes);
+    }
+  }
+
+  public void writeTopic(String name, Uuid id, boolean byId) {
+    if (byId) {
+      writeUuid(id);
+    } else {
+      writeString(name);
+    }
+  }
+
+  /** Ends a structure that has no tagged field. */
+  public void endStruct() {
+    if (flexible) {
+      writeUnsignedVarint(0);
+    }
+  }
+
+  /** Ends a partition, with its present leader as a tagged field. */
+  public void endWithLeader(int tag, Endpoint leader, int leaderEpoch) {
+    namedLeaders = namedLeaders.isEmpty() ? new LinkedHashSet<>() : namedLeaders;
+    namedLeaders.add(leader);
+    beginOnlyTag(tag, 2 * Integer.BYTES + 1);
+    writeInt(leader.id());
+    writeInt(leaderEpoch);
+    endStruct();
+  }
+
+  /** Ends a response, with the addresses of the leaders that it has named. */
+  public void endWithEndpoints() {
+    if (namedLeaders.isEmpty()) {
+      endStruct();
+      return;
+    }
+    int room = LENGTH_BYTES + namedLeaders.stream().mapToInt(ResponseWriter::maxBytes).sum();
+    var field = new ResponseWriter(ByteBuffer.allocate(room), flexible);
+    field.writeLength(namedLeaders.size());
+    for (Endpoint node : namedLeaders) {
+      field.writeInt(node.id());
+      field.writeString(node.host());
+      field.writeInt(node.port());
+      field.writeString(node.rack());
+      field.endStruct();
+    }
+    beginOnlyTag(0, field.buffer().position());
+    writeByteBuffer(field.buffer().flip());
+  }
+
+  private void beginOnlyTag(int tag, int bytes) {
+    writeUnsignedVarint(1);
+    writeUnsignedVarint(tag);
+    writeUnsignedVarint(bytes);
+  }
+}
