@@ -98,7 +98,10 @@ public record NodeConfig(
             settings.optional("link", NodeConfig::addresses).orElse(List.of()),
             settings.required("secret.file", settings::path),
             SecurityConfig.from(settings),
-            settings.optional("client.threads", number(0, 1024)).orElse(cores).intValue(),
+            settings
+                .optional("client.threads", number(0, 1024))
+                .orElse(clientThreadsFor(cores))
+                .intValue(),
             settings
                 .optional("checkpoint.bytes", number(1 << 16, 1L << 40))
                 .orElse(DEFAULT_CHECKPOINT_BYTES));
@@ -180,5 +183,13 @@ public record NodeConfig(
           "'" + value + "' is not a name of up to 253 letters, digits, '.', '_' and '-'");
     }
     return value;
+  }
+
+  /**
+   * Each busy loop costs a wake-up for every beat, and a few keep the protocol loop fully fed. On
+   * two cores the hop costs more than a second loop gives.
+   */
+  private static long clientThreadsFor(long cores) {
+    return Long.getLong("x.threads", cores <= 2 ? 0 : Math.clamp(cores / 4, 1, 4));
   }
 }

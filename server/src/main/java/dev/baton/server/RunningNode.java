@@ -12,6 +12,7 @@ import dev.baton.server.admin.Users;
 import dev.baton.server.monitor.Meters;
 import dev.baton.server.monitor.Monitor;
 import dev.baton.server.monitor.NodeLog;
+import dev.baton.server.net.PacedLoop;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,6 +158,10 @@ final class RunningNode implements AutoCloseable {
     Secret secret = security.secret();
     var peers = new PeerNetwork(loop, secret, security.on(Port.PEER), config.peerConnectFrom());
     var meters = new Meters();
+    meters.addLoop("protocol", loop::takeLongestTurnNanos);
+    if (config.clientThreads() > 0) {
+      meters.addLoop("clients", () -> longestTurnNanos(clientLoops));
+    }
     var log =
         new NodeLog(
             loop,
@@ -252,6 +258,13 @@ final class RunningNode implements AutoCloseable {
       Thread.currentThread().interrupt();
       return new Turn.Stopped();
     }
+  }
+
+  private static long longestTurnNanos(EventLoopGroup loops) {
+    return StreamSupport.stream(loops.spliterator(), false)
+        .mapToLong(each -> ((PacedLoop) each).takeLongestTurnNanos())
+        .max()
+        .orElse(0);
   }
 
   private static void checkFree(String key, InetSocketAddress address) throws StartupException {

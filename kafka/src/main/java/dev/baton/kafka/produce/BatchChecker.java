@@ -23,6 +23,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
+import org.xerial.snappy.SnappyError;
 
 /** Checks the batches of one Produce request, so that whatever is stored can also be read. */
 final class BatchChecker {
@@ -76,7 +77,7 @@ final class BatchChecker {
       return check(onlyBatch(bytes), bytes);
     } catch (ApiException e) {
       throw e;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | SnappyError e) {
       // Each codec has its own way to say that it was given nonsense.
       throw new CorruptRecordException("The record batch cannot be read: " + e.getMessage(), e);
     }

@@ -23,6 +23,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.xerial.snappy.SnappyError;
 
 class BatchCheckerTest {
   private record Summary(int count, long maxTimestamp, int fingerprint) {}
@@ -62,7 +63,7 @@ class BatchCheckerTest {
     List<Record> records = new ArrayList<>();
     try (var each = batch.streamingIterator(BufferSupplier.NO_CACHING, 1 << 20)) {
       each.forEachRemaining(records::add);
-    } catch (RuntimeException unreadable) {
+    } catch (RuntimeException | SnappyError unreadable) {
       return Optional.empty();
     }
     long maxTimestamp = -1;

@@ -5,10 +5,12 @@ import dev.baton.core.port.Observer.Timing;
 import dev.baton.core.proto.Vitals;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 
 /** A node's running counts. Any thread may read them, even while the protocol loop is stuck. */
 @SuppressWarnings("EnumOrdinal")
@@ -17,6 +19,8 @@ public final class Meters {
   private final Map<Timing, Histogram> timings = new EnumMap<>(Timing.class);
   private final Histogram journalSyncs = new Histogram();
   private final AtomicLong copiedBytes = new AtomicLong();
+
+  private final Map<String, LongSupplier> longestTurnNanos = new LinkedHashMap<>();
 
   public Meters() {
     for (Timing timing : Timing.values()) {
@@ -27,6 +31,17 @@ public final class Meters {
   /** For the journal's writer. The rest is recorded on the protocol loop. */
   public void journalSynced(long nanos) {
     journalSyncs.record(nanos / 1_000);
+  }
+
+  /**
+   * Call it before the metrics are set up. The supplier starts afresh each time that it is asked.
+   */
+  public void addLoop(String name, LongSupplier takeLongestTurnNanos) {
+    longestTurnNanos.put(name, takeLongestTurnNanos);
+  }
+
+  Map<String, LongSupplier> longestTurnNanos() {
+    return longestTurnNanos;
   }
 
   void count(Event event) {

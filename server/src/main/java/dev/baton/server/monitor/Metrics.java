@@ -56,6 +56,14 @@ final class Metrics {
     Gauge.builder("baton.certificate.expiry.seconds", certificateExpiry::getAsDouble)
         .description("When the TLS certificate in use ends, in epoch seconds")
         .register(registry);
+    meters
+        .longestTurnNanos()
+        .forEach(
+            (loop, nanos) ->
+                Gauge.builder("baton.loop.longest.turn.seconds", () -> nanos.getAsLong() / 1e9)
+                    .description("The longest turn of an event loop since the last scrape")
+                    .tag("loop", loop)
+                    .register(registry));
     addHistograms(meters);
     addCounters(meters);
     addNodeGauges();

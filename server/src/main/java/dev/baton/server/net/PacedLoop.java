@@ -1,10 +1,13 @@
 package dev.baton.server.net;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -12,27 +15,40 @@ import org.jspecify.annotations.Nullable;
  * An event loop that, while it is busy, takes its turns at a steady beat.
  *
  * <p>A loop that wakes for every event handles one at a time, and pays for each with a wake-up, a
- * send to every peer and a sync. On a beat, all that has arrived shares those. A loop with little
- * to gather, such as one that serves a single client in lockstep, does not wait.
+ * send to every peer and a sync. On a beat, all that has arrived shares those, and no other thread
+ * has to wake it. A loop with little to gather, such as one that serves a single client in
+ * lockstep, does not wait.
  */
-class PacedLoop extends SingleThreadIoEventLoop {
+public class PacedLoop extends SingleThreadIoEventLoop {
   /** Tasks lead to others, such as a flush and then a send, which should not wait for a beat. */
   private static final int TASK_ROUNDS_PER_TURN = 4;
 
-  private static final long BEAT_NANOS = MILLISECONDS.toNanos(1);
+  private static final long BEAT_NANOS = MICROSECONDS.toNanos(Integer.getInteger("x.beat", 1_000));
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
   private static final int EVENTS_PER_SAMPLE_TO_START = 200;
   private static final int EVENTS_PER_SAMPLE_TO_GO_ON = 120;
   private static final int SAMPLES_BETWEEN_ATTEMPTS = 10;
 
-  private long turnNanos = System.nanoTime();
-  private long sampleNanos = turnNanos;
+  private final IoHandlerContext polling = new Polling();
+  private final AtomicLong longestTurnNanos = new AtomicLong();
+  private long beatNanos = System.nanoTime();
+  private long sampleNanos = beatNanos;
+
+  /** When this turn's tasks began, less the time that its sockets took. */
+  private long turnNanos = beatNanos;
+
+  private long socketNanos;
   private int events;
   private int samplesUntilAttempt;
   private boolean pacing;
 
   PacedLoop(@Nullable IoEventLoopGroup parent, Executor thread) {
     super(parent, thread, Sockets.ioHandlers());
+  }
+
+  /** The longest that sockets have had to wait for this loop since the last call. */
+  public long takeLongestTurnNanos() {
+    return longestTurnNanos.getAndSet(0);
   }
 
   /**
@@ -49,14 +65,20 @@ class PacedLoop extends SingleThreadIoEventLoop {
     for (int round = 0; pacing && round < TASK_ROUNDS_PER_TURN && hasTasks(); round++) {
       runScheduledAndExecutorTasks(1);
     }
-    if (pacing) {
-      LockSupport.parkNanos(turnNanos + BEAT_NANOS - System.nanoTime());
+    long nowNanos = System.nanoTime();
+    if (nowNanos - turnNanos > longestTurnNanos.get()) {
+      longestTurnNanos.set(nowNanos - turnNanos);
     }
-    turnNanos = System.nanoTime();
-    if (turnNanos - sampleNanos >= SAMPLE_NANOS) {
+    if (pacing) {
+      LockSupport.parkNanos(beatNanos + BEAT_NANOS - nowNanos);
+    }
+    beatNanos = System.nanoTime();
+    if (beatNanos - sampleNanos >= SAMPLE_NANOS) {
       reconsider();
     }
-    int handled = super.runIo();
+    socketNanos = 0;
+    int handled = ioHandler().run(polling);
+    turnNanos = System.nanoTime() - socketNanos;
     events += handled;
     return handled;
   }
@@ -71,6 +93,34 @@ class PacedLoop extends SingleThreadIoEventLoop {
       pacing = true;
     }
     events = 0;
-    sampleNanos = turnNanos;
+    sampleNanos = beatNanos;
+  }
+
+  /** As Netty's own, but a loop that has slept until its beat does not sleep again. */
+  private final class Polling implements IoHandlerContext {
+    @Override
+    public boolean canBlock() {
+      return !pacing && !hasTasks() && !hasScheduledTasks();
+    }
+
+    @Override
+    public long delayNanos(long currentTimeNanos) {
+      return PacedLoop.this.delayNanos(currentTimeNanos);
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return PacedLoop.this.deadlineNanos();
+    }
+
+    @Override
+    public boolean shouldReportActiveIoTime() {
+      return true;
+    }
+
+    @Override
+    public void reportActiveIoTime(long activeNanos) {
+      socketNanos = activeNanos;
+    }
   }
 }
