@@ -18,13 +18,7 @@ public final class InspectionText {
 
   public static String report(InspectionReport report, boolean withTables) {
     var text = new StringJoiner("\n\n");
-    int unmoved = report.unmoved().values().stream().mapToInt(Integer::intValue).sum();
-    text.add(
-        "Move report, made at %s: %s%s."
-            .formatted(
-                report.madeAt(),
-                verdicts(report),
-                unmoved == 0 ? "" : ", but %,d have not moved".formatted(unmoved)));
+    text.add("Move report, made at %s: %s%s.".formatted(report.madeAt(), verdicts(report), leftBehind(report)));
     report.totals().forEach(total -> text.add(of(total)));
     report
         .unmoved()
@@ -69,6 +63,19 @@ public final class InspectionText {
         .stream()
         .map(each -> "%,d %s".formatted(each.getValue(), label(each.getKey())))
         .collect(joining(", ", "of %,d partitions, ".formatted(report.partitions().size()), ""));
+  }
+
+  /** That all are intact must not be taken to mean that all have moved. */
+  private static String leftBehind(InspectionReport report) {
+    if (report.totals().isEmpty() && !report.unmoved().isEmpty()) {
+      return ", but none has moved";
+    }
+    return report.totals().stream()
+        .map(InspectionReport.Total::from)
+        .distinct()
+        .filter(report.unmoved()::containsKey)
+        .map(source -> ", but %,d have never left %s".formatted(report.unmoved().get(source), source))
+        .collect(joining());
   }
 
   private static void addFlaws(StringJoiner text, InspectionReport report) {

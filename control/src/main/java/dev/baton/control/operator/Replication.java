@@ -1,5 +1,6 @@
 package dev.baton.control.operator;
 
+import dev.baton.core.model.TopicSetting;
 import dev.baton.control.controller.Survey;
 import dev.baton.core.proto.Topic;
 
@@ -27,6 +28,6 @@ final class Replication {
         topic.getReplicas() > 0
             ? topic.getReplicas()
             : topic.getFirstLegs(item.id().index()).getMembersCount();
-    return Math.max(asked, Integer.parseInt(topic.getConfigsOrDefault("min.insync.replicas", "1")));
+    return Math.max(asked, TopicSetting.minInSyncReplicas(topic));
   }
 }
