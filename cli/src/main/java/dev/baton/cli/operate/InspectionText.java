@@ -18,7 +18,9 @@ public final class InspectionText {
 
   public static String report(InspectionReport report, boolean withTables) {
     var text = new StringJoiner("\n\n");
-    text.add("Move report, made at %s: %s%s.".formatted(report.madeAt(), verdicts(report), leftBehind(report)));
+    text.add(
+        "Move report, made at %s: %s%s."
+            .formatted(report.madeAt(), verdicts(report), leftBehind(report)));
     report.totals().forEach(total -> text.add(of(total)));
     report
         .unmoved()
@@ -74,7 +76,9 @@ public final class InspectionText {
         .map(InspectionReport.Total::from)
         .distinct()
         .filter(report.unmoved()::containsKey)
-        .map(source -> ", but %,d have never left %s".formatted(report.unmoved().get(source), source))
+        .map(
+            source ->
+                ", but %,d have never left %s".formatted(report.unmoved().get(source), source))
         .collect(joining());
   }
 

@@ -1,7 +1,6 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.controller.MoveScope;
-import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.Operator.Risk;
@@ -94,14 +93,13 @@ final class Retirement {
   private final class Remains {
     private final String cluster;
     private final MoveScope scope = new MoveScope(catalog.content().move());
-    private final Placer placer;
+    private final Replication replication = new Replication(host.directory(), catalog.content());
     private final List<Survey.Item> weakened = new ArrayList<>();
     private int unreleased;
     private boolean someStay;
 
     Remains(String cluster) {
       this.cluster = cluster;
-      this.placer = new Placer(cluster, host.directory());
     }
 
     void add(Survey.Item item) {
@@ -110,8 +108,7 @@ final class Retirement {
       }
       someStay |= !item.topic().getDeleting() && !scope.selects(item);
       unreleased += scope.phase(item.route()) == MoveScope.Phase.RELEASED ? 0 : 1;
-      if (item.id().isData()
-          && Replication.members(item) < placer.replicas(item.id(), item.topic().getReplicas())) {
+      if (replication.lostByMoving(item).isPresent()) {
         weakened.add(item);
       }
     }
@@ -131,13 +128,12 @@ final class Retirement {
       }
       Survey.Item first = weakened.getFirst();
       return Replies.refused(
-          "%s partitions have fewer replicas than %s can keep, such as %s, which has %s; add nodes to %s, or to retire anyway, add --accept replication"
+          "%s partitions have lost replicas, such as %s: %s; add nodes to %s, or to retire anyway, add --accept replication"
               .formatted(
                   weakened.size(),
-                  cluster,
                   first.name(),
-                  Replication.members(first),
-                  first.route().getLeg().getCluster()));
+                  replication.lostByMoving(first).orElseThrow(),
+                  scope.move().getTo()));
     }
   }
 

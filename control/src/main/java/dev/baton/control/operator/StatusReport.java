@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ public final class StatusReport {
 
   private final Host host;
   private final CatalogCopy catalog;
+  private final Replication replication;
   private final Map<Integer, Integer> leads = new HashMap<>();
   private final Map<Integer, Integer> seats = new HashMap<>();
   private final List<RealmStatus.Problem> unavailable = new ArrayList<>();
@@ -44,6 +46,7 @@ public final class StatusReport {
   public StatusReport(Host host, CatalogCopy catalog) {
     this.host = host;
     this.catalog = catalog;
+    this.replication = new Replication(host.directory(), catalog.content());
   }
 
   void build(Consumer<RealmStatus> done) {
@@ -174,10 +177,11 @@ public final class StatusReport {
       degraded.add(new RealmStatus.Problem(name, "history is being copied or checked", ""));
       return Health.RECOVERING;
     }
-    if (Replication.isShort(item)) {
+    Optional<String> shortfall = replication.shortfall(item);
+    if (shortfall.isPresent()) {
       tooFew.add(
           new RealmStatus.Problem(
-              name, Replication.shortfall(item), "add nodes to " + route.getLeg().getCluster()));
+              name, shortfall.get(), "add nodes to " + route.getLeg().getCluster()));
       return Health.MEMBER_DOWN;
     }
     return Health.WELL;

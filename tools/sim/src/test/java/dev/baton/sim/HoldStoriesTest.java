@@ -99,6 +99,20 @@ class HoldStoriesTest extends OperatorStories {
   }
 
   @Test
+  void aSourceWhoseDisksFillUpNeitherStopsNorStopsTheTargetAndTheStatusSaysSo() {
+    goOutHeld(3, 3);
+    realm.cluster(OLD).forEach(machine -> machine.drive().shrink(1 << 20, 150_000));
+
+    scenario.write(partition, 1_500);
+    scenario.runFor(2_000);
+
+    assertThat(realm.serving()).hasSize(6);
+    assertThat(status().wayBack().bytesToCopy()).isPositive();
+    scenario.recover();
+    scenario.runUntil("it is instant", () -> status().wayBack().bytesToCopy() == 0);
+  }
+
+  @Test
   void aLaterWaveNeitherReleasesAnEarlierOneNorForgetsToHold() {
     start(3, 3, 20);
     finish(start(held(25)));

@@ -92,12 +92,11 @@ class WaveStoriesTest extends OperatorStories {
     finish(back(Risk.REPLICATION));
 
     assertThat(realm.machine(1).process().status().problems())
+        .map(it -> it.partition() + ": " + it.cause() + "; " + it.remedy())
         .containsExactly(
-            new RealmStatus.Problem(
-                "billing-0",
-                "it has 1 of the 3 replicas that its topic needs",
-                "add nodes to old"));
-    assertThat(retire(NEW).getReason()).contains("fewer replicas than new", "--accept replication");
+            "orders-0: it has 1 of the 3 replicas that new keeps; add nodes to old",
+            "billing-0: it has 1 of the 3 replicas that its topic needs; add nodes to old");
+    assertThat(retire(NEW).getReason()).contains("have lost replicas", "--accept replication");
     scenario.runUntil("it retires", () -> Replies.isOk(retire(NEW, Risk.REPLICATION)));
   }
 
