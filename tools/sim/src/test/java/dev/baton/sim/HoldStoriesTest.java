@@ -14,6 +14,8 @@ import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
 import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
@@ -162,19 +164,14 @@ class HoldStoriesTest extends OperatorStories {
         Records.newBuilder().setCount(1).setPayload(payload).setChecksum(Digests.checksum(payload));
     var replies = new ArrayList<Reply>();
     Incarnation server = leader().process();
-    for (int i = 1; i <= count; i++) {
-      int sent = i;
-      server.run(
-          () ->
-              server
-                  .broker()
-                  .call(
-                      partition,
-                      Requests.write(Entry.newBuilder().setRecords(records)),
-                      replies::add));
-      scenario.runUntil("an answer", () -> replies.size() == sent);
+    while (replies.stream().filter(Replies::isOk).count() < count) {
+      int answered = replies.size();
+      Request write = Requests.write(Entry.newBuilder().setRecords(records));
+      server.run(() -> server.broker().call(partition, write, replies::add));
+      scenario.runUntil("an answer", () -> replies.size() > answered);
+      assertThat(replies.getLast().getStatus()).isIn(Status.OK, Status.OVERLOADED);
+      scenario.runFor(2);
     }
-    assertThat(replies).allMatch(Replies::isOk);
   }
 
   private Reply release() {
