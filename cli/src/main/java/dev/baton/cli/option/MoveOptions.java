@@ -4,6 +4,7 @@ import dev.baton.cli.console.Failure;
 import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.Operator.Risk;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -29,7 +30,16 @@ public final class MoveOptions {
         description = "The most history that each target node copies in a second, as in 50MB.")
     @Nullable Size copyRate;
 
+    @Option(
+        names = "--max-wait",
+        paramLabel = "TIME",
+        description = "Start no handoff while writes on any node wait longer, as in 500ms.")
+    @Nullable Duration maxWait;
+
     public MoveLimits get() {
+      if (maxWait != null && (maxWait.toMillis() < 1 || maxWait.toHours() >= 1)) {
+        throw new Failure("--max-wait must be at least 1ms, and under an hour");
+      }
       if (handoffsPerSecond != null && handoffsPerSecond < 1) {
         throw new Failure("--handoffs-per-second must be at least 1");
       }
@@ -38,7 +48,8 @@ public final class MoveOptions {
       }
       return new MoveLimits(
           handoffsPerSecond == null ? 0 : handoffsPerSecond,
-          copyRate == null ? 0 : copyRate.bytes());
+          copyRate == null ? 0 : copyRate.bytes(),
+          maxWait == null ? 0 : (int) maxWait.toMillis());
     }
   }
 
@@ -121,7 +132,8 @@ public final class MoveOptions {
         share == null ? 0 : Integer.parseInt(share.replace("%", "")),
         copyFirst,
         hold,
-        accept.get());
+        accept.get(),
+        pace.maxWaitMs());
   }
 
   private static List<String> names(String option, @Nullable List<String> globs) {

@@ -30,6 +30,8 @@ public final class FirstLegs {
   private final Replicas replicas;
   private final Map<Integer, Integer> partitionsSeen = new HashMap<>();
   private @Nullable CatalogContent lastCopy;
+  private int growthsSeen;
+  private int lastTopicSeen;
   private int purgesSwept;
   private boolean sweepDue;
 
@@ -39,7 +41,11 @@ public final class FirstLegs {
   }
 
   public void onCatalogChanged(CatalogContent catalog) {
-    for (Topic topic : catalog.topics().all()) {
+    TopicTable topics = catalog.topics();
+    boolean onlyNew = catalog.equals(lastCopy) && topics.growths() == growthsSeen;
+    growthsSeen = topics.growths();
+    for (Topic topic : onlyNew ? topics.after(lastTopicSeen) : topics.all()) {
+      lastTopicSeen = topic.getNumber();
       int seen = partitionsSeen.getOrDefault(topic.getNumber(), 0);
       partitionsSeen.put(topic.getNumber(), topic.getFirstLegsCount());
       for (int index = seen; index < topic.getFirstLegsCount(); index++) {

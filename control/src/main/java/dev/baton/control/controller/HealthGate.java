@@ -15,11 +15,13 @@ import java.util.function.IntPredicate;
 /**
  * Holds a move back while its target is in no state to take more. The gate is worked out afresh
  * from what a node sees, and never stored, so it opens by itself when health returns. A sick source
- * does not close it, since that is a reason to leave.
+ * closes it only by the operator's limit on waits, since that is otherwise a reason to leave.
  */
 public final class HealthGate {
   /** Why no handoff starts, and what an operator can do about it. */
   public record Closure(String cause, String remedy) {}
+
+  record Wait(int node, int ms) {}
 
   private HealthGate() {}
 
@@ -49,6 +51,13 @@ public final class HealthGate {
               .formatted(down, target, replicas),
           "start them, or add a node to their zone");
     }
+    Wait worst = worstWait(directory, move);
+    if (move.getMaxWaitMs() > 0 && worst.ms() > move.getMaxWaitMs()) {
+      return closed(
+          "writes on node %d wait longer than the limit of %d ms"
+              .formatted(worst.node(), move.getMaxWaitMs()),
+          "see baton status, or raise the limit with move limit --max-wait");
+    }
     if (move.getIgnoresHealth()) {
       return Optional.empty();
     }
@@ -65,6 +74,20 @@ public final class HealthGate {
                 closed(
                     "%s has no quorum on %s".formatted(item.name(), target),
                     "see baton status, or repeat move start with --accept health"));
+  }
+
+  /** The node of either cluster whose producers have lately waited longest. */
+  static Wait worstWait(Directory directory, Move move) {
+    var worst = new Wait(0, 0);
+    for (String cluster : List.of(move.getFrom(), move.getTo())) {
+      for (NodeInfo node : directory.nodesOf(cluster)) {
+        Standing standing = directory.standing(node.getId());
+        if (standing != null && standing.getWriteWaitMs() > worst.ms()) {
+          worst = new Wait(node.getId(), standing.getWriteWaitMs());
+        }
+      }
+    }
+    return worst;
   }
 
   public static boolean isDiskLow(Directory directory, int node) {

@@ -15,15 +15,20 @@ public final class MovePace {
   private static final double FIRST_HANDOFFS_PER_SECOND = 25;
 
   private static final double FULL_HANDOFFS_PER_SECOND = 400;
+
+  /** A target of over 50 nodes goes faster than that. */
+  private static final double FULL_HANDOFFS_PER_NODE_SECOND = 8;
+
   private static final double DOUBLING_MS = 3_000;
 
   /**
-   * A move yields to live traffic: it slows down while nodes lag by more than twice what they did
-   * at its start. That mark stays within these bounds, as a realm may be idle or swamped then.
+   * A move yields to live traffic: it slows down while writes on any node wait more than twice as
+   * long as they did at its start. That mark stays within these bounds, as a realm may be idle or
+   * swamped then, and within half of the operator's limit.
    */
-  private static final double MIN_EASY_LAG_MS = 4;
+  private static final double MIN_EASY_WAIT_MS = 150;
 
-  private static final double MAX_EASY_LAG_MS = 25;
+  private static final double MAX_EASY_WAIT_MS = 500;
   private static final double SLOWEST_SHARE = 0.1;
 
   /**
@@ -36,7 +41,7 @@ public final class MovePace {
   private long allowanceAtMs;
   private long pacedMoveId;
   private long pacedSinceMs;
-  private double easyLagMs;
+  private double easyWaitMs;
 
   /** How many plain handoffs this partition's counts as. */
   public static int costOf(PartitionId partition, int partitionsInRealm) {
@@ -45,26 +50,28 @@ public final class MovePace {
   }
 
   /** How long a move takes to start handoffs of that total {@link #costOf}, if nothing slows it. */
-  public static long secondsFor(long cost, Move move) {
+  public static long secondsFor(long cost, Move move, int targetNodes) {
     long seconds = 0;
     for (double left = cost; left > 0; seconds++) {
-      left -= handoffsPerSecond(move, seconds * 1000 + 500);
+      left -= handoffsPerSecond(move, targetNodes, seconds * 1000 + 500);
     }
     return seconds;
   }
 
-  /** {@code lagMs} is how late the nodes of the busier cluster run. */
-  void refill(Move move, long nowMs, double lagMs) {
+  /** {@code waitMs} is the longest that writes have lately waited on any node. */
+  void refill(Move move, int targetNodes, long nowMs, int waitMs) {
     if (pacedMoveId != move.getFirstId()) {
       pacedMoveId = move.getFirstId();
       pacedSinceMs = nowMs;
-      easyLagMs = Math.clamp(2 * lagMs, MIN_EASY_LAG_MS, MAX_EASY_LAG_MS);
+      easyWaitMs = Math.clamp(2.0 * waitMs, MIN_EASY_WAIT_MS, MAX_EASY_WAIT_MS);
     }
-    double ease = easyLagMs / Math.max(easyLagMs, lagMs);
+    int limitMs = move.getMaxWaitMs() > 0 ? move.getMaxWaitMs() : Integer.MAX_VALUE;
+    double easyMs = Math.min(easyWaitMs, limitMs / 2.0);
+    double ease = easyMs / Math.max(easyMs, waitMs);
     double share = Math.max(SLOWEST_SHARE, ease * ease);
-    double perMs = handoffsPerSecond(move, nowMs - pacedSinceMs) * share / 1000.0;
+    double perMs = handoffsPerSecond(move, targetNodes, nowMs - pacedSinceMs) * share / 1000.0;
     double burst = Math.max(1, perMs * 2 * STEP_MS);
-    allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, burst);
+    allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, waitMs > limitMs ? 0 : burst);
     allowanceAtMs = nowMs;
   }
 
@@ -76,9 +83,10 @@ public final class MovePace {
     allowance -= costOf(moved, partitionsInRealm);
   }
 
-  private static double handoffsPerSecond(Move move, long ageMs) {
+  private static double handoffsPerSecond(Move move, int targetNodes, long ageMs) {
     double ramp = FIRST_HANDOFFS_PER_SECOND * StrictMath.pow(2, (double) ageMs / DOUBLING_MS);
     int asked = move.getHandoffsPerSecond();
-    return asked > 0 ? asked : Math.min(ramp, FULL_HANDOFFS_PER_SECOND);
+    double full = Math.max(FULL_HANDOFFS_PER_SECOND, FULL_HANDOFFS_PER_NODE_SECOND * targetNodes);
+    return asked > 0 ? asked : Math.min(ramp, full);
   }
 }

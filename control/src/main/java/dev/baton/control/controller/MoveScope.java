@@ -39,7 +39,8 @@ public final class MoveScope {
 
   /** The move that undoes this one's wave. Going back twice does not turn it round again. */
   public static Move.Builder wayBack(Move move) {
-    Move.Builder back = move.toBuilder().setState(Move.State.RUNNING).clearCopyFirst();
+    Move.Builder back =
+        move.toBuilder().setState(Move.State.RUNNING).clearCopyFirst().clearMaxWaitMs();
     return move.getBack() ? back : back.setBack(true).setFrom(move.getTo()).setTo(move.getFrom());
   }
 

@@ -6,12 +6,9 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +38,7 @@ final class Mover {
   /** What a survey finds left of a move. */
   final class Backlog {
     private final MoveScope scope;
-    private final Queue<Survey.Item> waiting = new ArrayDeque<>();
+    private final MoveQueue waiting = new MoveQueue();
     private final List<Survey.Item> shadowing = new ArrayList<>();
     private final List<Survey.Item> withoutQuorum = new ArrayList<>();
     private boolean allReleased = true;
@@ -61,12 +58,10 @@ final class Mover {
         return;
       }
       allReleased &= scope.phase(item.route()) == MoveScope.Phase.RELEASED;
-      if (scope.isOnSource(item)) {
-        if (!isUnderWay(item, scope.move())) {
-          waiting.add(item);
-        } else if (isLed(item)) {
-          shadowing.add(item);
-        }
+      boolean underWay = scope.isOnSource(item) && isUnderWay(item, scope.move());
+      waiting.add(item, scope.isOnSource(item) && !underWay);
+      if (underWay && isLed(item)) {
+        shadowing.add(item);
       }
     }
   }
@@ -111,9 +106,9 @@ final class Mover {
   private void step(Backlog left, Placer placer) {
     MoveScope scope = left.scope;
     left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
-    double lagMs = Math.max(meanLagMs(scope.move().getFrom()), meanLagMs(host.cluster()));
-    pace.refill(scope.move(), host.scheduler().nowMs(), lagMs);
     int nodes = host.directory().nodesOf(host.cluster()).size();
+    int waitMs = HealthGate.worstWait(host.directory(), scope.move()).ms();
+    pace.refill(scope.move(), nodes, host.scheduler().nowMs(), waitMs);
     int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
     while (!left.waiting.isEmpty() && pace.allows() && left.shadowing.size() < maxShadowing) {
       Survey.Item item = afresh(left.waiting.remove());
@@ -132,10 +127,6 @@ final class Mover {
         left.waiting.isEmpty()
             ? null
             : host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer));
-  }
-
-  private double meanLagMs(String cluster) {
-    return host.directory().standingsOf(cluster).mapToInt(Standing::getLagMs).average().orElse(0);
   }
 
   private Survey.Item afresh(Survey.Item item) {

@@ -1,7 +1,9 @@
 package dev.baton.control.controller;
 
+import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.RouteTable;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
@@ -9,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Every partition that the catalog shows, with its latest known route: the users' ones first. */
@@ -29,6 +33,21 @@ public final class Survey {
     var items = new ArrayList<Item>();
     lazily(catalog, routes).forEachRemaining(items::add);
     return items;
+  }
+
+  /** Gathers the wanted items, a few in each turn of the loop. */
+  public static void take(
+      Host host, CatalogContent catalog, Predicate<Item> wanted, Consumer<List<Item>> done) {
+    var items = new ArrayList<Item>();
+    Slices.run(
+        host.scheduler(),
+        lazily(catalog, host.routes()),
+        item -> {
+          if (wanted.test(item)) {
+            items.add(item);
+          }
+        },
+        () -> done.accept(items));
   }
 
   /** The same items, each looked up only when its topic's turn comes. */

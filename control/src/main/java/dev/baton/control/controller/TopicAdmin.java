@@ -5,6 +5,7 @@ import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Reply;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, changes and deletes topics. The node that a client asks does the placing. */
@@ -29,6 +31,7 @@ public final class TopicAdmin implements Broker.Topics {
   /** Shared by creations that overlap, as the routes do not show them yet. */
   private @Nullable Placer placer;
 
+  private final List<Consumer<Placer>> awaitingPlacer = new ArrayList<>();
   private int creating;
 
   public TopicAdmin(Host host, CatalogCopy catalog) {
@@ -117,34 +120,71 @@ public final class TopicAdmin implements Broker.Topics {
               "add from 1 to " + TopicTable.MAX_PARTITIONS + " partitions, not " + partitions));
       return;
     }
-    String home = catalog.content().home();
-    if (placer == null || creating == 0) {
-      placer = new Placer(home, host.directory());
-      host.routes().all().forEach(placer::count);
-      placer.dealEvenly();
+    creating++;
+    withPlacer(
+        counted ->
+            seat(
+                counted,
+                partitions,
+                replicas,
+                change,
+                reply -> {
+                  placer = --creating == 0 ? null : placer;
+                  done.accept(reply);
+                }));
+  }
+
+  private void withPlacer(Consumer<Placer> action) {
+    if (placer != null) {
+      action.accept(placer);
+      return;
     }
+    awaitingPlacer.add(action);
+    if (awaitingPlacer.size() == 1) {
+      var fresh = new Placer(catalog.content().home(), host.directory());
+      fresh.countAll(
+          host,
+          () -> {
+            fresh.dealEvenly();
+            placer = fresh;
+            List<Consumer<Placer>> actions = List.copyOf(awaitingPlacer);
+            awaitingPlacer.clear();
+            actions.forEach(each -> each.accept(fresh));
+          });
+    }
+  }
+
+  private void seat(
+      Placer counted,
+      int partitions,
+      int replicas,
+      Function<List<Leg>, CatalogChange.Builder> change,
+      Consumer<Reply> done) {
+    String home = catalog.content().home();
     var anyData = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
-    int count = placer.replicas(anyData, replicas);
+    int count = counted.replicas(anyData, replicas);
     if (replicas > count && replicas > Placer.DEFAULT_REPLICAS) {
       done.accept(
           Replies.refused("cluster " + home + " has too few nodes for " + replicas + " replicas"));
       return;
     }
+    long wave = catalog.content().move().getWave();
     var legs = new ArrayList<Leg>();
-    while (legs.size() < partitions) {
-      Leg leg = placer.firstLeg(count, node -> host.directory().participant(node, anyData));
-      if (leg == null) {
-        done.accept(Replies.of(Status.NOT_YET, "too few nodes of cluster " + home + " are up"));
-        return;
-      }
-      legs.add(leg.toBuilder().setWave(catalog.content().move().getWave()).build());
-    }
-    creating++;
-    catalog.change(
-        change.apply(legs),
-        reply -> {
-          creating--;
-          done.accept(reply);
+    Slices.run(
+        host.scheduler(),
+        IntStream.range(0, partitions).iterator(),
+        _ -> {
+          Leg leg = counted.firstLeg(count, node -> host.directory().participant(node, anyData));
+          if (leg != null) {
+            legs.add(leg.toBuilder().setWave(wave).build());
+          }
+        },
+        () -> {
+          if (legs.size() == partitions) {
+            catalog.change(change.apply(legs), done);
+          } else {
+            done.accept(Replies.of(Status.NOT_YET, "too few nodes of cluster " + home + " are up"));
+          }
         });
   }
 }

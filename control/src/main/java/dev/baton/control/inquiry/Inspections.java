@@ -83,11 +83,18 @@ public final class Inspections {
 
   private void begin(Inspection.Request request, long nowMs, Consumer<Inspection> done) {
     var selection = new Selection(request.topics(), List.of(), 0);
-    List<Survey.Item> left =
-        Survey.of(catalog.content(), host.routes()).stream()
-            .filter(item -> item.id().packed() > request.after() && !item.topic().getDeleting())
-            .filter(item -> selection.includes(item.topic().getName(), item.id()))
-            .toList();
+    Survey.take(
+        host,
+        catalog.content(),
+        item ->
+            item.id().packed() > request.after()
+                && !item.topic().getDeleting()
+                && selection.includes(item.topic().getName(), item.id()),
+        left -> begin(request, left, nowMs, done));
+  }
+
+  private void begin(
+      Inspection.Request request, List<Survey.Item> left, long nowMs, Consumer<Inspection> done) {
     Run run = runs.computeIfAbsent(request.run(), _ -> new Run());
     run.askedAtMs = nowMs;
     run.jobs.keySet().removeIf(partition -> partition.packed() <= request.after());

@@ -10,7 +10,6 @@ import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
-import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Move;
@@ -20,8 +19,6 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Upgrade;
 import dev.baton.core.proto.Upgrade.State;
 import dev.baton.core.state.MaintenanceTable;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -44,19 +41,14 @@ final class Upgrades {
   void start(UpgradeRequest request, Consumer<Reply> done) {
     Move move = catalog.content().move();
     var scope = new MoveScope(move);
-    var unreleased = new ArrayList<Survey.Item>();
-    Slices.run(
-        host.scheduler(),
-        move.getState() == Move.State.RUNNING
-            ? Survey.lazily(catalog.content(), host.routes())
-            : Collections.emptyIterator(),
-        item -> {
-          if (scope.selects(item) && !scope.phase(item.route()).isComplete()) {
-            unreleased.add(item);
-          }
-        },
-        () ->
-            start(request, !unreleased.isEmpty() || !move.equals(catalog.content().move()), done));
+    Survey.take(
+        host,
+        catalog.content(),
+        item ->
+            move.getState() == Move.State.RUNNING
+                && scope.selects(item)
+                && scope.phase(item.route()) != MoveScope.Phase.RELEASED,
+        left -> start(request, !left.isEmpty() || !move.equals(catalog.content().move()), done));
   }
 
   private void start(UpgradeRequest request, boolean moving, Consumer<Reply> done) {

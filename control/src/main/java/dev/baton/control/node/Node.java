@@ -223,6 +223,7 @@ public final class Node {
       diskWatch.start();
       new Scrubber(host.scheduler(), replicas, keeper).start();
       probes.start();
+      new WriteWaits(host, calls).start();
       host.peers().start();
     }
   }

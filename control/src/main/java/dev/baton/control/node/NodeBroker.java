@@ -98,6 +98,9 @@ record NodeBroker(
 
   @Override
   public boolean isCutOff() {
+    if (host.directory().isStarved()) {
+      return true;
+    }
     List<NodeInfo> cluster = host.directory().nodesOf(host.cluster());
     return cluster.size() > 1
         && cluster.stream()

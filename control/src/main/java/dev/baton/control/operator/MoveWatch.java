@@ -204,14 +204,16 @@ final class MoveWatch {
         unsealedCost + draining == 0
             ? 0
             : sum(NodeCount::getUnsentReplicaBytes) + sum(NodeCount::getMissingBytes);
-    double copyLimit =
-        (double) MoveScope.copyBytesPerSecond(move) * host.directory().nodesOf(move.getTo()).size();
+    int targetNodes = host.directory().nodesOf(move.getTo()).size();
+    double copyLimit = (double) MoveScope.copyBytesPerSecond(move) * targetNodes;
     boolean warm = termsAgeMs() >= WARM_AFTER_MS;
     double copySeconds =
         bytesLeft / (warm && copyRate > copyLimit * IDLE_SHARE ? copyRate : copyLimit);
     double costRate = handoffCost.perSecond(host.scheduler().nowMs());
     double handoffSeconds =
-        warm && costRate >= 1 ? unsealedCost / costRate : MovePace.secondsFor(unsealedCost, move);
+        warm && costRate >= 1
+            ? unsealedCost / costRate
+            : MovePace.secondsFor(unsealedCost, move, targetNodes);
     return new MoveStatus.Progress(
         Math.round(handoffRate),
         copyRate,

@@ -97,6 +97,9 @@ final class Moves {
           if (limits.handoffsPerSecond() > 0) {
             next.setHandoffsPerSecond(limits.handoffsPerSecond());
           }
+          if (limits.maxWaitMs() > 0) {
+            next.setMaxWaitMs(limits.maxWaitMs());
+          }
           if (limits.copyBytesPerSecond() > 0) {
             next.setCopyBytesPerSecond(limits.copyBytesPerSecond());
           }
@@ -137,6 +140,7 @@ final class Moves {
                   .setCopyFirst(request.copyFirst())
                   .setHold(request.hold() || current.getHold())
                   .setIgnoresHealth(request.accept().contains(Risk.HEALTH))
+                  .setMaxWaitMs(request.maxWaitMs())
                   .setHandoffsPerSecond(request.handoffsPerSecond())
                   .setCopyBytesPerSecond(request.copyBytesPerSecond());
           numbered(current, next)
@@ -178,7 +182,9 @@ final class Moves {
     if (move.getFrom().equals(move.getTo())) {
       return Replies.refused("a move needs two different clusters");
     }
-    if (move.getHandoffsPerSecond() < 0 || move.getCopyBytesPerSecond() < 0) {
+    if (move.getHandoffsPerSecond() < 0
+        || move.getCopyBytesPerSecond() < 0
+        || move.getMaxWaitMs() < 0) {
       return Replies.refused("a move's limits cannot be negative");
     }
     if (move.getPercent() < 0 || move.getPercent() > 100) {

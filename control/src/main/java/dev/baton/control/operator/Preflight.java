@@ -68,7 +68,7 @@ final class Preflight {
   MovePlan plan(Optional<String> conflict, RealmStatus status) {
     int inRealm = host.routes().all().size();
     long cost = moving.stream().mapToLong(item -> MovePace.costOf(item.id(), inRealm)).sum();
-    long handoffSeconds = MovePace.secondsFor(cost, move);
+    long handoffSeconds = MovePace.secondsFor(cost, move, targets.size());
     long busiestBytes = room.busiestNodesBytes();
     long copySeconds =
         (long) Math.ceil(COPY_OVERHEAD * busiestBytes / MoveScope.copyBytesPerSecond(move));

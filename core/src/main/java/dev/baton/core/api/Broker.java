@@ -96,7 +96,7 @@ public interface Broker {
     return other != null && !other.getCluster().equals(self().getCluster());
   }
 
-  /** Whether this node can reach too few of its cluster's nodes to know anything. */
+  /** Whether this node reaches too few of its cluster's nodes, or too slowly, to know anything. */
   boolean isCutOff();
 
   /** An id that the realm has never issued, or none while this node waits for a new block. */

@@ -32,7 +32,33 @@ public interface Operator {
       int percent,
       boolean copyFirst,
       boolean hold,
-      List<Risk> accept) {
+      List<Risk> accept,
+      int maxWaitMs) {
+    public MoveRequest(
+        String from,
+        String to,
+        List<String> topics,
+        List<String> exclude,
+        int handoffsPerSecond,
+        long copyBytesPerSecond,
+        int percent,
+        boolean copyFirst,
+        boolean hold,
+        List<Risk> accept) {
+      this(
+          from,
+          to,
+          topics,
+          exclude,
+          handoffsPerSecond,
+          copyBytesPerSecond,
+          percent,
+          copyFirst,
+          hold,
+          accept,
+          0);
+    }
+
     public MoveRequest(
         String from,
         String to,
@@ -57,7 +83,7 @@ public interface Operator {
   record AbandonRequest(String cluster, boolean acceptLoss) {}
 
   /** Zero leaves a limit as it is. */
-  record MoveLimits(int handoffsPerSecond, long copyBytesPerSecond) {}
+  record MoveLimits(int handoffsPerSecond, long copyBytesPerSecond, int maxWaitMs) {}
 
   /**
    * Starts this node's cluster, once, on the nodes that are connected now. Only the cluster's first

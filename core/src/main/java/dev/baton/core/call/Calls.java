@@ -72,6 +72,7 @@ public final class Calls {
 
   private final Map<Integer, Map<Long, Pending>> forwarded = new HashMap<>();
   private long lastId;
+  private long longestWriteMs;
   private int heldCalls;
   private boolean expiryDue;
 
@@ -86,6 +87,13 @@ public final class Calls {
       pending.producedAtMs = host.scheduler().nowMs();
     }
     admit(pending);
+  }
+
+  /** The longest that a producer's batch has waited to be stored, since this was last asked. */
+  public long takeLongestWriteMs() {
+    long ms = longestWriteMs;
+    longestWriteMs = 0;
+    return ms;
   }
 
   public int heldCalls() {
@@ -210,7 +218,11 @@ public final class Calls {
 
   private void finish(Pending pending, Reply reply) {
     if (pending.producedAtMs >= 0) {
-      host.observer().timed(Observer.Timing.WRITE, host.scheduler().nowMs() - pending.producedAtMs);
+      long waitMs = host.scheduler().nowMs() - pending.producedAtMs;
+      host.observer().timed(Observer.Timing.WRITE, waitMs);
+      if (waitMs > longestWriteMs && Replies.isOk(reply)) {
+        longestWriteMs = waitMs;
+      }
     }
     if (pending.heldForMs > 0) {
       host.observer().timed(Observer.Timing.HOLD, pending.heldForMs);

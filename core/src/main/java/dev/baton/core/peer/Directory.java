@@ -46,6 +46,7 @@ public final class Directory {
   private Runnable fitnessListener = () -> {};
   private Set<Integer> neighbours = Set.of();
   private boolean recountDue;
+  private boolean starved;
   private int linksUp;
   private int peersWithFullDisks;
   private long lastStranger;
@@ -115,6 +116,15 @@ public final class Directory {
 
   public boolean isSlow(int node) {
     return slowNodes.contains(node);
+  }
+
+  /** Whether this node gets so little CPU that its clients would be better off without it. */
+  public boolean isStarved() {
+    return starved;
+  }
+
+  void setStarved(boolean starved) {
+    this.starved = starved;
   }
 
   public Throttle throttle(int node) {

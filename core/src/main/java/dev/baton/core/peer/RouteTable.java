@@ -6,10 +6,12 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,10 +25,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A leader announces each change to all nodes, and all of its routes to a node whose link was
  * reset. So the table is whole again soon after any loss, and needs no controller. Only a change
- * that clients must hear of wakes a resting link.
+ * that clients must hear of wakes a resting link. The steps of a move go at once only to the nodes
+ * that take part in them, and to the rest in batches, as the old leader forwards meanwhile.
  */
 public final class RouteTable {
   private static final long ANNOUNCE_DELAY_MS = 10;
+
+  private static final int MOVE_DELAY_MS_PER_NODE = 2;
+  private static final long MAX_MOVE_DELAY_MS = 250;
 
   /** The pace at which a node whose links are all reset at once sends routes, and is sent them. */
   private static final int RETOLD_ROUTES_PER_MS = 100;
@@ -43,12 +49,11 @@ public final class RouteTable {
   private final PartitionMap<Long> sealHeardAtMs = new PartitionMap<>();
 
   private final List<Consumer<Route>> listeners = new ArrayList<>();
-  private final Map<PartitionId, Route> unannounced = new LinkedHashMap<>();
+  private final News promptNews = new News();
+  private final News moveNews = new News();
   private final Set<Integer> uninformed = new HashSet<>();
   private IntPredicate purgedTopics = _ -> false;
   private BiConsumer<Route, Route> replacementListener = (_, _) -> {};
-  private boolean announceDue;
-  private boolean urgent;
 
   public RouteTable(Directory directory, Peers peers, Scheduler scheduler) {
     this.directory = directory;
@@ -119,11 +124,20 @@ public final class RouteTable {
   }
 
   public void announce(Route before, Route route) {
-    boolean opened =
-        route.getOpen() && (!before.getOpen() || route.getLeaderEpoch() != before.getLeaderEpoch());
-    urgent |= opened || route.getDeleted() || !Routes.partition(route).isData();
-    unannounced.put(Routes.partition(route), route);
-    announceSoon();
+    PartitionId partition = Routes.partition(route);
+    boolean elected = route.getOpen() && route.getLeaderEpoch() != before.getLeaderEpoch();
+    boolean opened = elected || (route.getOpen() && !before.getOpen());
+    if (elected
+        || route.getDeleted()
+        || !partition.isData()
+        || !(spansClusters(before) || spansClusters(route))) {
+      promptNews.add(route, opened || route.getDeleted() || !partition.isData(), ANNOUNCE_DELAY_MS);
+      return;
+    }
+    List<PeerMessage> news = List.of(message(route));
+    concerned(before, route).forEach(node -> peers.tell(node, news, opened));
+    long delayMs = (long) MOVE_DELAY_MS_PER_NODE * directory.nodes().size();
+    moveNews.add(route, opened, Math.clamp(delayMs, ANNOUNCE_DELAY_MS, MAX_MOVE_DELAY_MS));
   }
 
   public void onReset(int node) {
@@ -141,21 +155,30 @@ public final class RouteTable {
     return PeerMessage.newBuilder().setRoute(route).build();
   }
 
-  private void announceSoon() {
-    if (!announceDue) {
-      announceDue = true;
-      scheduler.after(ANNOUNCE_DELAY_MS, this::flush);
-    }
+  private static boolean spansClusters(Route route) {
+    String cluster = route.getLeg().getCluster();
+    return (route.hasPlanned() && !Routes.isPlannedOn(route, cluster))
+        || route.getFormerList().stream().anyMatch(seats -> !seats.getCluster().equals(cluster));
   }
 
-  private void flush() {
-    announceDue = false;
-    if (!unannounced.isEmpty()) {
-      List<PeerMessage> news = messages(unannounced.values());
-      directory.nodes().forEach(node -> peers.tell(node.getId(), news, urgent));
-      unannounced.clear();
+  /** The nodes that either route names, and their controllers. */
+  private Set<Integer> concerned(Route before, Route after) {
+    var nodes = new LinkedHashSet<Integer>();
+    for (Route route : List.of(before, after)) {
+      var named = new ArrayList<>(route.getFormerList());
+      named.add(Routes.seats(route.getLeg()));
+      if (route.hasPlanned()) {
+        named.add(route.getPlanned());
+      }
+      for (Seats seats : named) {
+        nodes.addAll(seats.getNodesList());
+        Route control = routes.get(PartitionId.control(seats.getCluster()));
+        if (control != null) {
+          nodes.add(control.getLeader());
+        }
+      }
     }
-    urgent = false;
+    return nodes;
   }
 
   /**
@@ -180,5 +203,26 @@ public final class RouteTable {
 
   private static List<PeerMessage> messages(Collection<Route> batch) {
     return batch.stream().map(RouteTable::message).toList();
+  }
+
+  /** Routes that all nodes will be told together. */
+  private final class News {
+    private final Map<PartitionId, Route> unannounced = new LinkedHashMap<>();
+    private boolean urgent;
+
+    void add(Route route, boolean wakesLinks, long delayMs) {
+      if (unannounced.isEmpty()) {
+        scheduler.after(delayMs, this::flush);
+      }
+      unannounced.put(Routes.partition(route), route);
+      urgent |= wakesLinks;
+    }
+
+    private void flush() {
+      List<PeerMessage> news = messages(unannounced.values());
+      directory.nodes().forEach(node -> peers.tell(node.getId(), news, urgent));
+      unannounced.clear();
+      urgent = false;
+    }
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -28,7 +29,7 @@ public final class TopicTable {
 
   private static final int MAX_PURGED_NAMES = 1_000;
 
-  private final Map<Integer, Topic> byNumber = new TreeMap<>();
+  private final NavigableMap<Integer, Topic> byNumber = new TreeMap<>();
 
   /** The same again, for the look-up that every request makes. */
   private final Int2ObjectHashMap<Topic> hashedByNumber = new Int2ObjectHashMap<>();
@@ -40,6 +41,7 @@ public final class TopicTable {
 
   private int nextNumber;
   private int partitions;
+  private int growths;
 
   TopicTable(CatalogState state) {
     state.getTopicsList().forEach(this::put);
@@ -50,6 +52,16 @@ public final class TopicTable {
   /** In order of creation, with the internal topics and those being deleted. */
   public Collection<Topic> all() {
     return Collections.unmodifiableCollection(byNumber.values());
+  }
+
+  /** Those that were created after the one with this number. */
+  public Collection<Topic> after(int number) {
+    return Collections.unmodifiableCollection(byNumber.tailMap(number, false).values());
+  }
+
+  /** Rises whenever a topic of this copy is given more partitions. */
+  public int growths() {
+    return growths;
   }
 
   public @Nullable Topic get(int number) {
@@ -93,6 +105,7 @@ public final class TopicTable {
         topic -> {
           List<Leg> legs = topic.getFirstLegsList();
           if (legs.size() == grow.getFromPartitions()) {
+            growths++;
             return add(
                 topic.toBuilder().addAllFirstLegs(grow.getFirstLegsList()),
                 grow.getFirstLegsCount());

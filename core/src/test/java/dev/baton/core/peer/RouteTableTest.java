@@ -3,8 +3,11 @@ package dev.baton.core.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.List;
@@ -33,6 +36,26 @@ class RouteTableTest {
     assertThat(others).filteredOn(node -> routesTold(node) > 0).hasSizeBetween(1, NODES / 2);
     realm.settle();
     assertThat(others).allMatch(node -> routesTold(node) == PARTITIONS / NODES);
+  }
+
+  @Test
+  void aMovesNewsGoesAtOnceToThoseThatTakePartAndToTheRestInABatch() {
+    List<TestNode> crowd = IntStream.rangeClosed(NODES + 1, 60).mapToObj(realm::start).toList();
+    realm.scheduler.runFor(5_000);
+    Route sealed =
+        route(0).toBuilder()
+            .setOpen(false)
+            .setLeg(Leg.newBuilder().setCluster("new").addMembers(Member.newBuilder().setNode(1)))
+            .addFormer(Seats.newBuilder().setCluster("old").addNodes(2))
+            .build();
+
+    nodes.getFirst().host.routes().announce(sealed, sealed.toBuilder().setOpen(true).build());
+
+    realm.scheduler.runFor(50);
+    assertThat(routesTold(nodes.get(1))).isOne();
+    assertThat(crowd).allMatch(node -> routesTold(node) == 0);
+    realm.scheduler.runFor(100);
+    assertThat(crowd).allMatch(node -> routesTold(node) == 1);
   }
 
   private static long routesTold(TestNode node) {

@@ -13,6 +13,7 @@ import java.util.Locale;
 final class MoveRequests {
   private static final String HANDOFFS = "handoffsPerSecond";
   private static final String COPY_BYTES = "copyBytesPerSecond";
+  private static final String MAX_WAIT = "maxWaitMs";
 
   private MoveRequests() {}
 
@@ -27,6 +28,7 @@ final class MoveRequests {
             "percent",
             HANDOFFS,
             COPY_BYTES,
+            MAX_WAIT,
             "copyFirst",
             "hold",
             "accept");
@@ -40,7 +42,8 @@ final class MoveRequests {
         (int) fields.count("percent", 100),
         fields.flag("copyFirst"),
         fields.flag("hold"),
-        risks(fields));
+        risks(fields),
+        (int) fields.count(MAX_WAIT, Integer.MAX_VALUE));
   }
 
   /** The body may be left out. */
@@ -54,9 +57,11 @@ final class MoveRequests {
   }
 
   static MoveLimits limits(byte[] body) {
-    var fields = new RequestFields(body, HANDOFFS, COPY_BYTES);
+    var fields = new RequestFields(body, HANDOFFS, COPY_BYTES, MAX_WAIT);
     return new MoveLimits(
-        (int) fields.count(HANDOFFS, Integer.MAX_VALUE), fields.count(COPY_BYTES, Long.MAX_VALUE));
+        (int) fields.count(HANDOFFS, Integer.MAX_VALUE),
+        fields.count(COPY_BYTES, Long.MAX_VALUE),
+        (int) fields.count(MAX_WAIT, Integer.MAX_VALUE));
   }
 
   static AbandonRequest abandonment(byte[] body) {

@@ -90,6 +90,8 @@ class BalanceStoriesTest extends MaintenanceStories {
     start(3, 4, 8);
     var crawl = new MoveRequest(OLD, NEW, List.of(), 0, 1);
     scenario.order("start move", (operator, done) -> operator.startMove(crawl, done));
+    // Nothing is written until all has moved, or its copy would never end.
+    scenario.runFor(5_000);
     scenario.recover();
     retireTheOldCluster();
     scenario.clients().partitions().forEach(each -> scenario.write(each, 20));

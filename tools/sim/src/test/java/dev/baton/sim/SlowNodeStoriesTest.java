@@ -4,6 +4,9 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus.NodeStatus;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer.Event;
@@ -14,6 +17,7 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -90,7 +94,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     startBusy(3, 0, PARTITIONS);
     Machine slow = follower(0);
 
-    wires.narrow(slow, 40_000);
+    wires.narrow(slow, 20_000);
     scenario.runFor(20_000);
     PartitionId added = scenario.createTopic("added", 1);
     scenario.runFor(2_000);
@@ -149,6 +153,23 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aNodeWithAlmostNoCpuTurnsClientsAwayUnlessItsPeersHaveNoMore() {
+    startBusy(3, 0, PARTITIONS);
+    Broker starved = leader().process().broker();
+
+    List<Machine> peers = realm.allBut(List.of(leader()));
+    realm.machines().forEach(machine -> afflict(machine, Ailment.CPU));
+    scenario.runFor(2_000);
+
+    keepBehind(peers, leader());
+    assertThat(realm.timeline().runUntil(starved::isCutOff, 3_000)).isFalse();
+
+    peers.forEach(Machine::feed);
+    assertThat(realm.timeline().runUntil(starved::isCutOff, 3_000)).isTrue();
+    assertThat(starved.brokers()).as("its links are up").hasSizeGreaterThan(1);
+  }
+
+  @Test
   void onePauseIsNotSlowness() {
     startBusy(3, 0, PARTITIONS);
     Machine node = leader();
@@ -181,6 +202,29 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     assertThat(spellsMs.getLast()).isGreaterThan(10_000);
   }
 
+  @Test
+  void aMoveWaitsAndSaysWhyWhileWritesPassTheOperatorsLimit() {
+    startBusy(3, 3, PARTITIONS);
+    realm.cluster(OLD).forEach(machine -> afflict(machine, Ailment.CPU));
+    scenario.runFor(3_000);
+    var request =
+        new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, false, List.of(), 150);
+
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(5_000);
+
+    assertThat(count(Event.SEALED)).isZero();
+    Optional<MoveStatus> status =
+        scenario.insist(
+            "move status",
+            (via, next) ->
+                via.ask("move status", (it, done) -> it.operator().moveStatus(done), _ -> {}, next),
+            Optional::isPresent);
+    assertThat(status.orElseThrow().gate()).contains("wait longer than the limit of 150 ms");
+    realm.heal();
+    awaitOpenOn(NEW);
+  }
+
   private static boolean isProgress(PeerMessage message) {
     return (message.hasAck() && !message.getAck().getRefused()) || message.hasHistoryHeld();
   }
@@ -192,6 +236,12 @@ class SlowNodeStoriesTest extends MaintenanceStories {
         .limit(PARTITIONS)
         .forEach(each -> keepWriting(new Producer(scenario.clients(), each)));
     scenario.runFor(1_000);
+  }
+
+  /** The reader gets to what it is sent only after over half a second. */
+  private void keepBehind(List<Machine> senders, Machine reader) {
+    wires.stall(senders, List.of(reader), 600);
+    realm.timeline().afterMs(100, () -> keepBehind(senders, reader));
   }
 
   private void keepWriting(Producer producer) {

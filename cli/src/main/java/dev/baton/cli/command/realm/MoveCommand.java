@@ -117,8 +117,8 @@ public final class MoveCommand {
     @Override
     void apply(Admin admin) throws AdminException, InterruptedException {
       MoveLimits limits = options.get();
-      if (limits.equals(new MoveLimits(0, 0))) {
-        throw new Failure("give --handoffs-per-second, --copy-rate or both");
+      if (limits.equals(new MoveLimits(0, 0, 0))) {
+        throw new Failure("give --handoffs-per-second, --copy-rate or --max-wait");
       }
       admin.insist(client -> client.limitMove(limits));
     }

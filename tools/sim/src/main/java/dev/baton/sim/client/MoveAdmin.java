@@ -75,7 +75,8 @@ public final class MoveAdmin {
       case 1 -> order(through, "resume move", Operator::resumeMove, next);
       case 2 -> {
         var limits =
-            new Operator.MoveLimits(dice.spread(10, 1_000), dice.spread(100_000, 10_000_000));
+            new Operator.MoveLimits(
+                dice.spread(10, 1_000), dice.spread(100_000, 10_000_000), dice.between(0, 3) * 200);
         order(through, "limit move", (operator, done) -> operator.limitMove(limits, done), next);
       }
       case 3 -> order(through, "cancel move", Operator::cancelMove, next);

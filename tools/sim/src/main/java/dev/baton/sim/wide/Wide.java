@@ -30,8 +30,11 @@ public final class Wide implements Runnable {
   @Option(names = "--partitions", paramLabel = "N", description = "Of all topics together.")
   int partitions = 24_000;
 
-  @Option(names = "--pace", paramLabel = "N", description = "Handoffs a second.")
-  int pace = 400;
+  @Option(
+      names = "--pace",
+      paramLabel = "N",
+      description = "Handoffs a second; 0 is the default pace.")
+  int pace;
 
   @Option(names = "--seed", paramLabel = "N", description = "The same seed gives the same counts.")
   long seed = 1;
@@ -49,10 +52,10 @@ public final class Wide implements Runnable {
       throw new ParameterException(
           spec.commandLine(), "--old and --new must be at least " + MIN_NODES);
     }
-    if (partitions < newNodes || partitions > MAX_PARTITIONS || pace < 1) {
+    if (partitions < newNodes || partitions > MAX_PARTITIONS || pace < 0) {
       throw new ParameterException(
           spec.commandLine(),
-          "--partitions must be from --new to " + MAX_PARTITIONS + ", and --pace at least 1");
+          "--partitions must be from --new to " + MAX_PARTITIONS + ", and --pace not negative");
     }
     var run = new WideRun(seed, oldNodes, newNodes, System.out::println);
     run.create(partitions);

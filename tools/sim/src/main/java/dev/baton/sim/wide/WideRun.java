@@ -143,7 +143,9 @@ final class WideRun {
     var floors = new CopyTraffic(PartitionId.control(OLD));
     realm.addWitness(floors);
     startGauges();
-    long limitSeconds = 2L * partitions.size() / handoffsPerSecond + LIMIT_MS / 1000;
+    long limitSeconds =
+        2L * partitions.size() / (handoffsPerSecond > 0 ? handoffsPerSecond : 400)
+            + LIMIT_MS / 1000;
     var left = new ArrayDeque<>(partitions);
     left.add(PartitionId.CATALOG);
     Incarnation server = onlooker();
