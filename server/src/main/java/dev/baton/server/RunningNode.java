@@ -193,7 +193,7 @@ final class RunningNode implements AutoCloseable {
             config.dataDir(),
             meters,
             security::certificateExpiry,
-            node.lookout(),
+            node.metricsSource(),
             () -> whyNotReady(node).isEmpty());
     var monitor = new Monitor(subject, loop, adminLoop);
     var users = new Users(node.broker(), config.security().sasl().isPresent());

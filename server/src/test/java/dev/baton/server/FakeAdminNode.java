@@ -54,7 +54,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
             loop,
             this,
             maintenance(),
-            new FakeLookout().monitor(loop),
+            new FakeMetricsSource().monitor(loop),
             new Users(null, false),
             () -> whyNotReady);
     var gate = new Gate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);

@@ -29,12 +29,12 @@ public final class Inquiries {
   private final Host host;
   private final NodeCounter counter;
   private final Examiner examiner;
-  private final VitalsTaker vitals;
+  private final VitalsCollector vitals;
   private final Salvager salvager;
   private final Awaited<Finding> awaited = new Awaited<>(NOTHING);
 
   public Inquiries(
-      Host host, NodeCounter counter, Examiner examiner, VitalsTaker vitals, Salvager salvager) {
+      Host host, NodeCounter counter, Examiner examiner, VitalsCollector vitals, Salvager salvager) {
     this.salvager = salvager;
     this.vitals = vitals;
     this.host = host;

@@ -10,8 +10,8 @@ import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.TopicAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
-import dev.baton.control.inquiry.VitalsTaker;
-import dev.baton.control.lookout.NodeLookout;
+import dev.baton.control.inquiry.VitalsCollector;
+import dev.baton.control.metrics.NodeMetrics;
 import dev.baton.control.maintenance.NodeMaintenance;
 import dev.baton.control.operator.NodeAudit;
 import dev.baton.control.operator.NodeOperator;
@@ -19,7 +19,7 @@ import dev.baton.control.salvage.Salvager;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
-import dev.baton.core.api.Lookout;
+import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Operator;
 import dev.baton.core.call.Calls;
@@ -162,7 +162,7 @@ public final class Node {
             host,
             counter,
             new Examiner(host, replicas, keeper),
-            new VitalsTaker(host, replicas, catalog, calls),
+            new VitalsCollector(host, replicas, catalog, calls),
             new Salvager(host, replicas, checkpointer));
     watches = new Watches(scheduler);
     routes.onChange(route -> watches.onChanged(Routes.partition(route)));
@@ -251,8 +251,8 @@ public final class Node {
     return broker;
   }
 
-  public Lookout lookout() {
-    return new NodeLookout(host, catalog, inquiries);
+  public MetricsSource metricsSource() {
+    return new NodeMetrics(host, catalog, inquiries);
   }
 
   public Operator operator() {

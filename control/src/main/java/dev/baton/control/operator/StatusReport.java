@@ -2,7 +2,7 @@ package dev.baton.control.operator;
 
 import dev.baton.control.controller.Survey;
 import dev.baton.control.salvage.RecoveredState;
-import dev.baton.core.api.Census.Health;
+import dev.baton.core.api.PartitionSummary.Health;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;

@@ -1,6 +1,6 @@
 package dev.baton.server.monitor;
 
-import dev.baton.core.api.Census;
+import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The node's metrics in Prometheus's text format. None has a label for a user's topic or group. */
 final class Metrics {
   /** What only the protocol loop can tell. */
-  record Reading(boolean ready, Census census, Vitals vitals) {}
+  record Reading(boolean ready, PartitionSummary summary, Vitals vitals) {}
 
   private static final double MICROS_PER_SECOND = 1e6;
   private static final double[] BOUNDS_SECONDS =
@@ -157,26 +157,26 @@ final class Metrics {
         "Nodes that lead nothing because their peers find them slow",
         status -> nodes(status).stream().filter(node -> !node.slow().isEmpty()).count());
     for (String phase : PHASES) {
-      ToDoubleFunction<Reading> count = now -> now.census().phases().getOrDefault(phase, 0);
+      ToDoubleFunction<Reading> count = now -> now.summary().phases().getOrDefault(phase, 0);
       gauge("move.partitions", "Partitions of the latest move", count, "phase", phase);
     }
     gauge(
         "move.paused",
         "Whether the latest move is paused",
-        now -> now.census().move().getState() == Move.State.PAUSED ? 1 : 0);
+        now -> now.summary().move().getState() == Move.State.PAUSED ? 1 : 0);
     gauge(
         "move.running",
         "Whether the latest move runs, and has partitions left to hand over or copy",
-        now -> now.census().move().getState() == Move.State.RUNNING && isUnfinished(now) ? 1 : 0);
+        now -> now.summary().move().getState() == Move.State.RUNNING && isUnfinished(now) ? 1 : 0);
   }
 
   private static boolean isUnfinished(Reading now) {
     return PHASES.subList(0, PHASES.indexOf("held")).stream()
-        .anyMatch(phase -> now.census().phases().getOrDefault(phase, 0) > 0);
+        .anyMatch(phase -> now.summary().phases().getOrDefault(phase, 0) > 0);
   }
 
   private static int own(Reading now, boolean led) {
-    RealmStatus status = now.census().status();
+    RealmStatus status = now.summary().status();
     return nodes(status).stream()
         .filter(node -> node.id() == status.node())
         .mapToInt(node -> led ? node.leads() : node.seats())
@@ -192,7 +192,7 @@ final class Metrics {
   }
 
   private void status(String name, String help, ToDoubleFunction<RealmStatus> value) {
-    gauge(name, help, now -> value.applyAsDouble(now.census().status()));
+    gauge(name, help, now -> value.applyAsDouble(now.summary().status()));
   }
 
   private void gauge(String name, String help, ToDoubleFunction<Reading> value, String... tags) {

@@ -3,8 +3,8 @@ package dev.baton.server.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.baton.core.api.Census;
-import dev.baton.core.api.Lookout;
+import dev.baton.core.api.PartitionSummary;
+import dev.baton.core.api.MetricsSource;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Vitals;
 import java.nio.file.Path;
@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * each kind of figure at most twice a second, and does none of the formatting.
  */
 public final class Monitor {
-  /** What a running node offers. {@code lookout} and {@code ready} are for the protocol loop. */
+  /** What a running node offers. {@code metricsSource} and {@code ready} are for the protocol loop. */
   public record Subject(
       NodeInfo self,
       Path dataDir,
       Meters meters,
       DoubleSupplier certificateExpiry,
-      Lookout lookout,
+      MetricsSource metricsSource,
       BooleanSupplier ready) {}
 
   private static final long FRESH_NANOS = MILLISECONDS.toNanos(500);
@@ -36,7 +36,7 @@ public final class Monitor {
   private final Subject node;
   private final Executor protocolLoop;
   private final Executor adminLoop;
-  private final Shared<Census> census;
+  private final Shared<PartitionSummary> summary;
   private final Shared<Vitals> ownVitals;
   private final Shared<List<Vitals>> allVitals;
   private final Shared<Boolean> ready;
@@ -48,9 +48,9 @@ public final class Monitor {
     this.node = node;
     this.protocolLoop = protocolLoop;
     this.adminLoop = adminLoop;
-    census = new Shared<>(node.lookout()::census);
-    ownVitals = new Shared<>(node.lookout()::ownVitals);
-    allVitals = new Shared<>(node.lookout()::allVitals);
+    summary = new Shared<>(node.metricsSource()::partitions);
+    ownVitals = new Shared<>(node.metricsSource()::ownVitals);
+    allVitals = new Shared<>(node.metricsSource()::allVitals);
     ready = new Shared<>(done -> done.accept(node.ready().getAsBoolean()));
   }
 
@@ -58,7 +58,7 @@ public final class Monitor {
   public CompletableFuture<Document> metrics() {
     var isReady = ready.get();
     var vitals = ownVitals.get();
-    var partitions = census.get();
+    var partitions = summary.get();
     return CompletableFuture.allOf(isReady, vitals, partitions)
         .thenApply(_ -> new Metrics.Reading(isReady.join(), partitions.join(), vitals.join()))
         .orTimeout(SCRAPE_PATIENCE_MS, MILLISECONDS)
@@ -66,7 +66,7 @@ public final class Monitor {
   }
 
   public CompletableFuture<Overview> overview() {
-    return census.get().thenCombineAsync(allVitals.get(), Overview::of, adminLoop);
+    return summary.get().thenCombineAsync(allVitals.get(), Overview::of, adminLoop);
   }
 
   private Document scrape(Metrics.@Nullable Reading reading) {

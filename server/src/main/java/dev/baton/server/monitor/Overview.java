@@ -1,6 +1,6 @@
 package dev.baton.server.monitor;
 
-import dev.baton.core.api.Census;
+import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Vitals;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that the web page shows. Counts run from each node's start, and the page makes rates of them.
  *
- * @param cells see {@link Census}
+ * @param cells see {@link PartitionSummary}
  * @param bucketsMs the upper bounds of the histograms' buckets, without the last, which has none
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -20,7 +20,7 @@ public record Overview(
     RealmStatus status,
     @Nullable Intent move,
     Map<String, Integer> phases,
-    List<Census.Run> topics,
+    List<PartitionSummary.Run> topics,
     byte[] cells,
     List<Double> bucketsMs,
     List<Node> vitals) {
@@ -48,13 +48,13 @@ public record Overview(
   /** How far a group is behind on a partition. */
   public record Lag(String group, String partition, long records) {}
 
-  static Overview of(Census census, List<Vitals> vitals) {
+  static Overview of(PartitionSummary summary, List<Vitals> vitals) {
     return new Overview(
-        census.status(),
-        census.move().getId() == 0 ? null : intent(census.move()),
-        census.phases(),
-        census.topics(),
-        census.cells(),
+        summary.status(),
+        summary.move().getId() == 0 ? null : intent(summary.move()),
+        summary.phases(),
+        summary.topics(),
+        summary.cells(),
         Arrays.stream(Histogram.BOUNDS_MICROS).mapToObj(micros -> micros / 1e3).toList(),
         vitals.stream().map(Overview::node).toList());
   }

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** What monitoring can ask of any node. Each answer takes many short turns of the loop. */
-public interface Lookout {
+public interface MetricsSource {
   /** This node's present view of every partition. It asks nobody. */
-  void census(Consumer<Census> done);
+  void partitions(Consumer<PartitionSummary> done);
 
   void ownVitals(Consumer<Vitals> done);
 

@@ -13,7 +13,7 @@ import java.util.Map;
  * @param cells two bytes for each partition, high byte first: see {@link #cell}
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Census(
+public record PartitionSummary(
     RealmStatus status, Move move, Map<String, Integer> phases, List<Run> topics, byte[] cells) {
 
   /** The cells of one topic, by rising index. */

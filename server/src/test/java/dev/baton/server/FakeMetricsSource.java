@@ -1,7 +1,7 @@
 package dev.baton.server;
 
-import dev.baton.core.api.Census;
-import dev.baton.core.api.Lookout;
+import dev.baton.core.api.PartitionSummary;
+import dev.baton.core.api.MetricsSource;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Vitals;
 import dev.baton.server.monitor.Meters;
@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A node whose protocol loop never answers. */
-final class FakeLookout implements Lookout {
+final class FakeMetricsSource implements MetricsSource {
   Monitor monitor(Executor loop) {
     var self = NodeInfo.getDefaultInstance();
     var subject =
@@ -21,7 +21,7 @@ final class FakeLookout implements Lookout {
   }
 
   @Override
-  public void census(Consumer<Census> done) {}
+  public void partitions(Consumer<PartitionSummary> done) {}
 
   @Override
   public void ownVitals(Consumer<Vitals> done) {}

@@ -1,19 +1,19 @@
-package dev.baton.control.lookout;
+package dev.baton.control.metrics;
 
 import dev.baton.control.inquiry.Inquiries;
-import dev.baton.core.api.Census;
-import dev.baton.core.api.Lookout;
+import dev.baton.core.api.PartitionSummary;
+import dev.baton.core.api.MetricsSource;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.proto.Vitals;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** One node's {@link Lookout}. It costs nothing while nobody asks. */
-public record NodeLookout(Host host, CatalogCopy catalog, Inquiries inquiries) implements Lookout {
+/** One node's {@link MetricsSource}. It costs nothing while nobody asks. */
+public record NodeMetrics(Host host, CatalogCopy catalog, Inquiries inquiries) implements MetricsSource {
   @Override
-  public void census(Consumer<Census> done) {
-    new CensusTaker(host, catalog).take(done, () -> census(done));
+  public void partitions(Consumer<PartitionSummary> done) {
+    new PartitionSummarizer(host, catalog).summarize(done, () -> partitions(done));
   }
 
   @Override

@@ -17,14 +17,14 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Takes this node's {@link Vitals}. All who ask during one pass over the replicas share it. */
-public final class VitalsTaker {
+public final class VitalsCollector {
   private final Host host;
   private final Replicas replicas;
   private final CatalogCopy catalog;
   private final Calls calls;
   private final List<Consumer<Vitals>> waiting = new ArrayList<>();
 
-  public VitalsTaker(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
+  public VitalsCollector(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;

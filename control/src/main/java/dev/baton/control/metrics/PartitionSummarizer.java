@@ -1,9 +1,9 @@
-package dev.baton.control.lookout;
+package dev.baton.control.metrics;
 
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.operator.StatusReport;
-import dev.baton.core.api.Census;
+import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -22,10 +22,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Takes one {@link Census}. Routes may change between its slices, so it is of no one instant. */
-final class CensusTaker {
+/** Makes one {@link PartitionSummary}. Routes may change between its slices, so it is of no one instant. */
+final class PartitionSummarizer {
   /** Partitions with consecutive indexes. */
-  private record Stretch(Census.Run run, Topic topic, PartitionId first) {}
+  private record Stretch(PartitionSummary.Run run, Topic topic, PartitionId first) {}
 
   private static final MoveScope.Phase[] PHASES = MoveScope.Phase.values();
 
@@ -40,7 +40,7 @@ final class CensusTaker {
   private int stretchesDone;
   private int nextIndex;
 
-  CensusTaker(Host host, CatalogCopy catalog) {
+  PartitionSummarizer(Host host, CatalogCopy catalog) {
     this.host = host;
     this.scope = new MoveScope(catalog.content().move());
     this.report = new StatusReport(host, catalog);
@@ -65,7 +65,7 @@ final class CensusTaker {
   }
 
   /** Gives up, and runs {@code again}, if the list of nodes changes meanwhile. */
-  void take(Consumer<Census> done, Runnable again) {
+  void summarize(Consumer<PartitionSummary> done, Runnable again) {
     Slices.run(
         host.scheduler(),
         IntStream.range(0, cells.capacity() / Short.BYTES).iterator(),
@@ -73,7 +73,7 @@ final class CensusTaker {
         () -> {
           RealmStatus status = report.summary();
           if (nodeIds(status.clusters()).equals(nodeIds(clusters))) {
-            done.accept(census(status));
+            done.accept(summary(status));
           } else {
             again.run();
           }
@@ -82,7 +82,7 @@ final class CensusTaker {
 
   private void add(String name, Topic topic, PartitionId first, int partitions) {
     if (!topic.getDeleting()) {
-      stretches.add(new Stretch(new Census.Run(name, partitions, !first.isData()), topic, first));
+      stretches.add(new Stretch(new PartitionSummary.Run(name, partitions, !first.isData()), topic, first));
     }
   }
 
@@ -100,7 +100,7 @@ final class CensusTaker {
     var id = new PartitionId(stretch.first().topic(), stretch.first().index() + index);
     Route route = host.routes().get(id);
     if (route == null || route.getDeleted()) {
-      return Census.cell(0, Census.Health.WELL, Census.NO_LEADER);
+      return PartitionSummary.cell(0, PartitionSummary.Health.WELL, PartitionSummary.NO_LEADER);
     }
     var item = new Survey.Item(id, stretch.topic(), route);
     int phase = 0;
@@ -108,17 +108,17 @@ final class CensusTaker {
       phase = scope.phase(route).ordinal() + 1;
       phaseCounts[phase - 1]++;
     }
-    int leader = placeOfNode.getOrDefault(route.getLeader(), Census.NO_LEADER);
-    return Census.cell(phase, report.examine(item), leader);
+    int leader = placeOfNode.getOrDefault(route.getLeader(), PartitionSummary.NO_LEADER);
+    return PartitionSummary.cell(phase, report.examine(item), leader);
   }
 
-  private Census census(RealmStatus status) {
+  private PartitionSummary summary(RealmStatus status) {
     var phases = new LinkedHashMap<String, Integer>();
     for (int i = 0; i < PHASES.length; i++) {
       phases.put(PHASES[i].name().toLowerCase(Locale.ROOT), phaseCounts[i]);
     }
-    List<Census.Run> runs = stretches.stream().map(Stretch::run).toList();
-    return new Census(status, scope.move(), phases, runs, cells.array());
+    List<PartitionSummary.Run> runs = stretches.stream().map(Stretch::run).toList();
+    return new PartitionSummary(status, scope.move(), phases, runs, cells.array());
   }
 
   private static List<Integer> nodeIds(List<RealmStatus.ClusterStatus> clusters) {
