@@ -3,6 +3,7 @@ package dev.baton.groups;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -10,6 +11,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.AccessState;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -231,6 +233,16 @@ final class FakeNode implements Broker {
   @Override
   public boolean isCutOff() {
     throw unused();
+  }
+
+  @Override
+  public void audit(OperatorAction action, Consumer<Reply> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void diskUsage(Consumer<DiskUsage> done) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -57,10 +57,10 @@ final class WireTest extends RealmFixture {
   @Test
   void refusesToFindOtherKindsOfCoordinator() {
     var find =
-        new FindCoordinatorRequestData().setKeyType((byte) 1).setCoordinatorKeys(List.of("t"));
+        new FindCoordinatorRequestData().setKeyType((byte) 2).setCoordinatorKeys(List.of("t"));
     var found = client.ask(find, FindCoordinatorResponseData.class).coordinators().get(0);
-    assertThat(found.errorCode()).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
-    assertThat(found.errorMessage()).contains("transactions");
+    assertThat(found.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    assertThat(found.errorMessage()).contains("share groups");
   }
 
   @Test

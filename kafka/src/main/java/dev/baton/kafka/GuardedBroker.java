@@ -2,11 +2,13 @@ package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -76,6 +78,16 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   @Override
   public Watch watchRoutes(Consumer<PartitionId> listener) {
     return core.watchRoutes(listener);
+  }
+
+  @Override
+  public void audit(OperatorAction action, Consumer<Reply> done) {
+    guard(() -> core.audit(action, done));
+  }
+
+  @Override
+  public void diskUsage(Consumer<DiskUsage> done) {
+    guard(() -> core.diskUsage(done));
   }
 
   @Override

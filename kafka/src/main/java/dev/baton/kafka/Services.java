@@ -5,6 +5,7 @@ import dev.baton.core.proto.Vitals;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.admin.ConfigsApi;
 import dev.baton.kafka.admin.DeleteRecordsApi;
+import dev.baton.kafka.admin.LogDirsApi;
 import dev.baton.kafka.admin.TopicsApi;
 import dev.baton.kafka.fetch.EpochEndApi;
 import dev.baton.kafka.fetch.FetchApi;
@@ -15,6 +16,7 @@ import dev.baton.kafka.metadata.MetadataApi;
 import dev.baton.kafka.produce.ProduceApi;
 import dev.baton.kafka.produce.ProduceMessage;
 import dev.baton.kafka.produce.ProducerIdApi;
+import dev.baton.kafka.produce.Transactions;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.GroupTraffic;
@@ -24,12 +26,14 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Shedder;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Phase;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -38,6 +42,7 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -146,13 +151,22 @@ final class Services implements AutoCloseable {
     apis.put(
         ApiKeys.INCREMENTAL_ALTER_CONFIGS,
         Api.of(0, 1, IncrementalAlterConfigsRequestData.class, configs::alter));
+    apis.put(
+        ApiKeys.DESCRIBE_LOG_DIRS,
+        Api.of(1, 5, DescribeLogDirsRequestData.class, new LogDirsApi(broker)::serve));
     apis.put(ApiKeys.ALTER_CONFIGS, Api.of(0, 2, AlterConfigsRequestData.class, configs::replace));
   }
 
   private void addGroupApis() {
     var groups = new GroupTraffic(broker);
+    var transactions = new Transactions();
+    BiConsumer<Exchange, ApiMessage> serve =
+        (exchange, request) -> {
+          if (!transactions.refuse(exchange, request)) {
+            groups.serve(exchange, request);
+          }
+        };
     GroupApi.supported()
-        .forEach(
-            (key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, groups::serve)));
+        .forEach((key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, serve)));
   }
 }

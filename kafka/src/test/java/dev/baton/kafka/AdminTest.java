@@ -6,6 +6,9 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.api.DiskUsage;
+import dev.baton.core.model.DiskSpace;
+import dev.baton.core.proto.Status;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,6 +17,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
@@ -27,9 +31,14 @@ import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData.AlterConfigsResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData.DescribableLogDirTopic;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -109,7 +118,9 @@ class AdminTest extends OnFakeRealm {
     "compression.type, gzip",
     "message.timestamp.type, LogAppendTime",
     "min.insync.replicas, 4",
-    "segment.ms, 1000",
+    "message.timestamp.after.max.ms, 1000",
+    "segment.ms, 0",
+    "preallocate, perhaps",
     "retention.ms, soon",
     "retention.ms, -2"
   })
@@ -182,5 +193,64 @@ class AdminTest extends OnFakeRealm {
     alter(AlterConfigOp.OpType.DELETE, "max.message.bytes", "");
     assertThat(config(TOPIC, "max.message.bytes").isDefault()).isTrue();
     assertThat(write(client, 0, batch(500)).errorCode()).isZero();
+  }
+
+  @Test
+  void keepsConfigsThatOnlyTuneKafkasFiles() throws Exception {
+    var ofStreamsRepartitions =
+        Map.of(
+            "cleanup.policy", "delete",
+            "segment.bytes", "52428800",
+            "retention.ms", "-1",
+            "message.timestamp.type", "CreateTime");
+    create(new NewTopic("a", 1, (short) 1).configs(ofStreamsRepartitions));
+    alter(AlterConfigOp.OpType.SET, "min.cleanable.dirty.ratio", " 0.01");
+
+    assertThat(config("a", "segment.bytes").value()).isEqualTo("52428800");
+    assertThat(config(TOPIC, "min.cleanable.dirty.ratio").value()).isEqualTo("0.01");
+    assertThat(config(TOPIC, "segment.bytes").isDefault()).isTrue();
+  }
+
+  @Test
+  void describesANodesDisk() throws Exception {
+    var held = List.of(new DiskUsage.Partition(TOPIC, 0, 70), new DiskUsage.Partition(TOPIC, 1, 5));
+    realm.old.diskUsage = new DiskUsage(new DiskSpace(400, 1_000), held);
+
+    var folder = admin.describeLogDirs(List.of(1)).allDescriptions().get().get(1).get("data.dir");
+    assertThat(folder.usableBytes()).hasValue(400);
+    assertThat(folder.totalBytes()).hasValue(1_000);
+    assertThat(folder.replicaInfos()).hasSize(2);
+    assertThat(folder.replicaInfos().get(new TopicPartition(TOPIC, 0)).size()).isEqualTo(70);
+
+    var request = new DescribeLogDirsRequestData();
+    request.topics().add(new DescribableLogDirTopic().setTopic(TOPIC).setPartitions(List.of(1, 9)));
+    var answer = client.call(request, 1, DescribeLogDirsResponseData.class);
+    assertThat(answer.results().getFirst().topics().getFirst().partitions())
+        .extracting(partition -> partition.partitionSize())
+        .containsExactly(5L);
+  }
+
+  @Test
+  void recordsWhoDeletesATopicAndDeletesNothingOffTheRecord() throws Exception {
+    var settings =
+        Map.<String, Object>of("bootstrap.servers", realm.old.bootstrap(), "client.id", "a\"b");
+    realm.old.auditStatus = realm.fresh.auditStatus = Status.OUTCOME_UNKNOWN;
+    var request = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+    assertThat(client.call(request, 5, DeleteTopicsResponseData.class).responses())
+        .extracting(result -> Errors.forCode(result.errorCode()))
+        .containsExactly(Errors.REQUEST_TIMED_OUT);
+    assertThat(realm.get(() -> realm.topic(TOPIC))).isNotNull();
+
+    realm.old.auditStatus = realm.fresh.auditStatus = Status.OK;
+    try (var named = Admin.create(settings)) {
+      named.deleteTopics(List.of(TOPIC)).all().get();
+    }
+    String entry = "ANONYMOUS 127.0.0.1 {\"topic\":\"orders\",\"clientId\":\"a?b\"} ";
+    assertThat(realm.get(() -> List.copyOf(realm.old.audited)))
+        .map(
+            it ->
+                String.join(
+                    " ", it.getOperator(), it.getHost(), it.getBody(), it.getOutcome().name()))
+        .containsExactly(entry + "UNKNOWN", entry + "DONE");
   }
 }

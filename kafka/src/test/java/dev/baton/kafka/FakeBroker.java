@@ -2,12 +2,15 @@ package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.api.DiskUsage;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -38,6 +41,10 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   /** How many creations will find the catalog without a leader. */
   final AtomicInteger leaderlessCreations = new AtomicInteger();
+
+  final List<OperatorAction> audited = new ArrayList<>();
+  volatile Status auditStatus = Status.OK;
+  volatile DiskUsage diskUsage = new DiskUsage(new DiskSpace(0, 0), List.of());
 
   int calls;
   Request lastRequest;
@@ -131,6 +138,19 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public boolean isCutOff() {
     return cutOff;
+  }
+
+  @Override
+  public void audit(OperatorAction action, Consumer<Reply> done) {
+    if (auditStatus == Status.OK) {
+      audited.add(action);
+    }
+    done.accept(Replies.of(auditStatus));
+  }
+
+  @Override
+  public void diskUsage(Consumer<DiskUsage> done) {
+    done.accept(diskUsage);
   }
 
   @Override

@@ -28,6 +28,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -231,6 +233,10 @@ class ProduceTest extends OnFakeRealm {
 
   @Test
   void refusesTransactions() throws IOException {
+    var find = new FindCoordinatorRequestData().setKeyType((byte) 1).setKey("t");
+    var found = client.call(find, 2, FindCoordinatorResponseData.class);
+    assertThat(found.errorCode()).isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+    assertThat(found.errorMessage()).startsWith("Baton does not support transactions");
     var init = new InitProducerIdRequestData().setTransactionalId("t");
 
     assertThat(client.call(init, 4, InitProducerIdResponseData.class).errorCode())

@@ -33,6 +33,7 @@ import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -190,6 +191,7 @@ final class RuleCases {
             DESCRIBE,
             CLUSTER,
             0),
+        of(new DescribeLogDirsRequestData(), DESCRIBE, CLUSTER, 3, 5),
         of(new DescribeClientQuotasRequestData(), DESCRIBE_CONFIGS, CLUSTER, 0, 1));
   }
 

@@ -151,4 +151,12 @@ class StockClientsTest {
     var result = admin.deleteRecords(Map.of(FIRST, RecordsToDelete.beforeOffset(offset)));
     return result.lowWatermarks().get(FIRST).get().lowWatermark();
   }
+
+  @Test
+  void aTransactionalProducerIsToldWhyItFails() {
+    try (var producer = producer(Map.of("transactional.id", "billing"))) {
+      assertThatThrownBy(producer::initTransactions)
+          .hasMessageContaining("Baton does not support transactions");
+    }
+  }
 }

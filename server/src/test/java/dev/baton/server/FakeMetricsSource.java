@@ -1,7 +1,7 @@
 package dev.baton.server;
 
-import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.MetricsSource;
+import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Vitals;
 import dev.baton.server.monitor.Meters;

@@ -6,6 +6,8 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -72,6 +74,17 @@ record ClusterRequests(Session session, Topics topics) {
       request.setEndpointType((byte) session.below(4));
     }
     session.compare(request, version, DescribeClusterResponseData.class);
+  }
+
+  void describeLogDirs() {
+    short version = session.nextVersion(ApiKeys.DESCRIBE_LOG_DIRS);
+    var topic =
+        new DescribeLogDirsRequestData.DescribableLogDirTopic()
+            .setTopic(topics.lasting())
+            .setPartitions(List.of(topics.anyPartition()));
+    var request = new DescribeLogDirsRequestData();
+    request.topics().add(topic);
+    session.compare(request, version, DescribeLogDirsResponseData.class);
   }
 
   void findCoordinator() {

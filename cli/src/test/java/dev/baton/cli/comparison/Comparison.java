@@ -151,6 +151,7 @@ public final class Comparison {
         cluster::metadata,
         cluster::metadata,
         cluster::describeCluster,
+        cluster::describeLogDirs,
         cluster::findCoordinator,
         admin::create,
         admin::create,

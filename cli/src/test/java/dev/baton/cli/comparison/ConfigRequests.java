@@ -26,7 +26,7 @@ record ConfigRequests(Session session, Topics topics) {
       return session.pick(
           List.of(
               new Config("cleanup.policy", "compact", true),
-              new Config("segment.bytes", "10000000", true),
+              new Config("compression.type", "gzip", true),
               new Config("message.timestamp.type", "LogAppendTime", true),
               new Config("min.insync.replicas", "4", true)));
     }
@@ -39,6 +39,8 @@ record ConfigRequests(Session session, Topics topics) {
               both("retention.ms", "-2"),
               both("retention.ms", null),
               both("max.message.bytes", "-1"),
+              both("segment.bytes", "1000"),
+              both("min.cleanable.dirty.ratio", "2"),
               both("message.timestamp.type", "createtime"),
               both("cleanup.policy", "never")));
     }
@@ -50,6 +52,8 @@ record ConfigRequests(Session session, Topics topics) {
             both("max.message.bytes", "300"),
             both("max.message.bytes", "100000"),
             both("min.insync.replicas", "1"),
+            both("segment.bytes", "10000000"),
+            both("min.cleanable.dirty.ratio", "0.25"),
             both("cleanup.policy", "delete"),
             both("unclean.leader.election.enable", "false")));
   }

@@ -96,6 +96,10 @@ class KafkaToolsIT {
 
     tools.run("topics --delete --topic orders");
     assertThat(tools.run("topics --list")).containsExactly("letters", "parcels");
+    assertThat(realm.baton("audit"))
+        .containsPattern(Logins.SUPER_USER + " .* done +DeleteTopics \\{\"topic\":\"orders\"");
+    assertThat(tools.run("log-dirs --describe --topic-list letters").getLast())
+        .containsPattern("\"partition\":\"letters-0\",\"size\":[1-9]");
   }
 
   private void manageGroups(KafkaTools tools) throws Exception {

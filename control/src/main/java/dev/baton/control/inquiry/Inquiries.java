@@ -34,7 +34,11 @@ public final class Inquiries {
   private final Awaited<Finding> awaited = new Awaited<>(NOTHING);
 
   public Inquiries(
-      Host host, NodeCounter counter, Examiner examiner, VitalsCollector vitals, Salvager salvager) {
+      Host host,
+      NodeCounter counter,
+      Examiner examiner,
+      VitalsCollector vitals,
+      Salvager salvager) {
     this.salvager = salvager;
     this.vitals = vitals;
     this.host = host;

@@ -3,6 +3,7 @@ package dev.baton.control.inquiry;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
+import dev.baton.core.api.DiskUsage;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -19,6 +20,7 @@ import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.History;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -47,6 +49,32 @@ public final class NodeCounter {
 
   public void setDiskSpace(DiskSpace space) {
     disk = space;
+  }
+
+  DiskSpace diskSpace() {
+    return disk;
+  }
+
+  public void diskUsage(Consumer<DiskUsage> done) {
+    var partitions = new ArrayList<DiskUsage.Partition>();
+    Slices.run(
+        host.scheduler(),
+        replicas.all().iterator(),
+        replica -> {
+          Topic topic = catalog.topic(replica.id().topic());
+          if (topic != null && !replica.isDropped()) {
+            partitions.add(
+                new DiskUsage.Partition(topic.getName(), replica.id().index(), heldBytes(replica)));
+          }
+        },
+        () -> done.accept(new DiskUsage(disk, partitions)));
+  }
+
+  /** A member of a released leg has everything, which saves asking the store about each chunk. */
+  private long heldBytes(Replica replica) {
+    Route route = replica.route();
+    boolean whole = !route.getUnreleased() && Routes.member(route.getLeg(), host.node()) != null;
+    return bytes(replica) - (whole ? 0 : missingBytes(host, replica));
   }
 
   public void onCatalogChanged() {
@@ -150,7 +178,7 @@ public final class NodeCounter {
     }
   }
 
-  private static long bytes(Replica replica) {
+  static long bytes(Replica replica) {
     return replica.state().content().histories().stream().mapToLong(History::bytes).sum();
   }
 

@@ -1,8 +1,8 @@
 package dev.baton.control.metrics;
 
 import dev.baton.control.inquiry.Inquiries;
-import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.MetricsSource;
+import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.proto.Vitals;
@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** One node's {@link MetricsSource}. It costs nothing while nobody asks. */
-public record NodeMetrics(Host host, CatalogCopy catalog, Inquiries inquiries) implements MetricsSource {
+public record NodeMetrics(Host host, CatalogCopy catalog, Inquiries inquiries)
+    implements MetricsSource {
   @Override
   public void partitions(Consumer<PartitionSummary> done) {
     new PartitionSummarizer(host, catalog).summarize(done, () -> partitions(done));

@@ -22,7 +22,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Makes one {@link PartitionSummary}. Routes may change between its slices, so it is of no one instant. */
+/**
+ * Makes one {@link PartitionSummary}. Routes may change between its slices, so it is of no one
+ * instant.
+ */
 final class PartitionSummarizer {
   /** Partitions with consecutive indexes. */
   private record Stretch(PartitionSummary.Run run, Topic topic, PartitionId first) {}
@@ -82,7 +85,8 @@ final class PartitionSummarizer {
 
   private void add(String name, Topic topic, PartitionId first, int partitions) {
     if (!topic.getDeleting()) {
-      stretches.add(new Stretch(new PartitionSummary.Run(name, partitions, !first.isData()), topic, first));
+      stretches.add(
+          new Stretch(new PartitionSummary.Run(name, partitions, !first.isData()), topic, first));
     }
   }
 

@@ -11,16 +11,16 @@ import dev.baton.control.controller.TopicAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
 import dev.baton.control.inquiry.VitalsCollector;
-import dev.baton.control.metrics.NodeMetrics;
 import dev.baton.control.maintenance.NodeMaintenance;
+import dev.baton.control.metrics.NodeMetrics;
 import dev.baton.control.operator.NodeAudit;
 import dev.baton.control.operator.NodeOperator;
 import dev.baton.control.salvage.Salvager;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
-import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.Maintenance;
+import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.Operator;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
@@ -187,6 +187,7 @@ public final class Node {
             catalog,
             new TopicAdmin(host, catalog),
             reader,
+            counter,
             watches,
             lifecycle);
     services =

@@ -2,7 +2,10 @@ package dev.baton.control.node;
 
 import dev.baton.control.controller.Lifecycle;
 import dev.baton.control.controller.MoveScope;
+import dev.baton.control.inquiry.NodeCounter;
+import dev.baton.control.operator.NodeAudit;
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
@@ -17,6 +20,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -37,6 +41,7 @@ record NodeBroker(
     CatalogCopy catalog,
     Broker.Topics topics,
     Reader reader,
+    NodeCounter counter,
     Watches watches,
     Lifecycle lifecycle)
     implements Broker {
@@ -105,6 +110,16 @@ record NodeBroker(
     return cluster.size() > 1
         && cluster.stream()
             .noneMatch(node -> node.getId() != host.node() && host.directory().isUp(node.getId()));
+  }
+
+  @Override
+  public void audit(OperatorAction action, Consumer<Reply> done) {
+    new NodeAudit(host, calls, catalog).saveForClient(action, done);
+  }
+
+  @Override
+  public void diskUsage(Consumer<DiskUsage> done) {
+    counter.diskUsage(done);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.baton.core.api.Audit;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -31,8 +32,15 @@ public final class NodeAudit implements Audit {
   public void save(OperatorAction action, Consumer<Reply> done) {
     var stamped = action.toBuilder().setNode(host.node()).setTimeMs(host.scheduler().wallClockMs());
     var entry = Entry.newBuilder().setCatalogChange(CatalogChange.newBuilder().setAction(stamped));
+    entry.setFeatureLevel(action.getByClient() ? FeatureLevel.FENCES : 0);
     // This does not wait for the node's own copy, which stops following once its cluster retires.
     calls.call(PartitionId.CATALOG, Requests.write(entry), done);
+  }
+
+  /** Release 0.1.0 would make room for a marked action in another way, and so diverge. */
+  public void saveForClient(OperatorAction action, Consumer<Reply> done) {
+    boolean marked = catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
+    save(action.toBuilder().setByClient(marked).build(), done);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -54,6 +55,14 @@ public interface Broker {
   Catalog catalog();
 
   Topics topics();
+
+  /**
+   * Adds what a client asks for to the {@link Audit}, or else its outcome. Answered once durable.
+   */
+  void audit(OperatorAction action, Consumer<Reply> done);
+
+  /** The answer takes many short turns of the loop. */
+  void diskUsage(Consumer<DiskUsage> done);
 
   /** Changes users or ACLs. It is answered once this node's own catalog shows the change. */
   void changeAccess(AccessChange change, Consumer<Reply> done);

@@ -7,6 +7,7 @@ import dev.baton.core.proto.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The latest actions of operators, oldest first. */
 public final class AuditTrail {
@@ -38,9 +39,16 @@ public final class AuditTrail {
       absorbEarlierAttempt(index);
     }
     if (actions.size() > MAX_ACTIONS) {
-      actions.removeFirst();
+      actions.remove(indexToDrop());
     }
     return Replies.OK;
+  }
+
+  /** Clients that delete topics all day must not push out what operators have done. */
+  private int indexToDrop() {
+    int[] byClients =
+        IntStream.range(0, actions.size()).filter(i -> actions.get(i).getByClient()).toArray();
+    return byClients.length > MAX_ACTIONS / 2 ? byClients[0] : 0;
   }
 
   private int indexOf(long id) {

@@ -56,6 +56,20 @@ class AuditTrailTest {
     assertThat(lines()).hasSize(AuditTrail.MAX_ACTIONS).startsWith("alice drain-1 DONE x1");
   }
 
+  @Test
+  void clientsDoNotPushOutOperators() {
+    act("alice", "start", DONE);
+    for (int i = 1; i <= 2 * AuditTrail.MAX_ACTIONS; i++) {
+      var action = OperatorAction.newBuilder().setId(-i).setByClient(true);
+      trail.add(action.setOperator("ci").setRequest("delete-" + i).build());
+    }
+
+    assertThat(lines())
+        .hasSize(AuditTrail.MAX_ACTIONS)
+        .startsWith("alice start DONE x1", "ci delete-1002 UNKNOWN x1")
+        .endsWith("ci delete-2000 UNKNOWN x1");
+  }
+
   private OperatorAction act(String operator, String request, Outcome outcome) {
     nowMs++;
     var action = OperatorAction.newBuilder().setId(nowMs).setTimeMs(nowMs);

@@ -70,13 +70,7 @@ public final class Directory {
   }
 
   private FindCoordinatorResponseData.Coordinator find(byte type, String key) {
-    if (type == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()) {
-      // After any other code, librdkafka asks again until its caller's timeout.
-      return refuse(
-          key,
-          Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
-          "Baton does not support transactions.");
-    } else if (type == FindCoordinatorRequest.CoordinatorType.SHARE.id()) {
+    if (type == FindCoordinatorRequest.CoordinatorType.SHARE.id()) {
       return refuse(key, Errors.UNSUPPORTED_VERSION, "Baton does not support share groups.");
     } else if (type != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
       return refuse(key, Errors.INVALID_REQUEST, "Unknown coordinator type " + type + ".");

@@ -7,7 +7,6 @@ import static dev.baton.core.proto.Acl.Operation.READ;
 import static dev.baton.core.proto.Acl.Resource.CLUSTER;
 import static dev.baton.core.proto.Acl.Resource.GROUP;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
-import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
 import java.util.ArrayList;
 import java.util.stream.Stream;
@@ -54,9 +53,8 @@ final class GroupRules {
     if (keyType == CoordinatorType.GROUP.id()) {
       return s.group(DESCRIBE, key);
     }
-    return keyType == CoordinatorType.TRANSACTION.id()
-        ? s.check(DESCRIBE, TRANSACTIONAL_ID, key)
-        : s.cluster(CLUSTER_ACTION);
+    // Every transaction is refused alike, and a missing right would hide why.
+    return keyType == CoordinatorType.TRANSACTION.id() ? Errors.NONE : s.cluster(CLUSTER_ACTION);
   }
 
   /** The topics that a regular expression finds are screened by the coordinator that runs it. */

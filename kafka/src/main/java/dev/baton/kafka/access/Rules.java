@@ -72,6 +72,7 @@ public final class Rules {
     add(new AlterConfigsRequestData(), AdminRules::replaceConfigs);
     add(new DescribeUserScramCredentialsRequestData(), AdminRules::describeUsers);
     onCluster(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, ALTER);
+    onCluster(ApiKeys.DESCRIBE_LOG_DIRS, DESCRIBE);
     onCluster(ApiKeys.DESCRIBE_ACLS, DESCRIBE);
     onCluster(ApiKeys.CREATE_ACLS, ALTER);
     onCluster(ApiKeys.DELETE_ACLS, ALTER);

@@ -132,7 +132,7 @@ public final class TopicsApi {
             }
             Topic topic = outcomes.existing(asked.name(), asked.topicId());
             result.setName(topic.getName()).setTopicId(directory.idOf(topic));
-            broker.topics().delete(topic, done);
+            TopicDeletion.run(broker, exchange, topic, done);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }

@@ -3,8 +3,8 @@ package dev.baton.server.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.MetricsSource;
+import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Vitals;
 import java.nio.file.Path;
@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * each kind of figure at most twice a second, and does none of the formatting.
  */
 public final class Monitor {
-  /** What a running node offers. {@code metricsSource} and {@code ready} are for the protocol loop. */
+  /**
+   * What a running node offers. {@code metricsSource} and {@code ready} are for the protocol loop.
+   */
   public record Subject(
       NodeInfo self,
       Path dataDir,
