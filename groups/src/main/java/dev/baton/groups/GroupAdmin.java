@@ -57,6 +57,10 @@ final class GroupAdmin {
     this.leftovers = leftovers;
     this.committers = committers;
     sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
+  }
+
+  /** Once the groups have loaded. */
+  void start() {
     restoreGroupsWithOnlyOffsets();
     leftovers.dropAll();
   }

@@ -21,6 +21,8 @@ import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Membership;
 import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -51,6 +53,11 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
   private final OffsetReader reader;
   private final GroupAdmin admin;
 
+  /** The requests that wait for the groups to load: at most one for each connection. */
+  private final Queue<Exchange> early = new ArrayDeque<>(0);
+
+  private boolean loaded;
+
   ShardCoordinator(GroupShard shard) {
     Broker broker = shard.broker();
     log = new ShardLog(shard);
@@ -64,6 +71,19 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
     reader = new OffsetReader(broker, log, kafka, ledger, store);
     var leftovers = new Leftovers(shard, log, ledger, store);
     admin = new GroupAdmin(broker, log, kafka, ledger, leftovers, committers);
+    kafka.load(shard, this::start);
+  }
+
+  private void start() {
+    admin.start();
+    takeUpEarlyRequests();
+  }
+
+  private void takeUpEarlyRequests() {
+    loaded = true;
+    while (!early.isEmpty()) {
+      handle(early.remove());
+    }
   }
 
   @Override
@@ -86,6 +106,8 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
     try {
       if (log.isEnded()) {
         exchange.fail(Status.NO_LEADER);
+      } else if (!loaded) {
+        early.add(exchange);
       } else if (log.isCatalogBehind()) {
         log.stepWithCurrentCatalog(exchange, () -> dispatch(exchange));
       } else {
@@ -103,6 +125,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
     kafka.close();
     admin.close();
     membership.close();
+    takeUpEarlyRequests();
   }
 
   private void dispatch(Exchange exchange) {

@@ -4,6 +4,7 @@ import static dev.baton.groups.Connection.GROUP;
 import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.offsets.OffsetWriter;
 import dev.baton.groups.routing.Directory;
@@ -214,6 +215,24 @@ final class HandoffTest extends RealmFixture {
     realm.one.staleTerm = shard.elect(realm.two);
     assertThat(new Connection(realm.two).deleteGroup()).isEqualTo(Errors.NONE);
     assertThat(client.commit(Member.NONE, 3)).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void requestsWaitForALargeShardToLoadAndOutliveATermThatEndsMeanwhile() {
+    Member member = client.join();
+    for (int i = 0; i < 2_000; i++) {
+      shard
+          .current()
+          .state()
+          .putFirst(ByteString.fromHex("ffff%04x".formatted(i)), ByteString.EMPTY);
+    }
+    shard.handOff(realm.one);
+    var beat = client.sendHeartbeat(member);
+    realm.clock.advance(5);
+    assertThat(beat).isNotDone();
+    shard.handOff(realm.one);
+
+    assertThat(client.await(beat)).isEqualTo(Errors.NONE);
   }
 
   @Test

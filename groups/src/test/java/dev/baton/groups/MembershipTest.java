@@ -143,6 +143,26 @@ final class MembershipTest extends RealmFixture {
   }
 
   @Test
+  void aSettledKip848MemberLivesByItsHeartbeatsAndFollowsItsTopicThroughADeletion() {
+    var member = beat(joining().setSubscribedTopicNames(List.of("later")));
+    for (int beats = 0; beats < 40; beats++) {
+      realm.clock.advance(3_000);
+      assertThat(beat(staying(member)).memberEpoch()).isEqualTo(member.memberEpoch());
+    }
+    realm.topic("later", 1);
+    member = beat(staying(member));
+    assertThat(partitions(member)).containsExactly(0);
+    realm.deleteTopic("later");
+    assertThat(beat(staying(member)).assignment().topicPartitions()).isEmpty();
+    member = beat(staying(member).setTopicPartitions(List.of()));
+    beat(staying(member));
+
+    realm.clock.advance(46_000);
+
+    assertThat(beat(staying(member)).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+  }
+
+  @Test
   void aKip848MemberKeepsItsEpochOnANodeWhoseCatalogLags() {
     realm.three.lagging = true;
     realm.topic("fresh", 3);

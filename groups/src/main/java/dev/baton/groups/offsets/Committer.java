@@ -1,6 +1,6 @@
 package dev.baton.groups.offsets;
 
-import com.dynatrace.hash4j.hashing.Hashing;
+import com.dynatrace.hash4j.hashing.HashStream64;
 import dev.baton.core.proto.Commit;
 import dev.baton.groups.proto.Origin;
 
@@ -43,8 +43,8 @@ public final class Committer {
     counter = stored.getToken().getCounter();
   }
 
-  static long identity(int generation, String member, Origin origin) {
-    var hash = Hashing.xxh3_64().hashStream().putInt(generation);
+  static long identity(HashStream64 stream, int generation, String member, Origin origin) {
+    var hash = stream.reset().putInt(generation);
     if (generation >= 0) {
       hash.putString(member);
     } else {

@@ -2,6 +2,8 @@ package dev.baton.groups.offsets;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Commit;
@@ -50,6 +52,7 @@ public final class OffsetWriter {
   private final OffsetStore store;
   private final Sequencer sequencer;
   private final Committers committers;
+  private final HashStream64 hasher = Hashing.xxh3_64().hashStream();
 
   public OffsetWriter(
       Broker broker,
@@ -299,7 +302,7 @@ public final class OffsetWriter {
       return request == null
           ? 0
           : Committer.identity(
-              request.generationIdOrMemberEpoch(), request.memberId(), exchange.origin());
+              hasher, request.generationIdOrMemberEpoch(), request.memberId(), exchange.origin());
     }
 
     private void answer() {

@@ -76,6 +76,11 @@ final class Farewells {
     return ShardLog.JOINS_PREFIX.concat(KafkaShard.keyOfMember(group, member));
   }
 
+  boolean isLastConnection(Origin origin, ConsumerGroupHeartbeatRequestData request) {
+    Heard last = heard.get(nameOf(request));
+    return last != null && last.connection() == origin.getConnection();
+  }
+
   /** Notes a join or a heartbeat that was accepted, before its answer leaves. */
   void onHeard(Origin origin, ConsumerGroupHeartbeatRequestData request) {
     long nowMs = scheduler.nowMs();

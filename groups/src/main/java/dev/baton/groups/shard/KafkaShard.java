@@ -6,13 +6,13 @@ import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.STABL
 import com.google.protobuf.ByteString;
 import com.yammer.metrics.core.MetricsRegistry;
 import dev.baton.core.api.Broker;
-import dev.baton.core.api.Catalog;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.request.Exchange;
 import dev.baton.groups.request.RequestContext;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,6 +67,8 @@ public final class KafkaShard {
   /** Kafka's sweep sees no offsets here, and would delete every group that has no members. */
   private static final String KAFKA_SWEEP = "expire-group-metadata";
 
+  private static final int KEYS_PER_TURN = 128;
+
   private static final Logger LOG = LoggerFactory.getLogger(KafkaShard.class);
   private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
 
@@ -95,7 +97,7 @@ public final class KafkaShard {
   private final GroupMetadataManager members;
   private final Departures departures;
   private final Room room;
-  private CatalogImage image;
+  private final CatalogImage image;
 
   public KafkaShard(GroupShard shard, ShardLog log) {
     this.broker = shard.broker();
@@ -105,11 +107,32 @@ public final class KafkaShard {
     var visibility = new TopicVisibility(() -> broker.catalog().access());
     groups = build(shard.index(), broker.scheduler(), tasks, Optional.of(visibility));
     members = managerOf(groups);
-    image = new CatalogImage(broker.catalog());
-    shard.state().forEach((key, value) -> load(groups, key, value));
+    image =
+        new CatalogImage(broker::catalog, name -> !members.groupsSubscribedToTopic(name).isEmpty());
+    departures = new Departures(shard);
+  }
+
+  /**
+   * Loads the groups, a large shard's over several turns of the loop. Nothing may be asked before.
+   */
+  public void load(GroupShard shard, Runnable done) {
+    loadSome(List.copyOf(shard.state().entrySet()).iterator(), done);
+  }
+
+  private void loadSome(Iterator<Map.Entry<ByteString, ByteString>> pairs, Runnable done) {
+    if (log.isEnded()) {
+      return;
+    }
+    for (int left = KEYS_PER_TURN; left > 0 && pairs.hasNext(); left--) {
+      var pair = pairs.next();
+      load(groups, pair.getKey(), pair.getValue());
+    }
+    if (pairs.hasNext()) {
+      broker.scheduler().after(1, () -> loadSome(pairs, done));
+      return;
+    }
     groups.onLoaded(image);
     tasks.cancel(KAFKA_SWEEP);
-    departures = new Departures(shard);
     for (LeaveGroupRequestData leave : departures.all()) {
       tasks.schedule(
           "departures-" + leave.groupId(),
@@ -118,6 +141,7 @@ public final class KafkaShard {
           false,
           () -> leaveAgain(leave));
     }
+    done.run();
   }
 
   static GroupCoordinatorShard build(
@@ -167,6 +191,28 @@ public final class KafkaShard {
     }
   }
 
+  /**
+   * Extends the session of a KIP-848 member that reports no change, if its group has nothing to
+   * settle. Kafka would find that out by building the member anew, and comparing.
+   */
+  boolean extendsSettledMember(ConsumerGroupHeartbeatRequestData beat) {
+    image.update(groups);
+    ConsumerGroupMember member = memberOf(beat);
+    return member != null
+        && members.group(beat.groupId()) instanceof ConsumerGroup group
+        && member.isReconciledTo(group.groupEpoch())
+        && !member.useClassicProtocol()
+        && group.numResolvedRegularExpressions() == 0
+        && member.subscribedTopicRegex().isEmpty()
+        && !group.hasMetadataExpired(broker.scheduler().wallClockMs())
+        && (beat.instanceId() == null || beat.instanceId().equals(member.instanceId()))
+        && beat.rackId() == null
+        && beat.serverAssignor() == null
+        && beat.rebalanceTimeoutMs() == -1
+        && tasks.restart(
+            GroupMetadataManager.groupSessionTimeoutKey(beat.groupId(), beat.memberId()));
+  }
+
   /** Refuses a commit as Kafka does, and takes it for a classic member's heartbeat. */
   public CommitPartitionValidator validateCommit(
       Exchange exchange, OffsetCommitRequestData request) {
@@ -199,12 +245,7 @@ public final class KafkaShard {
 
   /** Runs an operation whose records, if any, are dropped. A refusal is an {@link ApiException}. */
   public <T> T read(Function<GroupCoordinatorShard, T> operation) {
-    Catalog catalog = broker.catalog();
-    if (catalog.version() != image.version()) {
-      CatalogImage old = image;
-      image = new CatalogImage(catalog);
-      groups.onMetadataUpdate(image.changesSince(old), image);
-    }
+    image.update(groups);
     try {
       return operation.apply(groups);
     } catch (ApiException refusal) {
@@ -218,7 +259,9 @@ public final class KafkaShard {
 
   <T> T write(Function<GroupCoordinatorShard, CoordinatorResult<T, CoordinatorRecord>> operation) {
     var result = read(operation);
-    commit(result, KeyedWrite.newBuilder());
+    if (!result.records().isEmpty() || result.appendFuture() != null) {
+      commit(result, KeyedWrite.newBuilder());
+    }
     return result.response();
   }
 

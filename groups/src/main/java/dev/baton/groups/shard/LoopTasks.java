@@ -16,9 +16,39 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
  */
 final class LoopTasks
     implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
+  /** Every heartbeat puts a session's end off, so its timer is set again only once it has fired. */
+  private final class Task implements Runnable {
+    final String key;
+    TimeoutOperation<CoordinatorRecord> operation;
+    long delayMs;
+    long dueMs;
+    long firesAtMs;
+    Scheduler.Timer timer;
+
+    Task(String key, long delayMs, TimeoutOperation<CoordinatorRecord> operation) {
+      this.key = key;
+      this.delayMs = delayMs;
+      this.operation = operation;
+      dueMs = scheduler.nowMs() + delayMs;
+      firesAtMs = dueMs;
+      timer = scheduler.after(delayMs, this);
+    }
+
+    @Override
+    public void run() {
+      if (dueMs > firesAtMs) {
+        firesAtMs = dueMs;
+        timer = scheduler.after(Math.max(0, dueMs - scheduler.nowMs()), this);
+      } else {
+        pending.remove(key);
+        runner.accept(operation);
+      }
+    }
+  }
+
   private final Scheduler scheduler;
   private final Consumer<TimeoutOperation<CoordinatorRecord>> runner;
-  private final Map<String, Scheduler.Timer> pending = new HashMap<>();
+  private final Map<String, Task> pending = new HashMap<>();
 
   LoopTasks(Scheduler scheduler, Consumer<TimeoutOperation<CoordinatorRecord>> runner) {
     this.scheduler = scheduler;
@@ -33,15 +63,26 @@ final class LoopTasks
       TimeUnit unit,
       boolean retry,
       TimeoutOperation<CoordinatorRecord> operation) {
-    Runnable fire =
-        () -> {
-          pending.remove(key);
-          runner.accept(operation);
-        };
-    Scheduler.Timer replaced = pending.put(key, scheduler.after(unit.toMillis(delay), fire));
-    if (replaced != null) {
-      replaced.cancel();
+    long delayMs = unit.toMillis(delay);
+    long dueMs = scheduler.nowMs() + delayMs;
+    Task task = pending.get(key);
+    if (task != null && task.firesAtMs <= dueMs) {
+      task.operation = operation;
+      task.delayMs = delayMs;
+      task.dueMs = dueMs;
+    } else {
+      cancel(key);
+      pending.put(key, new Task(key, delayMs, operation));
     }
+  }
+
+  /** Starts a timer's delay anew, unless there is no such timer. */
+  boolean restart(String key) {
+    Task task = pending.get(key);
+    if (task != null) {
+      task.dueMs = scheduler.nowMs() + task.delayMs;
+    }
+    return task != null;
   }
 
   @Override
@@ -84,9 +125,9 @@ final class LoopTasks
 
   @Override
   public void cancel(String key) {
-    Scheduler.Timer timer = pending.remove(key);
-    if (timer != null) {
-      timer.cancel();
+    Task task = pending.remove(key);
+    if (task != null) {
+      task.timer.cancel();
     }
   }
 
@@ -95,7 +136,7 @@ final class LoopTasks
   }
 
   void cancelAll() {
-    pending.values().forEach(Scheduler.Timer::cancel);
+    pending.values().forEach(task -> task.timer.cancel());
     pending.clear();
   }
 

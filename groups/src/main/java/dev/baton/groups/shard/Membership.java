@@ -17,6 +17,7 @@ import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.errors.UnsupportedAssignorException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData.TopicPartitions;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -115,6 +116,18 @@ public final class Membership {
   }
 
   public void heartbeat(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
+    if (exchange.call().isRoutine()
+        && farewells.isLastConnection(exchange.origin(), request)
+        && kafka.extendsSettledMember(request)) {
+      farewells.onHeard(exchange.origin(), request);
+      var response =
+          new ConsumerGroupHeartbeatResponseData()
+              .setMemberId(request.memberId())
+              .setMemberEpoch(request.memberEpoch())
+              .setHeartbeatIntervalMs(Settings.KAFKA.consumerGroupHeartbeatIntervalMs());
+      answerHeartbeat(exchange, response, /* carryOn= */ true);
+      return;
+    }
     check(request, exchange.version());
     if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
       kafka.room().requireForNewcomer();

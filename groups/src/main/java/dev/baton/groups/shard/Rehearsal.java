@@ -1,6 +1,8 @@
 package dev.baton.groups.shard;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.Access;
+import dev.baton.core.api.Catalog;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Leg;
@@ -8,6 +10,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.request.Exchange;
 import dev.baton.groups.request.RequestContext;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,28 @@ public final class Rehearsal {
     public void soon(Runnable action) {}
   }
 
+  private record OneTopic(long realmId, long version, Topic only) implements Catalog {
+    @Override
+    public Collection<Topic> topics() {
+      return List.of(only);
+    }
+
+    @Override
+    public Topic topic(String name) {
+      return only;
+    }
+
+    @Override
+    public Topic topic(int number) {
+      return only;
+    }
+
+    @Override
+    public Access access() {
+      throw new UnsupportedOperationException();
+    }
+  }
+
   private Rehearsal() {}
 
   public static void run() {
@@ -55,7 +80,7 @@ public final class Rehearsal {
     var groups =
         KafkaShard.build(0, scheduler, new LoopTasks(scheduler, _ -> {}), Optional.empty());
     var topic = Topic.newBuilder().setName(TOPIC).addFirstLegs(Leg.getDefaultInstance()).build();
-    groups.onLoaded(new CatalogImage(1, 1, List.of(topic)));
+    groups.onLoaded(new CatalogImage(() -> new OneTopic(1, 1, topic), _ -> true));
 
     var join =
         new JoinGroupRequestData()
