@@ -63,7 +63,7 @@ public final class CommitTable {
     if (stored != null) {
       return commit.getMetadata().length() - stored.getMetadata().length();
     }
-    return commit.getDrop() ? 0 : commit.getSerializedSize() + OVERHEAD_BYTES;
+    return commit.getDrop() ? 0 : (long) commit.getSerializedSize() + OVERHEAD_BYTES;
   }
 
   /** The lowest epoch of the shard that may still commit. */

@@ -34,9 +34,7 @@ public final class Exchange {
     /** Whether the connection has no other request behind this one. */
     boolean isAlone();
 
-    /**
-     * @param refusedAsLate the moment of the refusal, if some of the request may have been old
-     */
+    /** Gives the response, and the moment of a refusal if some of the request may have been old. */
     void answered(ApiMessage response, @Nullable Token refusedAsLate);
 
     void failed(Status status);

@@ -6,6 +6,8 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
@@ -65,12 +67,25 @@ public final class DeleteRecordsApi {
     outcomes.answerWhenDone();
   }
 
+  /**
+   * Only at the leader, as in Kafka. A deposed one may have read the request long after its client
+   * gave up, and would delete what has been written since.
+   */
+  private void trimAll(PartitionId partition, long endOffset, Consumer<Reply> done) {
+    Route route = broker.route(partition);
+    if (route != null && route.getLeader() == broker.self().getId()) {
+      trim(partition, endOffset, done);
+    } else {
+      done.accept(Replies.of(Status.NO_LEADER));
+    }
+  }
+
   private void trim(PartitionId partition, long beforeOffset, Consumer<Reply> done) {
     if (beforeOffset == DeleteRecordsRequest.HIGH_WATERMARK) {
       broker.call(
           partition,
           Requests.BARRIER,
-          Replies.then(reply -> trim(partition, reply.getOffset(), done), done));
+          Replies.then(reply -> trimAll(partition, reply.getOffset(), done), done));
     } else if (beforeOffset < 0) {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     } else {
