@@ -151,6 +151,7 @@ public final class Inquiries {
       case HOLDINGS -> salvager.holdings(inquiry.getHoldings(), done);
       case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
       case RECOVER -> salvager.recover(partition, inquiry.getRecover(), done);
+      case DIGEST -> salvager.digest(partition, inquiry.getDigest(), done);
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());
     }
   }

@@ -205,7 +205,7 @@ public final class Node {
     drainer = new Drainer(host, replicas);
     maintenance = new NodeMaintenance(host, catalog, drainer);
     var founding = new Founding(host, replicas, calls, config.seeds(), !config.link().isEmpty());
-    operator = new NodeOperator(host, catalog, calls, founding, inquiries);
+    operator = new NodeOperator(host, replicas, catalog, calls, founding, inquiries);
   }
 
   /** Takes the journal's next record. All come before {@link #start}. */

@@ -1,9 +1,12 @@
 package dev.baton.control.operator;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.salvage.Gaps;
+import dev.baton.control.salvage.LostRecords;
 import dev.baton.control.salvage.SalvagedState;
 import dev.baton.control.salvage.Stranding;
 import dev.baton.core.api.Losses;
@@ -12,6 +15,7 @@ import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -156,7 +160,11 @@ final class Abandonment {
         salvage(item, lostRoute.get(), held);
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        closeGaps(item, held, stranded);
+        if (catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES) {
+          writeOff(item, held, stranded);
+        } else {
+          closeGaps(item, held, stranded);
+        }
       }
     }
     boolean retired = catalog.content().isRetired(lost);
@@ -242,6 +250,32 @@ final class Abandonment {
     return Placer.firstLeg(placer.seat(nodes, keeper), host.directory()::incarnation);
   }
 
+  /** A leg that lives has its own writes, though copies described at different moments may not. */
+  private void writeOff(Survey.Item item, List<Copy> copies, boolean stranded) {
+    Copy best = copies.getFirst();
+    Map<Long, Long> movedEnds =
+        best.getSpansList().stream()
+            .collect(toMap(Holdings.Span::getKey, Holdings.Span::getMovedEnd));
+    List<LostRecords> gone =
+        LostRecords.in(best, copies).stream()
+            .filter(
+                it ->
+                    stranded
+                        || it.chunk().getEndOffset()
+                            <= movedEnds.getOrDefault(it.key().packed(), 0L))
+            .toList();
+    if (!gone.stream().allMatch(LostRecords::isScheduled)) {
+      note(item, Kind.HISTORY, "loses " + LostRecords.describe(gone));
+    }
+    if (gone.stream().anyMatch(LostRecords::isScheduled)) {
+      note(item, Kind.HISTORY, "loses some of its pending scheduled messages");
+    }
+    if (acts && !stranded) {
+      new WriteOffs(calls, inquiries).send(gone, orders.part(_ -> {}));
+    }
+  }
+
+  /** Below feature level 4 offsets must stay dense, so all before a gap goes too. */
   private void closeGaps(Survey.Item item, List<Copy> copies, boolean stranded) {
     Trim.Builder trim = Gaps.trimFor(item.id(), copies, stranded);
     if (trim.getBeforeOffset() > 0) {

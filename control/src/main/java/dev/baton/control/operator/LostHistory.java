@@ -38,8 +38,7 @@ record LostHistory(String cause, String remedy) {
             .filter(seats -> isOutOfReach(seats, route, directory))
             .map(seats -> "see what 'baton abandon " + seats.getCluster() + "' would give up")
             .findFirst()
-            .orElse(
-                records ? "delete its " + part + " (kafka-delete-records)" : "delete the topic");
+            .orElse("see what 'baton recover' would give up");
     return new LostHistory(
         "no node that is up has some of its " + part,
         (down.isEmpty()

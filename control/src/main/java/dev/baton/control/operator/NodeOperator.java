@@ -14,6 +14,7 @@ import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replicas;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Reply;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
 /** One node's {@link Operator}. */
 public final class NodeOperator implements Operator {
   private final Host host;
+  private final Replicas replicas;
   private final CatalogCopy catalog;
   private final Calls calls;
   private final Inquiries inquiries;
@@ -33,8 +35,14 @@ public final class NodeOperator implements Operator {
   private final Retirement retirement;
 
   public NodeOperator(
-      Host host, CatalogCopy catalog, Calls calls, Founding founding, Inquiries inquiries) {
+      Host host,
+      Replicas replicas,
+      CatalogCopy catalog,
+      Calls calls,
+      Founding founding,
+      Inquiries inquiries) {
     this.host = host;
+    this.replicas = replicas;
     this.catalog = catalog;
     this.founding = founding;
     this.calls = calls;
@@ -123,7 +131,7 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
-    new Recovery(host, catalog, calls, inquiries, acceptLoss, done, failed).run();
+    new Recovery(host, replicas, catalog, calls, inquiries, acceptLoss, done, failed).run();
   }
 
   @Override

@@ -6,10 +6,13 @@ import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.salvage.Inventory;
+import dev.baton.control.salvage.RecoveredState;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
@@ -21,14 +24,18 @@ import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Finding;
+import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.CatalogContent;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +56,7 @@ import java.util.stream.Stream;
  * control       goes on from the best copy
  * the catalog   fence, compare the copies again, go on from the best
  * all others    the same, once the feature level allows gaps
+ * history       whatever no disk holds is written off
  * </pre>
  *
  * <p>The fence is a floor above every leg that the lost disks can know of, in every cluster. Say
@@ -64,6 +72,7 @@ final class Recovery {
   private static final long FENCE_CHECK_MS = 50;
 
   private final Host host;
+  private final Replicas replicas;
   private final Directory directory;
   private final CatalogCopy catalog;
   private final Calls calls;
@@ -75,8 +84,11 @@ final class Recovery {
   /** Those with a control partition. What was on any other is left to {@code abandon}. */
   private List<String> clusters = List.of();
 
+  private List<IncompleteHistory> incomplete = List.of();
+
   Recovery(
       Host host,
+      Replicas replicas,
       CatalogCopy catalog,
       Calls calls,
       Inquiries inquiries,
@@ -84,6 +96,7 @@ final class Recovery {
       Consumer<RecoveryPlan> done,
       Consumer<Reply> failed) {
     this.host = host;
+    this.replicas = replicas;
     this.directory = host.directory();
     this.catalog = catalog;
     this.calls = calls;
@@ -112,13 +125,14 @@ final class Recovery {
       failed.accept(
           Replies.refused("nodes " + old + " cannot recover: start them with this build"));
     } else if (round.getId() == 0) {
-      survey((_, lost) -> answer(lost, Set.of()));
+      survey(this::plan);
     } else {
       rollCall().claim(round, Replies.then(_ -> survey((_, lost) -> act(lost)), failed));
     }
   }
 
   private void survey(BiConsumer<Inventory, List<LostPartition>> next) {
+    Set<Route> routesBefore = new HashSet<>(host.routes().all());
     rollCall()
         .take(
             round,
@@ -130,10 +144,17 @@ final class Recovery {
                       .toList();
               Stream<Survey.Item> controls =
                   clusters.stream().flatMap(it -> Survey.control(it, host.routes()).stream());
+              List<Survey.Item> items =
+                  Stream.concat(controls, Survey.of(latestCatalog(), host.routes()).stream())
+                      .filter(item -> clusters.contains(item.route().getLeg().getCluster()))
+                      .toList();
+              incomplete =
+                  items.stream()
+                      .flatMap(item -> IncompleteHistory.of(item, inventory, routesBefore).stream())
+                      .toList();
               next.accept(
                   inventory,
-                  Stream.concat(controls, Survey.of(catalog.content(), host.routes()).stream())
-                      .filter(item -> clusters.contains(item.route().getLeg().getCluster()))
+                  items.stream()
                       .flatMap(item -> LostPartition.of(item, inventory, directory).stream())
                       .sorted(Comparator.comparing(LostPartition::id))
                       .toList());
@@ -141,8 +162,29 @@ final class Recovery {
             failed);
   }
 
+  /** With no leader, this node cannot know that the last changes of its copy have committed. */
+  private CatalogContent latestCatalog() {
+    Replica copy = requireNonNull(replicas.get(PartitionId.CATALOG));
+    return copy.leader() != null
+        ? catalog.content()
+        : (CatalogContent) RecoveredState.withTail(copy, (_, _) -> {}).content();
+  }
+
+  /** A list from any copy of a lost catalog but the best could leave topics out. */
+  private void plan(Inventory inventory, List<LostPartition> lost) {
+    Copy best = inventory.best(PartitionId.CATALOG).orElseThrow();
+    if (lost.stream().anyMatch(it -> it.id().equals(PartitionId.CATALOG))
+        && inventory.copies(PartitionId.CATALOG).stream()
+            .anyMatch(it -> it.getNode() == host.node() && !it.getLast().equals(best.getLast()))) {
+      String address = requireNonNull(directory.info(best.getNode())).getAdminAddress();
+      notYet("node " + best.getNode() + " has a later copy of the catalog: ask " + address);
+    } else {
+      answer(lost, Set.of());
+    }
+  }
+
   private void act(List<LostPartition> lost) {
-    int first = lost.isEmpty() ? 0 : lost.getFirst().id().topic();
+    int first = lost.isEmpty() ? PartitionId.FIRST_USER_TOPIC : lost.getFirst().id().topic();
     List<LostPartition> due =
         lost.stream()
             .filter(it -> it.id().topic() == first || first > PartitionId.CATALOG_TOPIC)
@@ -155,13 +197,39 @@ final class Recovery {
       answer(lost, Set.of());
     } else if (first != PartitionId.CATALOG_TOPIC && needsLevel(lost)) {
       raiseLevel(lost);
+    } else if (lost.isEmpty()) {
+      writeOff();
     } else {
       fence(due);
     }
   }
 
+  private void writeOff() {
+    var orders = new Gather();
+    var recovered = new LinkedHashMap<PartitionId, RecoveryPlan.Partition>();
+    incomplete.stream()
+        .filter(IncompleteHistory::certain)
+        .limit(MAX_PARTITIONS)
+        .forEach(
+            history ->
+                new WriteOffs(calls, inquiries)
+                    .send(
+                        history.records(),
+                        orders.part(
+                            whole -> {
+                              if (whole) {
+                                recovered.put(history.item().id(), history.describe(true));
+                              }
+                            })));
+    orders.then(
+        () -> {
+          new RecoveryRecord(host, calls, catalog).write(List.copyOf(recovered.values()));
+          answer(List.of(), recovered.keySet());
+        });
+  }
+
   private boolean needsLevel(List<LostPartition> lost) {
-    return lost.stream().anyMatch(it -> it.id().isData())
+    return (!incomplete.isEmpty() || lost.stream().anyMatch(it -> it.id().isData()))
         && (catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES
             || clusters.stream()
                 .flatMap(directory::standingsOf)
@@ -252,9 +320,15 @@ final class Recovery {
             .allMatch(it -> it != null && it.getStage() == Standing.Stage.SERVING);
     done.accept(
         new RecoveryPlan(
-            lost.isEmpty() && serving,
+            lost.isEmpty() && incomplete.isEmpty() && serving,
             needsLevel(lost),
-            lost.stream().map(it -> it.describe(recovered.contains(it.id()))).toList()));
+            Stream.concat(
+                    lost.stream().map(it -> it.describe(recovered.contains(it.id()))),
+                    incomplete.stream()
+                        .map(
+                            it ->
+                                it.describe(lost.isEmpty() && recovered.contains(it.item().id()))))
+                .toList()));
   }
 
   private RollCall rollCall() {

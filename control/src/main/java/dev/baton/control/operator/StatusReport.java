@@ -60,8 +60,8 @@ public final class StatusReport {
         host.directory().nodes().stream()
             .filter(
                 node ->
-                    host.directory().standing(node.getId()) instanceof Standing it
-                        && it.getFeatureLevel() > 0)
+                    Stream.ofNullable(host.directory().standing(node.getId()))
+                        .anyMatch(it -> it.getFeatureLevel() > 0))
             .map(NodeInfo::getAdminAddress)
             .toList();
     if (catalog.realmId() == 0 && !informed.isEmpty()) {

@@ -36,6 +36,7 @@ record HoldingsTaker(Host host, Replicas replicas) {
               ? RecoveredState.withTail(replica, (_, _) -> {})
               : replica.state();
       copy.setLast(RecoveredState.lastEntryOf(last))
+          .setLeading(replica.leadership() != null)
           .setLastOffset(replica.id().isData() ? last.data().endOffset() : 0);
       replica
           .state()
@@ -81,6 +82,7 @@ record HoldingsTaker(Host host, Replicas replicas) {
             .setEnd(history.endOffset());
     for (Chunk chunk : history.chunks()) {
       if (host.store().firstMissing(history.key(), chunk.getFirstOffset()) < chunk.getEndOffset()) {
+        span.addIncomplete(chunk);
         continue;
       }
       int last = span.getHeldCount() - 1;
@@ -89,6 +91,12 @@ record HoldingsTaker(Host host, Replicas replicas) {
       } else {
         span.addHeldBuilder().setFrom(chunk.getFirstOffset()).setTo(chunk.getEndOffset());
       }
+    }
+    long from = host.store().firstHeld(history.key(), history.retainedFrom());
+    while (from < history.endOffset()) {
+      long to = Math.min(host.store().firstMissing(history.key(), from), history.endOffset());
+      span.addStoredBuilder().setFrom(from).setTo(to);
+      from = host.store().firstHeld(history.key(), to);
     }
     return span;
   }

@@ -64,7 +64,7 @@ public final class RecoveredState {
    * The replica's state with its tail folded in. A member hears of a commit only after the producer
    * does, so its last entries were most likely acknowledged. A seal is left out, as it may not be.
    */
-  static PartitionState withTail(Replica replica, BiConsumer<PartitionId, Batch> store) {
+  public static PartitionState withTail(Replica replica, BiConsumer<PartitionId, Batch> store) {
     List<Entry> tail = replica.tail().stream().takeWhile(entry -> !entry.hasSeal()).toList();
     if (tail.isEmpty()) {
       return replica.state();
@@ -124,6 +124,7 @@ public final class RecoveredState {
     before.setPlacementVersion(lost.getPlacementVersion() + 1);
     int epoch = Math.max(lost.getLeaderEpoch(), next.getRoute().getLeaderEpoch());
     return RouteFold.seal(before.build(), Seal.newBuilder().setNext(order.getNext()).build())
+        .setRecovered(next.hasData())
         .clearFormer()
         .addAllFormer(order.getFormerList())
         .setLeaderEpoch(Math.toIntExact(epoch + leaps * COUNT_LEAP))

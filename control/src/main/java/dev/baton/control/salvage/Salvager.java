@@ -81,6 +81,20 @@ public final class Salvager {
     }
   }
 
+  /** Finds nothing unless the store has all of the stretch. */
+  public void digest(PartitionId key, Holdings.Stretch stretch, Consumer<Finding.Builder> done) {
+    host.store()
+        .digest(
+            key,
+            stretch.getFrom(),
+            stretch.getTo(),
+            digest ->
+                done.accept(
+                    host.store().firstMissing(key, stretch.getFrom()) >= stretch.getTo()
+                        ? Finding.newBuilder().setDigest(digest)
+                        : Finding.newBuilder()));
+  }
+
   /** Goes on from this node's copy, unless that has changed since the copies were compared. */
   public void recover(
       PartitionId partition, Inquiry.Recover order, Consumer<Finding.Builder> done) {

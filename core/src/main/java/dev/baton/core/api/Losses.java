@@ -13,7 +13,7 @@ public record Losses(String cluster, boolean abandoned, List<Loss> partitions) {
     EVERYTHING,
     /** It goes on from a shadow's copy, without whatever had not reached that. */
     LATEST_WRITES,
-    /** Some of its history had not been copied, so it starts after the gap. */
+    /** Some of its history had not been copied, so it has a gap, or starts after one. */
     HISTORY
   }
 

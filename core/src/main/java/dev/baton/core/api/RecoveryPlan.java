@@ -13,6 +13,8 @@ public record RecoveryPlan(boolean done, boolean raisesFeatureLevel, List<Partit
    * For a user's partition, all before {@code atRiskFrom} is kept. Whatever the lost disks held
    * from there on is lost, and new records begin at {@code resumesAt}. Both are -1 for the others.
    *
+   * <p>Earlier records that no disk holds have an entry of their own, with the offsets around them.
+   *
    * @param node the one with the best copy, or zero if there is none
    * @param recovered whether this round has done it
    */

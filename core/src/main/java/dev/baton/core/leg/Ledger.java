@@ -282,7 +282,7 @@ final class Ledger {
         derive();
       }
       host.observer().applied(id, index, entry);
-      if (body == BodyCase.TRIM || body == BodyCase.DELIVER) {
+      if (body == BodyCase.TRIM || body == BodyCase.WRITE_OFF || body == BodyCase.DELIVER) {
         removeExpired();
       }
       // No-ops that helped to commit a seal give up their places to the next leg.

@@ -55,6 +55,9 @@ public interface RecordStore {
   /** The first offset at or after the given one that is not held. */
   long firstMissing(PartitionId partition, long offset);
 
+  /** The first offset at or after the given one that is held, or {@link Long#MAX_VALUE}. */
+  long firstHeld(PartitionId partition, long offset);
+
   /**
    * Gives consecutive batches from the one that holds the offset: at least one, and beyond that
    * only as many as fit in {@code maxBytes} of payload. It may give fewer, and gives none if the

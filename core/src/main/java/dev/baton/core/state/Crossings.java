@@ -72,7 +72,35 @@ public final class Crossings {
     crossings.add((lost ? changed.setLost(dropped) : changed.setExpired(dropped)).build());
   }
 
+  /**
+   * Notes what of the sealed records a write-off has taken, given the chunks on either side of it.
+   */
+  void lose(List<Chunk> before, List<Chunk> after) {
+    if (crossings.isEmpty()) {
+      return;
+    }
+    Crossing latest = crossings.removeLast();
+    Contents was = sealedPart(latest, latest.getLost(), before);
+    Contents left = sealedPart(latest, Contents.getDefaultInstance(), after);
+    var lost =
+        Contents.newBuilder()
+            .setRecords(was.getRecords() - left.getRecords())
+            .setBytes(was.getBytes() - left.getBytes())
+            .setDigest(was.getDigest() - left.getDigest());
+    crossings.add(latest.toBuilder().setLost(lost).build());
+  }
+
+  private static Contents sealedPart(Crossing crossing, Contents sum, List<Chunk> chunks) {
+    for (Chunk chunk : chunks) {
+      sum = chunk.getEndOffset() <= crossing.getSealOffset() ? plus(sum, chunk) : sum;
+    }
+    return sum;
+  }
+
   void loseScheduled(long messages) {
+    if (crossings.isEmpty()) {
+      return;
+    }
     Crossing latest = crossings.removeLast();
     crossings.add(
         latest.toBuilder().setLostScheduled(latest.getLostScheduled() + messages).build());

@@ -6,6 +6,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Deliver;
 import dev.baton.core.proto.Records;
@@ -13,6 +14,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
+import dev.baton.core.proto.WriteOff;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -116,7 +118,10 @@ public final class DataContent implements Content {
       if (featureLevel >= FeatureLevel.FENCES) {
         producers.leaveLegacyRules();
       }
-
+      boolean afterLoss = sent.predecessor == Records.Predecessor.LOST_VALUE;
+      if (afterLoss) {
+        producers.dropIfOutrun(sent.producerId, sent.producerEpoch, sent.firstSequence);
+      }
       Reply verdict =
           producers.admit(
               sent.producerId,
@@ -124,7 +129,7 @@ public final class DataContent implements Content {
               sent.firstSequence,
               sent.count,
               sent.fingerprint,
-              sent.predecessor == Records.Predecessor.NONE_VALUE,
+              afterLoss || sent.predecessor == Records.Predecessor.NONE_VALUE,
               sent.receivedBy,
               offset,
               producers.advance(sent.elapsedMs, sent.appendTimeMs));
@@ -166,6 +171,21 @@ public final class DataContent implements Content {
       }
     }
     schedule.dropDelivered();
+    return Replies.OK;
+  }
+
+  Reply writeOff(WriteOff order) {
+    var key = PartitionId.unpack(order.getKey());
+    if (!key.equals(records.key())) {
+      crossings.loseScheduled(schedule.writeOff(key, order));
+      return Replies.OK;
+    }
+    List<Chunk> before = records.chunks();
+    records.writeOff(order);
+    crossings.lose(before, records.chunks());
+    // All that is kept may lie before the start, and the end must not.
+    crossings.drop(records, startOffset, false);
+    records.dropBefore(startOffset);
     return Replies.OK;
   }
 

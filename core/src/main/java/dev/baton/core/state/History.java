@@ -6,11 +6,14 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.Gap;
+import dev.baton.core.proto.WriteOff;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +31,12 @@ public final class History {
   private long bytes;
   private List<Gap> gaps;
 
-  /** The end of the latest gap, or zero. */
-  private final long resumeOffset;
+  /** No batch gets an offset below it, though the end may lie before it. */
+  private long resumeOffset;
 
   History(PartitionId key, List<Chunk> chunks, long endOffset, List<Gap> gaps) {
     this.gaps = gaps;
-    this.resumeOffset = gaps.isEmpty() ? 0 : gaps.getLast().getTo();
+    this.resumeOffset = gaps.stream().mapToLong(Gap::getTo).max().orElse(0);
     this.key = key;
     this.endOffset = endOffset;
     for (Chunk chunk : chunks) {
@@ -66,7 +69,7 @@ public final class History {
     return Math.max(endOffset, resumeOffset);
   }
 
-  /** Oldest first. */
+  /** By their first offsets. */
   public List<Gap> gaps() {
     return gaps;
   }
@@ -149,6 +152,67 @@ public final class History {
     }
   }
 
+  /**
+   * Puts the kept parts of a chunk in its place, and gives the gaps between them. There are none if
+   * the chunk has expired, or has been written off already.
+   */
+  List<Gap> writeOff(WriteOff order) {
+    Chunk seen = order.getChunk();
+    Chunk whole =
+        chunks().stream()
+            .filter(
+                it ->
+                    it.getFirstOffset() == seen.getFirstOffset()
+                        && it.getEndOffset() >= seen.getEndOffset())
+            .findAny()
+            .orElse(null);
+    if (whole == null) {
+      return List.of();
+    }
+    closeChunk();
+    var chunks = new ArrayList<>(closed);
+    chunks.removeIf(it -> it.getFirstOffset() == whole.getFirstOffset());
+    var lost = new ArrayList<Gap>();
+    long from = seen.getFirstOffset();
+    for (Chunk kept : order.getKeptList()) {
+      lost.add(Gap.newBuilder().setFrom(from).setTo(kept.getFirstOffset()).build());
+      from = kept.getEndOffset();
+      chunks.add(partOf(whole, kept.getFirstOffset(), from, kept.getDigest()));
+    }
+    lost.add(Gap.newBuilder().setFrom(from).setTo(seen.getEndOffset()).build());
+    lost.removeIf(gap -> gap.getFrom() == gap.getTo());
+    if (whole.getEndOffset() > seen.getEndOffset()) {
+      chunks.add(
+          partOf(
+              whole,
+              seen.getEndOffset(),
+              whole.getEndOffset(),
+              whole.getDigest() - seen.getDigest()));
+    }
+    chunks.sort(Comparator.comparingLong(Chunk::getFirstOffset));
+    closed.clear();
+    closed.addAll(chunks);
+    bytes = chunks.stream().mapToLong(Chunk::getBytes).sum();
+    gaps =
+        Stream.concat(gaps.stream(), lost.stream())
+            .sorted(Comparator.comparingLong(Gap::getFrom))
+            .toList();
+    resumeOffset = nextOffset();
+    endOffset = chunks.isEmpty() ? gaps.getFirst().getFrom() : chunks.getLast().getEndOffset();
+    return lost;
+  }
+
+  /** Its size is an estimate, and its times are those of the whole. */
+  private static Chunk partOf(Chunk whole, long from, long to, long digest) {
+    return whole.toBuilder()
+        .setFirstOffset(from)
+        .setEndOffset(to)
+        .setBytes(whole.getBytes() * (to - from) / (whole.getEndOffset() - whole.getFirstOffset()))
+        .setDigest(digest)
+        .setClosed(true)
+        .build();
+  }
+
   void dropBefore(long offset) {
     if (endOffset <= offset) {
       closeChunk();
@@ -156,6 +220,7 @@ public final class History {
     while (!closed.isEmpty() && closed.getFirst().getEndOffset() <= offset) {
       bytes -= closed.removeFirst().getBytes();
     }
+    endOffset = Math.max(endOffset, offset);
     if (!gaps.isEmpty()) {
       gaps = gaps.stream().filter(gap -> gap.getTo() > offset).toList();
     }

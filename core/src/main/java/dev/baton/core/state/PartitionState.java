@@ -76,6 +76,7 @@ public final class PartitionState {
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
       case COMMIT -> data().commits().commit(entry.getCommit());
       case FENCE -> data().commits().raise(entry.getFence());
+      case WRITE_OFF -> data().writeOff(entry.getWriteOff());
       case TRIM -> data().trim(entry.getTrim());
       case KEYED_WRITE -> ((KeyedContent) content).write(entry.getKeyedWrite());
       case CATALOG_CHANGE -> ((CatalogContent) content).apply(entry.getCatalogChange());

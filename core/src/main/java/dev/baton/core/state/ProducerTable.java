@@ -173,6 +173,19 @@ public final class ProducerTable {
     return Replies.isOk(verdict) ? verdict : null;
   }
 
+  /** Drops a row that a producer has gone past with batches that were lost, so it can resume. */
+  void dropIfOutrun(long id, int epoch, int first) {
+    byte[] row = rows.get(id);
+    if (row == null || legacy) {
+      return;
+    }
+    Sequences known = Sequences.of(row);
+    Reply verdict = epoch == known.epoch() ? known.judge(first, 1, 0) : null;
+    if (epoch > known.epoch() || (verdict != null && verdict.getStatus() == Status.SEQUENCE_GAP)) {
+      rows.remove(id);
+    }
+  }
+
   Reply forget(ForgetProducers order) {
     leaveLegacyRules();
     long nowMs = advance(order.getElapsedMs(), 0);

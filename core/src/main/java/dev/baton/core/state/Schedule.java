@@ -7,14 +7,17 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.ScheduleLane;
 import dev.baton.core.proto.Scheduled;
+import dev.baton.core.proto.WriteOff;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -144,6 +147,20 @@ public final class Schedule {
       while (lane.history().key().equals(laneKey)
           && times.firstPending().orElse(beforeOffset) < beforeOffset) {
         times.remove(times.firstPending().orElseThrow());
+      }
+    }
+    dropDelivered();
+    return before - pending();
+  }
+
+  /** Forgets the messages that a write-off takes from a lane, and returns how many were pending. */
+  long writeOff(PartitionId laneKey, WriteOff order) {
+    long before = pending();
+    for (Lane lane : lanes.values()) {
+      if (lane.history().key().equals(laneKey)) {
+        for (Gap lost : lane.history().writeOff(order)) {
+          LongStream.range(lost.getFrom(), lost.getTo()).forEach(lane.dueTimes()::remove);
+        }
       }
     }
     dropDelivered();

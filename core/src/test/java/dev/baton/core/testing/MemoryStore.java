@@ -46,6 +46,11 @@ public final class MemoryStore implements RecordStore {
   }
 
   @Override
+  public long firstHeld(PartitionId partition, long offset) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
     throw new UnsupportedOperationException();
   }

@@ -309,7 +309,9 @@ final class LongPoll {
       minBytes = Math.min(minBytes, maxBytes);
     }
     cursor.startOffset = reading.startOffset();
-    cursor.endOffset = Math.max(cursor.endOffset, reading.endOffset());
+    // The end falls only when records that no disk holds are written off.
+    cursor.endOffset =
+        atEnd ? reading.endOffset() : Math.max(cursor.endOffset, reading.endOffset());
     for (Batch batch : reading.batches()) {
       int size = batch.getPayload().size();
       largestBatchBytes = Math.max(largestBatchBytes, size);

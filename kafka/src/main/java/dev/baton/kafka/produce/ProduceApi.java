@@ -13,6 +13,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
@@ -173,15 +174,19 @@ public final class ProduceApi {
       }
     }
 
-    /** Only a producer of a deleted topic has a reason to begin past sequence 0. */
+    /** Only a deleted topic or a recovery gives a producer a reason to skip sequences. */
     private Request withPredecessor(PartitionWrite write, Topic topic, PartitionId partition) {
       Records batch = write.records();
       Predecessor known = exchange.client().refusedBatches().onSent(partition, batch);
+      Route route = known == Predecessor.NONE ? broker.route(partition) : null;
+      if (route != null && route.getRecovered()) {
+        known = Predecessor.LOST;
+      }
       boolean tell =
           known == Predecessor.NONE
               ? ProducerRanges.cover(
                   topic.getFormerProducersList(), batch.getProducerId(), batch.getProducerEpoch())
-              : known == Predecessor.REFUSED;
+              : known != Predecessor.UNKNOWN;
       return tell
           ? Requests.write(Entry.newBuilder().setRecords(batch.toBuilder().setPredecessor(known)))
           : write.request();

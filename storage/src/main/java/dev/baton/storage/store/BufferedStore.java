@@ -141,6 +141,13 @@ public final class BufferedStore implements RecordStore {
   }
 
   @Override
+  public long firstHeld(PartitionId partition, long offset) {
+    PartitionState state = partitions.get(partition);
+    Range<Boolean> next = state == null ? null : state.held().atOrAfter(offset);
+    return next == null ? Long.MAX_VALUE : Math.max(offset, next.from());
+  }
+
+  @Override
   public void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
     PartitionState state = partitions.get(partition);
     if (state == null) {

@@ -15,11 +15,13 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
@@ -101,13 +103,50 @@ class AbandonStoriesTest extends Stories {
         .filteredOn(loss -> loss.partition().equals("orders-0"))
         .map(Losses.Loss::detail)
         .containsExactly(
-            "loses the records before offset " + sealOffset,
+            "loses offsets 0 to " + (sealOffset - 1),
             "loses some of its pending scheduled messages");
     awaitRelease();
     Inspection.Partition report = scenario.inspect(Inspection.Depth.MOVED).orElseThrow().getFirst();
     assertThat(report.flaws())
         .containsExactly(sealOffset + " records and 1 scheduled messages were lost with old");
-    assertThat(report.startOffset()).isEqualTo(sealOffset);
+    assertThat(report.endOffset()).isZero();
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    assertThat(writeUnchecked("next", 1)).isEqualTo(sealOffset);
+  }
+
+  @Test
+  void aTargetKeepsAllThatItHadCopiedBeforeAndAfterTheGap() {
+    start(3, 3);
+    scenario.write(partition, 300);
+    List<Batch> written = scenario.readAll(partition);
+    wires.drop(
+        (_, _, message) ->
+            isOurs(message)
+                && message.getHistoryRequest().getOffset() > 0
+                && message.getHistoryRequest().getMaxBytes() < 1 << 20);
+    var slowly = new MoveRequest(OLD, NEW, List.of("orders"), 0, 10_000);
+    scenario.order("start move", (operator, done) -> operator.startMove(slowly, done));
+    awaitOpenOn(NEW);
+    scenario.runUntil("some is copied", () -> count(Event.HISTORY_COPIED) > 0);
+    scenario.write(partition, 5);
+
+    List<Losses.Loss> losses = loseAndAbandon(OLD, NEW);
+
+    awaitRelease();
+    List<Batch> left = new UncheckedClients(scenario, new Dice(1)).readFrom(partition, 0);
+    int copied = left.size() - 5;
+    assertThat(copied).isBetween(1, 299);
+    assertThat(left.subList(0, copied)).isEqualTo(written.subList(0, copied));
+    long sealOffset = left.get(copied).getBaseOffset();
+    assertThat(losses)
+        .map(Losses.Loss::detail)
+        .contains(
+            "loses offsets " + written.get(copied).getBaseOffset() + " to " + (sealOffset - 1));
+    assertThat(scenario.inspect(Inspection.Depth.MOVED).orElseThrow().getFirst().flaws())
+        .containsExactly(
+            (sealOffset - written.get(copied).getBaseOffset())
+                + " records and 0 scheduled messages were lost with old");
+    new Recovery(scenario).demandThatAllVerifies();
   }
 
   @Test

@@ -52,8 +52,7 @@ class LostHistoryStoriesTest extends Stories {
     long sealOffset = sealWithoutCopying();
     destroyTheSourcesRecords();
 
-    assertThat(problem().orElseThrow().remedy())
-        .endsWith("delete its records before offset " + sealOffset + " (kafka-delete-records)");
+    assertThat(problem().orElseThrow().remedy()).endsWith("see what 'baton recover' would give up");
     var moves = new ArrayList<Optional<MoveStatus>>();
     leader().process().run(() -> leader().process().operator().moveStatus(moves::add));
     scenario.runUntil("the move's status", () -> !moves.isEmpty());
@@ -80,7 +79,7 @@ class LostHistoryStoriesTest extends Stories {
         Replies::isOk);
     scenario.runFor(3_000);
     Incarnation node = follower(0).process();
-    assertThat(problemSeenBy(node).orElseThrow().remedy()).endsWith("delete the topic");
+    assertThat(problemSeenBy(node).orElseThrow().remedy()).contains("baton recover");
 
     Topic topic = node.broker().catalog().topic("orders");
     var admin = new TopicAdmin(scenario.clients());

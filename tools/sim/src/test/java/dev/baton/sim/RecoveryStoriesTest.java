@@ -9,11 +9,13 @@ import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -24,12 +26,15 @@ import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Realm;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +113,44 @@ class RecoveryStoriesTest extends Stories {
     assertThat(clients.readFrom(partition, 0)).hasSize(1);
     assertThat(produce(0).getOffset()).isZero();
     assertThat(produce(1).getOffset()).isEqualTo(GAP_END);
+  }
+
+  @Test
+  void aProducerGoesOnPastItsLostBatchesAndItsRetryIsStoredOnce() {
+    begin(3, 0);
+    produce(0);
+    scenario.runFor(1_000);
+    List<Machine> others = List.of(leader(), follower(1));
+    follower(0).powerOff();
+    produce(1);
+    lose(others);
+    scenario.recoverLostDisks();
+
+    assertThat(route().getRecovered()).isTrue();
+    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(GAP_END);
+    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(GAP_END);
+    assertThat(produce(3).getOffset()).isEqualTo(GAP_END + 1);
+  }
+
+  @Test
+  void aRealmOfTheEarlierReleaseIsRecoveredOnceItsNodesHaveThisBuild() {
+    begin(Layout.of(3, 0), it -> it.foundAt(FeatureLevel.STEADY_AGES));
+    write(3);
+    Machine survivor = leader();
+    lose(scenario.followers(partition));
+    assertThat(scenario.askToRecover(survivor, true))
+        .isEqualTo("nodes [1, 2, 3] cannot recover: start them with this build");
+
+    realm.machines().forEach(Machine::kill);
+    realm.machines().forEach(machine -> machine.install("v2", FeatureLevel.LATEST));
+    realm.heal();
+    scenario.runFor(2_000);
+    assertThat((RecoveryPlan) scenario.askToRecover(survivor, false))
+        .matches(RecoveryPlan::raisesFeatureLevel);
+    scenario.recoverLostDisks();
+
+    assertThat(survivor.process().status().featureLevel()).isEqualTo(FeatureLevel.FENCES);
+    demandThatAllIsWhole();
   }
 
   @Test
@@ -211,6 +254,37 @@ class RecoveryStoriesTest extends Stories {
     assertThat(count(Event.DIGEST_MISMATCH)).isZero();
   }
 
+  /** The survivor was away, came back by a snapshot, and had yet to copy what it had missed. */
+  @Test
+  void recordsOnBothSidesOfAHoleThatNoDiskCanFillAreKept() {
+    begin(3, 0);
+    write(5);
+    scenario.runFor(1_000);
+    List<Batch> before = clients.readFrom(partition, 0);
+    Machine survivor = follower(0);
+    survivor.kill();
+    write(10);
+    scenario.runFor(1_000);
+    drop(PeerMessage::hasHistoryRequest);
+    survivor.start();
+    scenario.runFor(3_000);
+    long holeEnd = endOf(clients.readFrom(partition, 0));
+    write(5);
+    scenario.runFor(1_000);
+    List<Batch> after = clients.readFrom(partition, holeEnd);
+    lose(realm.allBut(List.of(survivor)));
+
+    assertThat(scenario.recoverLostDisks())
+        .filteredOn(it -> it.partition().equals("orders-0") && it.node() == 0)
+        .singleElement()
+        .satisfies(it -> assertThat(it.atRisk()).endsWith("which no disk holds"))
+        .satisfies(it -> assertThat(it.resumesAt()).isBetween(endOf(before) + 1, holeEnd));
+
+    assertThat(clients.readFrom(partition, 0)).containsAll(before).containsAll(after);
+    awaitRelease();
+    demandThatAllIsWhole();
+  }
+
   @Test
   void nothingIsRecoveredWhileANodeThatMayHaveABetterCopyIsDown() {
     begin(3, 0);
@@ -246,7 +320,11 @@ class RecoveryStoriesTest extends Stories {
   }
 
   private void begin(int oldNodes, int newNodes) {
-    start(oldNodes, newNodes);
+    begin(Layout.of(oldNodes, newNodes), _ -> {});
+  }
+
+  private void begin(Layout layout, Consumer<Realm> beforeBoot) {
+    start(layout, 1, beforeBoot);
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
     realm.addWitness(check);
     clients = new UncheckedClients(scenario, new Dice(1));
@@ -259,11 +337,16 @@ class RecoveryStoriesTest extends Stories {
   }
 
   private Reply produce(int sequence) {
+    return produce(sequence, Records.Predecessor.UNKNOWN);
+  }
+
+  private Reply produce(int sequence, Records.Predecessor predecessor) {
     var payload = ByteString.copyFromUtf8("batch " + sequence);
     var records =
         Records.newBuilder()
             .setProducerId(7)
             .setFirstSequence(sequence)
+            .setPredecessor(predecessor)
             .setCount(1)
             .setPayload(payload)
             .setChecksum(Digests.checksum(payload));

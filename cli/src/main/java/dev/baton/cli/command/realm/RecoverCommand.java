@@ -43,7 +43,7 @@ public final class RecoverCommand extends RealmCommand {
     try {
       Deadline deadline = Deadline.after(TIMEOUT);
       while (!plan.done()) {
-        plan.partitions().forEach(it -> listed.put(it.partition(), it));
+        plan.partitions().forEach(it -> listed.put(it.partition() + " " + it.atRiskFrom(), it));
         if (plan.partitions().stream().anyMatch(RecoveryPlan.Partition::recovered)) {
           deadline = Deadline.after(TIMEOUT);
         }

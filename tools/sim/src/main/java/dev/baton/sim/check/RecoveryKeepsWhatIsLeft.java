@@ -33,6 +33,9 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   private final Map<Integer, Set<Stored>> byNode = new TreeMap<>();
   private final Set<Integer> onOldDisks = new HashSet<>();
 
+  /** What a node has let go of at a release, and may store again for a moment in a replay. */
+  private final Map<Integer, Set<Stored>> letGo = new HashMap<>();
+
   @Override
   public void leading(Member leader, PartitionId partition, long leg, long term) {
     long latest = latestLegs.merge(partition, leg, Math::max);
@@ -53,6 +56,19 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
     }
   }
 
+  /** Until its recovery, a node drops a partition only once that has been released to others. */
+  @Override
+  public void removed(Member by, PartitionId key, long fromOffset, long toOffset) {
+    Set<Stored> held = byNode.getOrDefault(by.getNode(), new HashSet<>());
+    Set<Stored> gone = letGo.computeIfAbsent(by.getNode(), _ -> new HashSet<>());
+    if (toOffset == Long.MAX_VALUE) {
+      if (latestLegs.getOrDefault(key, 0L) < LEAP) {
+        held.stream().filter(it -> it.place().partition().equals(key)).forEach(gone::add);
+      }
+      held.removeAll(gone);
+    }
+  }
+
   public void acknowledged(PartitionId partition, long offset, ByteString payload) {
     ByteString earlier = acknowledged.putIfAbsent(new Place(partition, offset), payload);
     Violation.unless(
@@ -60,6 +76,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   }
 
   public void diskLost(int node) {
+
     byNode.remove(node);
   }
 

@@ -280,6 +280,8 @@ public final class Incarnation {
       trace.note(id(), partition, () -> "applied " + index + " " + Trace.text(entry));
       if (entry.getCatalogChange().hasRetire()) {
         realm.askedToRetire(entry.getCatalogChange().getRetire().getCluster());
+      } else if (entry.getCatalogChange().hasAbandon()) {
+        realm.askedToRetire(entry.getCatalogChange().getAbandon().getCluster());
       }
       realm.witnesses().forEach(witness -> witness.applied(member, partition, index, entry));
     }

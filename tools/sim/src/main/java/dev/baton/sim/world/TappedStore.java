@@ -58,6 +58,11 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public long firstHeld(PartitionId partition, long offset) {
+    return store.firstHeld(partition, offset);
+  }
+
+  @Override
   public void read(PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
     store.read(key, offset, maxBytes, done);
   }

@@ -1,0 +1,62 @@
+package dev.baton.control.operator;
+
+import dev.baton.control.controller.Survey;
+import dev.baton.control.salvage.Inventory;
+import dev.baton.control.salvage.LostRecords;
+import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.proto.Holdings.Copy;
+import dev.baton.core.proto.Holdings.Stretch;
+import dev.baton.core.proto.Route;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A partition with records that no disk holds, though every node is up.
+ *
+ * @param certain whether its leader has led since before the roll call. Its holes are then older
+ *     than every answer, and are not just writes that came after some of those
+ */
+record IncompleteHistory(Survey.Item item, List<LostRecords> records, boolean certain) {
+  static Optional<IncompleteHistory> of(
+      Survey.Item item, Inventory inventory, Set<Route> routesBefore) {
+    Route route = item.route();
+    List<Copy> copies = inventory.copies(item.id());
+    Optional<Copy> leader =
+        copies.stream()
+            .filter(
+                it ->
+                    it.getNode() == route.getLeader()
+                        && it.getLeading()
+                        && it.getRoute().equals(route))
+            .findAny();
+    return leader
+        .or(() -> inventory.best(item.id()))
+        .map(reference -> LostRecords.in(reference, copies))
+        .filter(records -> !records.isEmpty() && !route.getDeleted())
+        .map(
+            records ->
+                new IncompleteHistory(
+                    item, records, leader.isPresent() && routesBefore.contains(route)));
+  }
+
+  RecoveryPlan.Partition describe(boolean recovered) {
+    List<Stretch> offsets =
+        records.stream().filter(it -> !it.isScheduled()).flatMap(it -> it.lost().stream()).toList();
+    String scheduled =
+        records.stream().anyMatch(LostRecords::isScheduled) ? "some scheduled messages" : "";
+    String lost =
+        Stream.of(LostRecords.describe(records), scheduled)
+            .filter(it -> !it.isEmpty())
+            .collect(Collectors.joining(" and "));
+    return new RecoveryPlan.Partition(
+        item.name(),
+        0,
+        offsets.isEmpty() ? -1 : offsets.getFirst().getFrom(),
+        offsets.isEmpty() ? -1 : offsets.getLast().getTo(),
+        lost + ", which no disk holds",
+        recovered);
+  }
+}

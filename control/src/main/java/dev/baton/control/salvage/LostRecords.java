@@ -1,0 +1,82 @@
+package dev.baton.control.salvage;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Holdings.Copy;
+import dev.baton.core.proto.Holdings.Stretch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A chunk of which no disk holds some part.
+ *
+ * @param key the records, or a lane of the schedule
+ * @param kept the parts that some disk does hold, in order
+ */
+public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<Stretch> lost) {
+  public record Kept(int node, Stretch stretch) {}
+
+  /** Those that one copy's state knows of, given what all copies have stored. */
+  public static List<LostRecords> in(Copy reference, List<Copy> copies) {
+    return reference.getSpansList().stream()
+        .flatMap(
+            span ->
+                span.getIncompleteList().stream().map(chunk -> of(span.getKey(), chunk, copies)))
+        .filter(it -> !it.lost.isEmpty())
+        .toList();
+  }
+
+  /** Such as "offsets 5 to 9, 20 to 29", with neighbours joined. Empty if only lanes lost some. */
+  public static String describe(List<LostRecords> all) {
+    var ranges = new ArrayList<Stretch>();
+    all.stream()
+        .filter(it -> !it.isScheduled())
+        .flatMap(it -> it.lost.stream())
+        .forEach(
+            next -> {
+              boolean joins = !ranges.isEmpty() && ranges.getLast().getTo() == next.getFrom();
+              ranges.add(joins ? stretch(ranges.removeLast().getFrom(), next.getTo()) : next);
+            });
+    return ranges.isEmpty()
+        ? ""
+        : ranges.stream()
+            .map(it -> it.getFrom() + " to " + (it.getTo() - 1))
+            .collect(Collectors.joining(", ", "offsets ", ""));
+  }
+
+  public boolean isScheduled() {
+    return !key.equals(key.owner());
+  }
+
+  private static LostRecords of(long key, Chunk chunk, List<Copy> copies) {
+    var stored = new ArrayList<Kept>();
+    for (Copy copy : copies) {
+      copy.getSpansList().stream()
+          .filter(span -> span.getKey() == key)
+          .forEach(
+              span -> span.getStoredList().forEach(it -> stored.add(new Kept(copy.getNode(), it))));
+    }
+    stored.sort(Comparator.comparingLong(it -> it.stretch().getFrom()));
+    var kept = new ArrayList<Kept>();
+    var lost = new ArrayList<Stretch>();
+    long offset = chunk.getFirstOffset();
+    for (Kept next : stored) {
+      long from = Math.max(offset, next.stretch().getFrom());
+      long to = Math.min(chunk.getEndOffset(), next.stretch().getTo());
+      if (from < to) {
+        lost.add(stretch(offset, from));
+        kept.add(new Kept(next.node(), stretch(from, to)));
+        offset = to;
+      }
+    }
+    lost.add(stretch(offset, chunk.getEndOffset()));
+    lost.removeIf(it -> it.getFrom() == it.getTo());
+    return new LostRecords(PartitionId.unpack(key), chunk, kept, lost);
+  }
+
+  private static Stretch stretch(long from, long to) {
+    return Stretch.newBuilder().setFrom(from).setTo(to).build();
+  }
+}
