@@ -30,6 +30,9 @@ CHANGE_OF_COORDINATOR = re.compile(
     "RetriableCommitFailed|INVALID_COMMIT_OFFSET_SIZE|NOT_COORDINATOR|NodeNotReady|KafkaConnection"
 )
 
+# These end their session at any refused heartbeat, and only that moves them to a new coordinator.
+REJOINING_LIBRARIES = {"kafkajs", "sarama", "kafka-go"}
+
 Check = Callable[[Record], Iterator[str]]
 
 
@@ -43,7 +46,9 @@ class Violation:
 def something_happened(record: Record) -> Iterator[str]:
     """An empty record would pass every other check."""
     acked = [message for message in record.messages.values() if message.acked]
-    if not (record.steps and record.commits and any(message.due for message in acked)):
+    # Sarama does not tell its application of commits, so only the auditor sees them.
+    seen = record.library == "sarama" and any(look.offset > 0 for look in record.looks)
+    if not (record.steps and (record.commits or seen) and any(message.due for message in acked)):
         yield "the record lacks steps, commits or scheduled messages"
     elif not any(look.began >= record.steps[-1].at for look in record.looks):
         yield "the run was cut short: nobody looked at the group's offsets after its last step"
@@ -229,7 +234,7 @@ def few_commits_are_dropped(record: Record) -> Iterator[str]:
 
 def no_rebalances(record: Record) -> Iterator[str]:
     for each in record.assignments:
-        if record.library != "kafkajs" and (step := record.planned_step(each.at)):
+        if record.library not in REJOINING_LIBRARIES and (step := record.planned_step(each.at)):
             yield f"member {each.member} rejoined at {each.at}, during '{step.name}'"
 
 

@@ -62,6 +62,7 @@ class Realm:
     def down(self) -> None:
         if running := [str(node.id) for node in self.nodes() if node.pid]:
             self._local("stop", *running, "--kill")
+            self._local("down")
 
     def nodes(self) -> list[Node]:
         listed = json.loads(self._local("nodes", "--json"))
@@ -92,6 +93,9 @@ class Realm:
     def switch_off_old(self) -> None:
         self._operate("retire", "old", "--wait")
         self._local("down", "--cluster=old")
+
+    def leave_signpost(self) -> None:
+        self._local("signpost", "--cluster=old")
 
     def kill(self, node: Node, down_s: float) -> None:
         self._signal(node, signal.SIGKILL)

@@ -51,6 +51,11 @@ def _both(name: str, program: list[str], *, commit_failure: str = "") -> list[Cl
     ]
 
 
+def _go(library: str) -> list[Path]:
+    """Each version that Debian has given."""
+    return sorted((INSTALLED / "go-drivers").glob(f"{library}-*"))
+
+
 def everyone(kafkajs_refresh_ms: int) -> list[Client]:
     java = _java("4.4.0")
     librdkafka = _python("python", "librdkafka")
@@ -85,4 +90,7 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
         *_both("librdkafka-1.9", _python("python-old", "librdkafka")),
         *_both("kafka-python-2.3", _python("python", "kafka_python"), commit_failure=UNSENT),
         *_both("kafkajs-2.2", kafkajs),
+        *(Client(each.name, [str(each)], ["own-id"], False) for each in _go("sarama")),
+        *(Client(f"{each.name}-idempotent", [str(each)], ["idempotent"], True) for each in _go("sarama")),
+        *(Client(each.name, [str(each)], [], False) for each in _go("kafka-go")),
     ]

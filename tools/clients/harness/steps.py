@@ -33,6 +33,7 @@ class Steps:
             "turn": self._turn_round,
             "upgrade": realm.upgrade,
             "retire": realm.switch_off_old,
+            "signpost": realm.leave_signpost,
         }
         self._faulty: dict[str, Callable[[], None]] = {
             "kill": self._kill,
