@@ -21,7 +21,21 @@ from clients.harness.run import Plan, run
 PLANS = {
     "short": Plan(["steady", "move", "back", "upgrade", "kill"], 3, 20, 2, 4_000),
     "table": Plan(
-        ["steady", "turn", "move", "back", "upgrade", "move", "retire", "signpost", "kill"], 5, 100, 20
+        [
+            "steady",
+            "turn",
+            "move",
+            "back",
+            "upgrade",
+            "move",
+            "retire",
+            "signpost",
+            "kill",
+            "freeze",
+        ],
+        5,
+        100,
+        20,
     ),
     "faults": Plan(
         ["kill-in-move", *["faulty-move", "faulty-upgrade"] * 2], 5, 100, 10, cuts_links=True

@@ -33,6 +33,8 @@ CHANGE_OF_COORDINATOR = re.compile(
 # These end their session at any refused heartbeat, and only that moves them to a new coordinator.
 REJOINING_LIBRARIES = {"kafkajs", "sarama", "kafka-go"}
 
+DEAD_CONNECTION = re.compile("consume: .*(EOF|broken pipe|connection reset)")
+
 Check = Callable[[Record], Iterator[str]]
 
 
@@ -192,7 +194,9 @@ def every_send_ends(record: Record) -> Iterator[str]:
 def stalls_are_short(record: Record) -> Iterator[str]:
     """One kill leaves a quorum. More may not, and a client waits out any node that is silent."""
     began_with_a_kill = record.faults and record.faults[0].kind == "kill"
-    excuses = record.faults[1:] if began_with_a_kill else record.faults
+    # kafka-go looks for a new leader only at its own refresh, every 6 s at most.
+    follows = record.library != "kafka-go"
+    excuses = record.faults[1:] if began_with_a_kill and follows else record.faults
     excused_from = excuses[0].at if excuses else math.inf
     for message in record.messages.values():
         step = next((each for each in record.steps if each.holds(message.intended)), None)
@@ -211,6 +215,8 @@ def never_early(record: Record) -> Iterator[str]:
 
 def no_errors(record: Record) -> Iterator[str]:
     for error in record.errors:
+        if _holds_dead_connections(record, error.at) and DEAD_CONNECTION.match(error.text):
+            continue
         if (step := record.planned_step(error.at)) and not _is_dropped_commit(error):
             yield f"at {error.at}, during '{step.name}': {error.text}"
 
@@ -289,7 +295,14 @@ def _is_dropped_commit(error: Complaint) -> bool:
 
 def _is_owed_order(record: Record, message: Message) -> bool:
     """Without idempotence, a retry after a fault may fall behind later ones."""
-    return record.idempotent or record.is_calm(message.settled)
+    calm = record.is_calm(message.settled) and not _holds_dead_connections(record, message.settled)
+    return record.idempotent or calm
+
+
+def _holds_dead_connections(record: Record, time: float) -> bool:
+    """Sarama notices that a node has stopped only when it next uses its connection to it."""
+    stops = (step for step in record.steps if step.name in ("upgrade", "retire"))
+    return record.library == "sarama" and any(step.began <= time for step in stops)
 
 
 def _dropped_by_library(record: Record) -> set[str]:

@@ -63,8 +63,11 @@ def _verdict(record: Record, found: list[Violation]) -> str:
     if broken:
         return f"**broke {', '.join(broken)}**"
     edges = []
-    if any(record.planned_step(error.at) for error in record.errors):
+    planned = [error.text for error in record.errors if record.planned_step(error.at)]
+    if any(text.startswith("commit: ") for text in planned):
         edges.append("asynchronous commits")
+    if any(text.startswith("consume: ") for text in planned):
+        edges.append("connections to stopped nodes")
     if any(message.answers != 1 for message in record.messages.values()):
         edges.append("the library's retries")
     return f"kept, but for {' and '.join(edges)}" if edges else "kept"

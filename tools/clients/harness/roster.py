@@ -65,6 +65,8 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
         "node",
         "tools/clients/drivers/kafkajs.js",
     ]
+    # With idempotence, any retry can break the older one for good.
+    newest_sarama = _go("sarama")[-1]
     return [
         Client("java-4.4", java, [], True),
         Client("java-4.4-kip-848", java, ["kip-848", "commit-async"], True),
@@ -91,6 +93,6 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
         *_both("kafka-python-2.3", _python("python", "kafka_python"), commit_failure=UNSENT),
         *_both("kafkajs-2.2", kafkajs),
         *(Client(each.name, [str(each)], ["own-id"], False) for each in _go("sarama")),
-        *(Client(f"{each.name}-idempotent", [str(each)], ["idempotent"], True) for each in _go("sarama")),
+        Client(f"{newest_sarama.name}-idempotent", [str(newest_sarama)], ["idempotent"], True),
         *(Client(each.name, [str(each)], [], False) for each in _go("kafka-go")),
     ]

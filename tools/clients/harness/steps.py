@@ -18,6 +18,9 @@ UPGRADE_ATTEMPTS = 60
 SLOW_HANDOFFS_PER_SECOND = 2
 MID_MOVE_S = 10
 
+# Longer than Java waits for an answer.
+FREEZE_S = 35
+
 
 class Steps:
     def __init__(self, realm: Realm, events: EventFile, linger_s: float, seed: int) -> None:
@@ -37,6 +40,7 @@ class Steps:
         }
         self._faulty: dict[str, Callable[[], None]] = {
             "kill": self._kill,
+            "freeze": self._freeze,
             "kill-in-move": self._kill_in_mid_move,
             "faulty-move": self._move_under_faults,
             "faulty-upgrade": partial(self._under_faults, self._upgrade_until_done),
@@ -69,9 +73,15 @@ class Steps:
         self._realm.pause_move()
         self._move_back()
 
-    def _kill(self) -> None:
+    def _any_home_node(self) -> Node:
         nodes = [node for node in self._realm.nodes() if node.cluster == self._realm.home]
-        self._strike(self._realm.kill, self._draw.choice(nodes), down_s=2)
+        return self._draw.choice(nodes)
+
+    def _kill(self) -> None:
+        self._strike(self._realm.kill, self._any_home_node(), down_s=2)
+
+    def _freeze(self) -> None:
+        self._strike(self._realm.pause, self._any_home_node(), FREEZE_S)
 
     def _kill_in_mid_move(self) -> None:
         self._start_slow_move()

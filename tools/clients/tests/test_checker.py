@@ -91,6 +91,10 @@ SKIP_B = change("acked", "b", answers=0, offset=-1)
 NO_OFFSET = change("acked", "c", offset=-1)
 KAFKAJS = change("client", library="kafkajs")
 LIBRDKAFKA = change("client", library="librdkafka")
+SARAMA = change("client", library="sarama")
+KAFKA_GO = change("client", library="kafka-go")
+UPGRADE = change("step", name="upgrade")
+DEAD_CONNECTION = add(event("error", 800, text="consume: EOF"))
 IDEMPOTENT = change("client", idempotent=True)
 STORE_C_TWICE = add(*journey("c", 0, 3, at=450)[2:])
 DELIVER_A_AGAIN = add(event("delivered", 11_100, member=0, partition=0, offset=0, value="a"))
@@ -136,6 +140,8 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
         "stored_in_sending_order",
         [swap_the_sending_of_b_and_c, FAULT, IDEMPOTENT],
     ),
+    ("stored_in_sending_order", [swap_the_sending_of_b_and_c, SARAMA]),
+    ("stored_in_sending_order", [swap_the_sending_of_b_and_c, SARAMA, UPGRADE, IDEMPOTENT]),
     ("stored_once", [STORE_C_TWICE]),
     ("stored_once", [STORE_C_TWICE, change("acked", "c", answers=2)]),
     ("stored_once", [STORE_C_TWICE, FAULT, IDEMPOTENT]),
@@ -158,7 +164,11 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("stalls_are_short", [SLOW_ACK]),
     ("stalls_are_short", [SLOW_ACK, KILL]),
     ("never_early", [change("delivered", "later", at=899)]),
+    ("stalls_are_short", [SLOW_ACK, KAFKA_GO]),
     ("no_errors", [ERROR]),
+    ("no_errors", [DEAD_CONNECTION, SARAMA]),
+    ("no_errors", [DEAD_CONNECTION, UPGRADE]),
+    ("no_errors", [ERROR, SARAMA, UPGRADE]),
     ("no_errors", [change("acked", "c", event="failed", text="timed out")]),
     ("no_errors", [ERROR, DROPS_COMMITS]),
     ("no_errors", [add(event("error", 800, text="commit: ILLEGAL_GENERATION")), DROPS_COMMITS]),
@@ -194,6 +204,10 @@ ALLOWED: dict[str, list[Spoil]] = {
     "a step with its fault": [change("step", faulty=True), FAULT],
     "a burst of failed asynchronous commits": [*[DROPPED_COMMIT] * 20, DROPS_COMMITS],
     "a client that must rejoin": [REJOIN, KAFKAJS],
+    "Sarama's unreported commits": [drop("committed"), SARAMA],
+    "Sarama's connection to a restarted node": [DEAD_CONNECTION, SARAMA, UPGRADE],
+    "Sarama's double retry": [swap_the_sending_of_b_and_c, SARAMA, UPGRADE],
+    "kafka-go's wait for its refresh": [SLOW_ACK, KILL, KAFKA_GO],
 }
 
 

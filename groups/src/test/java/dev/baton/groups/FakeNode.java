@@ -231,6 +231,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public boolean isSilent(int node) {
+    return false;
+  }
+
+  @Override
   public boolean isCutOff() {
     throw unused();
   }

@@ -202,6 +202,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public boolean isSilent(int node) {
+    return core.isSilent(node);
+  }
+
+  @Override
   public boolean isCutOff() {
     return core.isCutOff();
   }

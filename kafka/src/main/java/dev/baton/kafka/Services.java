@@ -19,6 +19,7 @@ import dev.baton.kafka.produce.ProducerIdApi;
 import dev.baton.kafka.produce.Transactions;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.GroupTraffic;
 import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.shedding.ProducerTraffic;
@@ -61,6 +62,7 @@ final class Services implements AutoCloseable {
   private final Leaders leaders;
   private final LagMonitors monitors;
   private final Shedder shedder;
+  private final ForcedRefresh refresh;
   private final AccessServices access;
 
   Services(Broker broker, Optional<SaslSettings> sasl, Executor protocolLoop) {
@@ -70,6 +72,7 @@ final class Services implements AutoCloseable {
     this.leaders = new Leaders(broker);
     this.monitors = new LagMonitors(broker.scheduler());
     this.shedder = new Shedder(broker, clients, leaders, monitors);
+    this.refresh = new ForcedRefresh(broker, clients, directory, leaders);
     addMetadataApis();
     addDataApis();
     addAdminApis();
@@ -104,8 +107,8 @@ final class Services implements AutoCloseable {
   }
 
   private void addMetadataApis() {
-    var versions = new ApiVersionsApi(broker, directory, apis(), monitors);
-    var metadata = new MetadataApi(broker, directory, leaders);
+    var versions = new ApiVersionsApi(broker, directory, apis(), monitors, refresh);
+    var metadata = new MetadataApi(broker, directory, leaders, refresh);
     apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
     apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));
     apis.put(
@@ -117,9 +120,9 @@ final class Services implements AutoCloseable {
     var redirects = new Redirects(broker, directory, leaders);
     var produce =
         new ProduceApi(
-            broker, directory, redirects, new ProducerTraffic(broker, clients, redirects));
+            broker, directory, redirects, new ProducerTraffic(broker, clients, redirects), refresh);
     var ids = new ProducerIdApi(broker);
-    var fetch = new FetchApi(broker, directory, leaders, redirects);
+    var fetch = new FetchApi(broker, directory, leaders, redirects, refresh);
     var offsets = new ListOffsetsApi(broker, directory, redirects);
     apis.put(
         ApiKeys.PRODUCE,

@@ -119,6 +119,18 @@ class DismissalTest extends OnFakeRealm {
         .contains("is a busy kafkajs producer");
   }
 
+  @Test
+  void neitherClosesNorWaitsForAnIdleSarama() throws Exception {
+    client.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+    write(client, 0, batch(1));
+    vacate();
+    realm.await(() -> realm.old.dependentClients == 1);
+
+    realm.skipMs(20_000);
+    realm.await(() -> realm.old.dependentClients == 0);
+    assertThat(client.call(metadata(), 13, MetadataResponseData.class).brokers()).hasSize(2);
+  }
+
   private void vacate() {
     realm.move(TOPIC, 0);
     realm.move(TOPIC, 1);

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean shedding;
   boolean vacating;
   boolean cutOff;
+  Set<Integer> silentNodes = Set.of();
   boolean hasReplicas = true;
   int dependentClients = -1;
   boolean leaseLapsed;
@@ -133,6 +135,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public boolean isVacating() {
     return vacating;
+  }
+
+  @Override
+  public boolean isSilent(int node) {
+    return silentNodes.contains(node);
   }
 
   @Override

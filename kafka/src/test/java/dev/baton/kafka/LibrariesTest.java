@@ -64,7 +64,7 @@ class LibrariesTest extends OnFakeRealm {
   @ParameterizedTest
   @CsvSource({
     "Sarama 1.50, sarama, app, 8, idempotent, 6",
-    "Sarama 1.45, '', sarama, 7, idempotent, 6",
+    "idempotent Sarama 1.45, '', sarama, 7, idempotent, 0",
     "Sarama 1.45 with its own id, '', app, 7, -1, 6",
     "franz-go, kgo, app, 12, -1, 6",
     "kafkajs, '', app, 7, 0, 0",

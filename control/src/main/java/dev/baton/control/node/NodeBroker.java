@@ -123,6 +123,11 @@ record NodeBroker(
   }
 
   @Override
+  public boolean isSilent(int node) {
+    return host.peers().isSilent(node);
+  }
+
+  @Override
   public void changeAccess(AccessChange change, Consumer<Reply> done) {
     catalog.change(CatalogChange.newBuilder().setAccess(change), done);
   }

@@ -108,6 +108,12 @@ public interface Broker {
   /** Whether this node reaches too few of its cluster's nodes, or too slowly, to know anything. */
   boolean isCutOff();
 
+  /**
+   * Whether the node's heartbeats have stopped with its connection still open. Asking makes this
+   * node watch it for a while, so that a resting link gives the answer within 0.7 s too.
+   */
+  boolean isSilent(int node);
+
   /** An id that the realm has never issued, or none while this node waits for a new block. */
   OptionalLong nextProducerId();
 

@@ -29,6 +29,10 @@ final class Link {
 
   final Pulse pulse = new Pulse();
   final Throttle throttle = new Throttle();
+
+  /** Whether it stopped being heard because its connection closed. */
+  boolean closed;
+
   boolean hearsUs;
   boolean wantsIntroductions;
   long sentSequence;

@@ -166,6 +166,7 @@ public final class Peers {
       flushSoon(link);
     }
     link.pulse.received(envelope);
+    link.closed = false;
     link.wantsIntroductions = envelope.getWantsIntroductions();
     if (!forUs) {
       update(link, lost, false);
@@ -195,9 +196,20 @@ public final class Peers {
   public void connectionLost(Member peer) {
     Link link = directory.link(peer.getNode());
     if (link != null && peer.equals(link.peer)) {
+      link.closed |= link.isHeard();
       link.pulse.fallSilent();
       update(link, false, false);
     }
+  }
+
+  /** Whether the node's heartbeats have stopped with no close. Asking watches it for a while. */
+  public boolean isSilent(int node) {
+    Link link = directory.link(node);
+    if (link == null || link.peer == null || link.closed) {
+      return false;
+    }
+    link.pulse.use();
+    return !link.isHeard();
   }
 
   /** Learns of a node by hearsay, and greets it. */

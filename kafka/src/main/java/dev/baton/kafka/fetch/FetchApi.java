@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
@@ -30,10 +31,17 @@ public final class FetchApi {
   private final Directory directory;
   private final Leaders leaders;
   private final LongPoll.Context context;
+  private final ForcedRefresh refresh;
   private final WaitingPolls waiting;
   private long sessionPartitions;
 
-  public FetchApi(Broker broker, Directory directory, Leaders leaders, Redirects redirects) {
+  public FetchApi(
+      Broker broker,
+      Directory directory,
+      Leaders leaders,
+      Redirects redirects,
+      ForcedRefresh refresh) {
+    this.refresh = refresh;
     this.broker = broker;
     this.directory = directory;
     this.leaders = leaders;
@@ -52,7 +60,8 @@ public final class FetchApi {
       exchange.finish();
       return;
     }
-    if (namesMissingPartition(request) && exchange.awaitCatalog()) {
+    if (refresh.refusesFetch(exchange, request)
+        || (namesMissingPartition(request) && exchange.awaitCatalog())) {
       return;
     }
     leaders.followCatalog();

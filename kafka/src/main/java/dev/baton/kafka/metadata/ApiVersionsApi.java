@@ -2,6 +2,7 @@ package dev.baton.kafka.metadata;
 
 import dev.baton.core.api.Broker;
 import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
@@ -32,9 +33,15 @@ public final class ApiVersionsApi {
   private final Directory directory;
   private final Map<ApiKeys, Api> apis;
   private final LagMonitors monitors;
+  private final ForcedRefresh refresh;
 
   public ApiVersionsApi(
-      Broker broker, Directory directory, Map<ApiKeys, Api> apis, LagMonitors monitors) {
+      Broker broker,
+      Directory directory,
+      Map<ApiKeys, Api> apis,
+      LagMonitors monitors,
+      ForcedRefresh refresh) {
+    this.refresh = refresh;
     this.broker = broker;
     this.directory = directory;
     this.apis = apis;
@@ -68,6 +75,9 @@ public final class ApiVersionsApi {
     if (request.nodeId() != broker.self().getId()
         && directory.serving().containsKey(request.nodeId())) {
       broker.scheduler().after(MISADDRESSED_STAY_MS, client::closeAfterAnswers);
+    }
+    if (request.nodeId() < 0) {
+      refresh.mayBeBootstrap(exchange);
     }
     apis.forEach(
         (key, api) -> {

@@ -3,7 +3,6 @@ package dev.baton.kafka.metadata;
 import dev.baton.kafka.routing.Endpoint;
 import java.util.Collection;
 import java.util.Map;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 
 /** The brokers of a Metadata answer. Most answers have the same, and share one list. */
@@ -18,7 +17,7 @@ final class BrokerLists {
     if (serving != sharedServing) {
       sharedServing = serving;
       shared = new MetadataResponseBrokerCollection(serving.size());
-      serving.values().forEach(node -> shared.add(entry(node)));
+      serving.values().forEach(node -> shared.add(node.toBroker()));
     }
     if (others.isEmpty()) {
       return shared;
@@ -26,17 +25,9 @@ final class BrokerLists {
     MetadataResponseBrokerCollection all = shared.duplicate();
     for (Endpoint node : others) {
       if (all.find(node.id()) == null) {
-        all.add(entry(node));
+        all.add(node.toBroker());
       }
     }
     return all;
-  }
-
-  private static MetadataResponseBroker entry(Endpoint node) {
-    return new MetadataResponseBroker()
-        .setNodeId(node.id())
-        .setHost(node.host())
-        .setPort(node.port())
-        .setRack(node.rack());
   }
 }

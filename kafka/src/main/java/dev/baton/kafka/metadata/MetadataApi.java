@@ -5,6 +5,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
@@ -33,10 +34,12 @@ public final class MetadataApi {
 
   private final Broker broker;
   private final Directory directory;
+  private final ForcedRefresh refresh;
   private final TopicViews views;
   private final BrokerLists brokerLists = new BrokerLists();
 
-  public MetadataApi(Broker broker, Directory directory, Leaders leaders) {
+  public MetadataApi(Broker broker, Directory directory, Leaders leaders, ForcedRefresh refresh) {
+    this.refresh = refresh;
     this.broker = broker;
     this.directory = directory;
     this.views = new TopicViews(broker, directory, leaders);
@@ -97,7 +100,8 @@ public final class MetadataApi {
       }
     }
     response.setBrokers(brokerLists.of(serving, alsoListed));
-    exchange.answer(Operations.allowAll(request, response));
+    exchange.answer(
+        Operations.allowAll(request, refresh.answerMetadata(exchange.client(), response)));
   }
 
   public void describeCluster(Exchange exchange, DescribeClusterRequestData request) {

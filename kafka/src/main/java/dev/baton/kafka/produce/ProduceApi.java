@@ -17,6 +17,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -36,10 +37,16 @@ public final class ProduceApi {
   private final Directory directory;
   private final Redirects redirects;
   private final ProducerTraffic traffic;
+  private final ForcedRefresh refresh;
   private final FirstOffsets firstOffsets;
 
   public ProduceApi(
-      Broker broker, Directory directory, Redirects redirects, ProducerTraffic traffic) {
+      Broker broker,
+      Directory directory,
+      Redirects redirects,
+      ProducerTraffic traffic,
+      ForcedRefresh refresh) {
+    this.refresh = refresh;
     this.broker = broker;
     this.directory = directory;
     this.redirects = redirects;
@@ -163,6 +170,8 @@ public final class ProduceApi {
         String cause = "The batch has " + bytes + " bytes, and max.message.bytes is " + maxBytes;
         write.fail(Errors.MESSAGE_TOO_LARGE, cause);
         exchange.client().refusedBatches().onRefused(partition, write.records());
+      } else if (refresh.refusesBatch(exchange.client())) {
+        write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
       } else if (!shed(write, partition)) {
         unfinished++;
         if (write.records().hasProducerId()) {

@@ -10,17 +10,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** Follows every partition's route, so that nothing else has to scan routes for changes. */
 public final class Leaders implements AutoCloseable {
+  /** Hears that a partition has another leader. It may only read from the broker. */
+  public interface ChangeListener {
+    void changed(PartitionId partition, Route before, Route now);
+  }
+
   private final Broker broker;
   private final int self;
   private final Broker.Watch watch;
   private final Map<Integer, Followed> topics = new HashMap<>();
+  private final Int2IntCounterMap ledByNode = new Int2IntCounterMap(0);
   private IntConsumer gainListener = _ -> {};
   private long catalogVersion = -1;
-  private int partitionsLed;
+  private ChangeListener changeListener = (_, _, _) -> {};
 
   public Leaders(Broker broker) {
     this.broker = broker;
@@ -31,6 +38,15 @@ public final class Leaders implements AutoCloseable {
   /** The listener gets a topic's number when this node takes one of its partitions over. */
   public void onGain(IntConsumer listener) {
     gainListener = listener;
+  }
+
+  public void onLeaderChange(ChangeListener listener) {
+    changeListener = listener;
+  }
+
+  /** Counts users' partitions only. */
+  public int countLedBy(int node) {
+    return ledByNode.get(node);
   }
 
   /** Starts to follow new partitions, and forgets deleted ones. Free when there are none. */
@@ -71,7 +87,7 @@ public final class Leaders implements AutoCloseable {
   /** Whether clients have a reason to be here: a partition or a group shard. */
   public boolean leadsAnything() {
     followCatalog();
-    return partitionsLed > 0
+    return countLedBy(self) > 0
         || IntStream.range(0, PartitionId.GROUP_SHARDS)
             .anyMatch(shard -> leads(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
   }
@@ -112,7 +128,9 @@ public final class Leaders implements AutoCloseable {
 
     void close() {
       for (Partition partition : partitions) {
-        partitionsLed -= leads(partition.route) ? 1 : 0;
+        if (partition.route != null) {
+          ledByNode.decrementAndGet(partition.route.getLeader());
+        }
       }
     }
   }
@@ -139,9 +157,13 @@ public final class Leaders implements AutoCloseable {
       topic.version++;
       if (before == null || before.getLeader() != now.getLeader()) {
         leaderSinceMs = broker.scheduler().nowMs();
-        partitionsLed += (leads(now) ? 1 : 0) - (leads(before) ? 1 : 0);
-        if (before != null && leads(now)) {
-          gainListener.accept(id.topic());
+        ledByNode.incrementAndGet(now.getLeader());
+        if (before != null) {
+          ledByNode.decrementAndGet(before.getLeader());
+          changeListener.changed(id, before, now);
+          if (leads(now)) {
+            gainListener.accept(id.topic());
+          }
         }
       }
     }

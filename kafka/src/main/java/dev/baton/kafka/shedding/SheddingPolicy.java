@@ -1,6 +1,7 @@
 package dev.baton.kafka.shedding;
 
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
 
@@ -84,7 +85,7 @@ final class SheddingPolicy {
   static final long PATIENCE_MS = 90_000;
 
   /** Longer than kafkajs takes by default to refresh its metadata. */
-  private static final long UNKNOWN_PRODUCER_PATIENCE_MS = 360_000;
+  private static final long FRAGILE_PRODUCER_PATIENCE_MS = 360_000;
 
   private SheddingPolicy() {}
 
@@ -117,6 +118,10 @@ final class SheddingPolicy {
 
   /** Whether the client would suffer if this node went away now. */
   static boolean dependsOnNode(ClientProfile profile, long nowMs) {
+    if (profile.has(OVERLOOKS_CLOSE)) {
+      // Nothing can be told to it on a connection that it does not use.
+      return nowMs - profile.servedAtMs() < GROUP_STAY_MS;
+    }
     return (profile.isPastHandshake() && !profile.knowsSuccessor())
         || nowMs - profile.servedAtMs() < ACTIVE_MS
         || isLagMonitor(profile);
@@ -145,7 +150,8 @@ final class SheddingPolicy {
     long stayMs = profile.isClassicMember() ? CLASSIC_MEMBER_STAY_MS + client.jitterMs() : idleMs;
     long overdueMs = Math.min(vacantMs, client.ageMs()) - stayMs;
     boolean survives = profile.has(SURVIVES_CLOSE);
-    if (isLagMonitor(profile) && isBadMomentForMonitor(client, overdueMs)) {
+    if (profile.has(OVERLOOKS_CLOSE)
+        || (isLagMonitor(profile) && isBadMomentForMonitor(client, overdueMs))) {
       return Action.KEEP;
     }
     if (survives && overdueMs >= BUSY_MS) {
@@ -158,14 +164,16 @@ final class SheddingPolicy {
 
   /**
    * Whether a node that has led nothing for {@code vacantMs} still waits for a dependent client.
-   * One that never follows is left to reconnect through the signpost. Only kafkajs, which always
-   * follows in the end, can lose messages by that.
+   * One that never follows is left to reconnect through the signpost. kafkajs can lose messages by
+   * that, and always follows in the end.
    */
   static boolean isWorthWaitingFor(ClientProfile profile, long vacantMs) {
     if (profile.isMisdirected() && profile.library() == ClientLibrary.KAFKAJS) {
       return true;
     }
-    return vacantMs < (mayBeKafkajsProducer(profile) ? UNKNOWN_PRODUCER_PATIENCE_MS : PATIENCE_MS);
+    boolean fragile =
+        mayBeKafkajsProducer(profile) || profile.library() == ClientLibrary.OLD_IDEMPOTENT_SARAMA;
+    return vacantMs < (fragile ? FRAGILE_PRODUCER_PATIENCE_MS : PATIENCE_MS);
   }
 
   /** Why the node waits for a dependent client, and what helps. */
@@ -177,6 +185,10 @@ final class SheddingPolicy {
     if (mayBeKafkajsProducer(profile)) {
       return "is a busy producer that does not name its library, so a close may be unsafe: restart"
           + " it, or the node waits up to 6 minutes for it to follow";
+    }
+    if (profile.library() == ClientLibrary.OLD_IDEMPOTENT_SARAMA) {
+      return "is an idempotent producer of an old Sarama, which never follows, and whose sends can"
+          + " fail for good after a close: restart it, as the node waits only 6 minutes";
     }
     return profile.knowsSuccessor() ? "is still at work here" : "has not asked for the new nodes";
   }

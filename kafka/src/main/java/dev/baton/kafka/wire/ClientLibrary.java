@@ -1,8 +1,11 @@
 package dev.baton.kafka.wire;
 
+import static dev.baton.kafka.wire.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FRAGILE_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
@@ -19,20 +22,29 @@ public enum ClientLibrary {
       REFRESHES_ON_CLOSE,
       SKIPS_VALIDATION,
       KEEPS_UNLISTED_BROKERS,
-      FRAGILE_COMMITS),
+      FRAGILE_COMMITS,
+      FETCHES_PAST_SILENT_BROKER),
   LIBRDKAFKA(
       Redirection.CLOSE,
       "",
       SURVIVES_CLOSE,
       REFRESHES_ON_CLOSE,
       SKIPS_VALIDATION,
-      KEEPS_COORDINATOR),
+      KEEPS_COORDINATOR,
+      FETCHES_PAST_SILENT_BROKER,
+      DROPS_UNLISTED_BROKERS),
   KAFKA_PYTHON(Redirection.LONG_THROTTLE, "its writes pause for up to 1.4 s", SKIPS_VALIDATION),
   KAFKAJS(
       Redirection.NONE,
       "it rejoins its group, and a busy producer holds up retire until its own metadata refresh"),
   FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE),
-  SARAMA(Redirection.REFUSE, "it rejoins its group", SURVIVES_CLOSE),
+  SARAMA(Redirection.REFUSE, "it rejoins its group", OVERLOOKS_CLOSE),
+
+  /** One so old that it gives no name. Any retry can leave its sequence numbers wrong for good. */
+  OLD_IDEMPOTENT_SARAMA(
+      Redirection.NONE,
+      "it never follows, and a retry can fail all its later sends: restart it before retire",
+      OVERLOOKS_CLOSE),
   KAFKA_GO(
       Redirection.NONE,
       "it rejoins its group, and needs its configured addresses for as long as it runs"),
@@ -72,19 +84,28 @@ public enum ClientLibrary {
     /** The close of an idle connection makes it refresh its metadata. */
     REFRESHES_ON_CLOSE,
 
+    /**
+     * It notices a close only at its next request, however late, and can report that as an error.
+     */
+    OVERLOOKS_CLOSE,
+
     /** Where OffsetForLeaderEpoch is not offered, it follows a new leader a round trip sooner. */
     SKIPS_VALIDATION,
 
-    /**
-     * It keeps its connection to a broker that has left Metadata. Others drop what is in flight.
-     */
+    /** It keeps its connection to a broker that has left Metadata. */
     KEEPS_UNLISTED_BROKERS,
 
     /** Its admin client looks a coordinator up again only when it fails to connect to it. */
     KEEPS_COORDINATOR,
 
     /** A classic member whose heartbeat is refused fails the commits that it has sent since. */
-    FRAGILE_COMMITS
+    FRAGILE_COMMITS,
+
+    /** After a refresh, its consumer turns to new leaders while a fetch to the old one hangs. */
+    FETCHES_PAST_SILENT_BROKER,
+
+    /** Its producer sends again what it had in flight to a broker that has left Metadata. */
+    DROPS_UNLISTED_BROKERS
   }
 
   /** kafkajs stops at v7. */

@@ -2,6 +2,8 @@ package dev.baton.kafka.wire;
 
 import dev.baton.core.model.PartitionId;
 import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,15 @@ public final class ClientProfile {
   /** From this version, a refusal can name the new leader. */
   public static final short FIRST_PRODUCE_WITH_HINTS = 10;
 
+  private static final Set<ApiKeys> SETTING_UP =
+      Set.of(
+          ApiKeys.SASL_HANDSHAKE,
+          ApiKeys.SASL_AUTHENTICATE,
+          ApiKeys.METADATA,
+          ApiKeys.INIT_PRODUCER_ID);
+
+  private static final Pattern JAVA_4_OR_LATER = Pattern.compile("([4-9]|\\d\\d+)\\.");
+
   private final CommitRhythm commits = new CommitRhythm();
   private ClientLibrary library = ClientLibrary.UNKNOWN;
   private String software = "";
@@ -23,6 +34,7 @@ public final class ClientProfile {
   private String clientId = "";
   private short apiVersionsVersion = -1;
   private boolean pastHandshake;
+  private boolean doneWork;
 
   private long servedAtMs = NEVER;
   private @Nullable PartitionId lastProducedTo;
@@ -47,7 +59,10 @@ public final class ClientProfile {
   }
 
   /** It has sent a request other than ApiVersions. */
-  void passedHandshake(@Nullable String id) {
+  void sent(ApiKeys key, @Nullable String id) {
+    if (!doneWork) {
+      doneWork = !SETTING_UP.contains(key);
+    }
     if (!pastHandshake) {
       pastHandshake = true;
       identify(id);
@@ -69,6 +84,8 @@ public final class ClientProfile {
   public void recognize(ByteBuffer batch) {
     if (library == ClientLibrary.UNKNOWN) {
       library = ClientLibrary.producing(batch, produceVersion, apiVersionsVersion);
+    } else if (library == ClientLibrary.SARAMA && software.isEmpty() && isIdempotentProducer()) {
+      library = ClientLibrary.OLD_IDEMPOTENT_SARAMA;
     }
   }
 
@@ -137,6 +154,11 @@ public final class ClientProfile {
     return pastHandshake;
   }
 
+  /** It has asked for more than a producer needs before its first batch. */
+  public boolean hasDoneWork() {
+    return doneWork;
+  }
+
   public long servedAtMs() {
     return servedAtMs;
   }
@@ -156,6 +178,15 @@ public final class ClientProfile {
 
   public boolean hasProducedWithoutIdempotence() {
     return producedWithoutIdempotence;
+  }
+
+  public boolean isIdempotentProducer() {
+    return produceVersion >= 0 && !producedWithoutIdempotence;
+  }
+
+  /** Whether {@code REBOOTSTRAP_REQUIRED} in Metadata makes it close its connections. */
+  public boolean obeysRebootstrap() {
+    return library == ClientLibrary.JAVA && JAVA_4_OR_LATER.matcher(softwareVersion).lookingAt();
   }
 
   public boolean isMisdirected() {

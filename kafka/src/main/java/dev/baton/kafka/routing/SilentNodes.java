@@ -1,0 +1,64 @@
+package dev.baton.kafka.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Route;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Notices that a node has lost its partitions by falling silent, as when it is frozen or without
+ * power. Its clients then hear nothing, where a crash would have reset their connections.
+ */
+public final class SilentNodes {
+  private static final long CHECK_MS = 25;
+
+  /** Clients should hear of all new leaders at once, but some partitions may find none. */
+  private static final long ELECTIONS_MS = 700;
+
+  /** Longer than it takes to miss a node's heartbeats. */
+  private static final long SUSPICION_MS = 2_500;
+
+  private final Broker broker;
+  private final Leaders leaders;
+  private final BiConsumer<Integer, Set<PartitionId>> listener;
+  private final Map<Integer, Set<PartitionId>> lostBySuspect = new HashMap<>();
+
+  /** The listener gets each such node, and those of its partitions that have new leaders. */
+  public SilentNodes(
+      Broker broker, Leaders leaders, BiConsumer<Integer, Set<PartitionId>> listener) {
+    this.broker = broker;
+    this.leaders = leaders;
+    this.listener = listener;
+  }
+
+  public void onLeaderChange(PartitionId partition, Route before, Route now) {
+    int former = before.getLeader();
+    // A handoff begins a new leg. An election does not, though a handoff may follow at once.
+    boolean elected = before.getLeg().getNumber() == now.getLeg().getNumber();
+    if (!elected && broker.broker(former) != null) {
+      return;
+    }
+    if (!lostBySuspect.containsKey(former)) {
+      long sinceMs = broker.scheduler().nowMs();
+      broker.scheduler().soon(() -> check(former, sinceMs));
+    }
+    lostBySuspect.computeIfAbsent(former, _ -> new HashSet<>()).add(partition);
+  }
+
+  private void check(int node, long sinceMs) {
+    long waitedMs = broker.scheduler().nowMs() - sinceMs;
+    if (broker.isSilent(node) && (leaders.countLedBy(node) == 0 || waitedMs >= ELECTIONS_MS)) {
+      listener.accept(node, requireNonNull(lostBySuspect.remove(node)));
+    } else if (waitedMs >= SUSPICION_MS) {
+      lostBySuspect.remove(node);
+    } else {
+      broker.scheduler().after(CHECK_MS, () -> check(node, sinceMs));
+    }
+  }
+}

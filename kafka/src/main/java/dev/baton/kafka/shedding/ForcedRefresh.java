@@ -1,0 +1,163 @@
+package dev.baton.kafka.shedding;
+
+import static dev.baton.kafka.wire.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.SilentNodes;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientProfile;
+import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.Exchange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees clients that are waiting for a silent node, which they would do for 30 s or more. This node
+ * cannot tell which of its own clients those are. So it refuses one request of each with {@code
+ * NOT_LEADER_OR_FOLLOWER}, and the client refreshes its metadata. A close would not do: the refresh
+ * would then go to the silent node, whose connection is still open.
+ *
+ * <p>That frees consumers, and producers that drop a broker once it is unlisted. Java's producer
+ * needs a {@link Rebootstrap} too. Producers without idempotence are left alone, since a refusal
+ * can reorder their batches.
+ */
+public final class ForcedRefresh {
+  /** By then Java has given up on the silent node by itself. */
+  private static final long OUTAGE_MS = 30_000;
+
+  /** Batches that were sent behind the refused one are refused too, or each would be a gap. */
+  private static final long REFUSING_MS = 30;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ForcedRefresh.class);
+
+  private final Broker broker;
+  private final Scheduler scheduler;
+  private final Clients clients;
+  private final Rebootstrap rebootstrap;
+  private final Set<Integer> silentNodes = new HashSet<>();
+
+  /** The connections that are yet to be refused, and when that began. Empty but in an outage. */
+  private final Map<Client, Long> refusingSinceMs = new HashMap<>();
+
+  private Scheduler.Timer end = () -> {};
+
+  public ForcedRefresh(Broker broker, Clients clients, Directory directory, Leaders leaders) {
+    this.broker = broker;
+    this.scheduler = broker.scheduler();
+    this.clients = clients;
+    this.rebootstrap = new Rebootstrap(broker, directory);
+    leaders.onLeaderChange(new SilentNodes(broker, leaders, this::begin)::onLeaderChange);
+  }
+
+  /** Whether to refuse this producer's batch. */
+  public boolean refusesBatch(Client client) {
+    if (!isDue(client) || client.profile().hasProducedWithoutIdempotence()) {
+      return false;
+    }
+    long nowMs = scheduler.nowMs();
+    long sinceMs =
+        refusingSinceMs.merge(client, nowMs, (old, now) -> old == ClientProfile.NEVER ? now : old);
+    if (nowMs - sinceMs >= REFUSING_MS) {
+      refusingSinceMs.remove(client);
+      return false;
+    }
+    return true;
+  }
+
+  /** True if it has answered the fetch with a refusal. */
+  public boolean refusesFetch(Exchange exchange, FetchRequestData request) {
+    if (!isDue(exchange.client())) {
+      return false;
+    }
+    if (request.sessionEpoch() > FetchMetadata.INITIAL_EPOCH) {
+      // An incremental fetch may name no partition. The client follows this with a full one.
+      exchange.answer(
+          new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
+      return true;
+    }
+    var topics = new ArrayList<FetchableTopicResponse>();
+    for (var asked : request.topics()) {
+      var topic = new FetchableTopicResponse().setTopic(asked.topic()).setTopicId(asked.topicId());
+      for (var partition : asked.partitions()) {
+        topic
+            .partitions()
+            .add(
+                FetchResponse.partitionResponse(
+                    partition.partition(), Errors.NOT_LEADER_OR_FOLLOWER));
+      }
+      topics.add(topic);
+    }
+    refusingSinceMs.remove(exchange.client());
+    exchange.answer(new FetchResponseData().setResponses(topics));
+    return true;
+  }
+
+  /** Gives what to send in place of a true Metadata answer, which is mostly that answer. */
+  public MetadataResponseData answerMetadata(Client client, MetadataResponseData truth) {
+    return isOn() ? rebootstrap.answer(client, truth) : truth;
+  }
+
+  /** For an ApiVersions that names no node, as on a bootstrap connection or before Java 4.4. */
+  public void mayBeBootstrap(Exchange exchange) {
+    rebootstrap.closeIfBootstrap(exchange.client(), exchange.header().correlationId());
+  }
+
+  private void begin(int node, Set<PartitionId> failedOver) {
+    LOG.info("Node {} is silent, so clients are told to look for new leaders", node);
+    silentNodes.add(node);
+    rebootstrap.add(node, failedOver);
+    for (Client client : clients.all()) {
+      ClientProfile profile = client.profile();
+      Client.Resident fetcher = client.resident();
+      boolean needsRebootstrap = rebootstrap.enrol(client);
+      if (fetcher != null && profile.has(FETCHES_PAST_SILENT_BROKER)) {
+        refusingSinceMs.put(client, ClientProfile.NEVER);
+        fetcher.hurry();
+      } else if (needsRebootstrap
+          || (profile.isIdempotentProducer() && profile.has(DROPS_UNLISTED_BROKERS))) {
+        refusingSinceMs.put(client, ClientProfile.NEVER);
+      }
+    }
+    end.cancel();
+    end = scheduler.after(OUTAGE_MS, this::end);
+  }
+
+  private boolean isDue(Client client) {
+    return isOn() && refusingSinceMs.containsKey(client);
+  }
+
+  /** A node that is heard again answers its clients by itself. */
+  private boolean isOn() {
+    if (silentNodes.isEmpty()) {
+      return false;
+    }
+    silentNodes.removeIf(node -> !broker.isSilent(node));
+    if (silentNodes.isEmpty()) {
+      end();
+    }
+    return !silentNodes.isEmpty();
+  }
+
+  private void end() {
+    silentNodes.clear();
+    refusingSinceMs.clear();
+    rebootstrap.clear();
+  }
+}

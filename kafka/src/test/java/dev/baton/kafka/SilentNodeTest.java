@@ -1,0 +1,206 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.hello;
+import static dev.baton.kafka.Samples.idempotentBatch;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.partitions;
+import static dev.baton.kafka.Samples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Node 2 leads partition 1 and falls silent. Node 1 leads partition 0, and takes over. */
+class SilentNodeTest extends OnFakeRealm {
+  private static final String JAVA = "apache-kafka-java";
+
+  @BeforeEach
+  void spread() throws IOException {
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    realm.move(TOPIC, 1);
+  }
+
+  @Test
+  void aStockJavaProducerGivesUpItsRequestToTheSilentNode() throws Exception {
+    var text = new StringSerializer();
+    // With its one slot there taken, it cannot ask the silent node for metadata.
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            realm.old.bootstrap(),
+            "request.timeout.ms",
+            100_000,
+            "max.in.flight.requests.per.connection",
+            1);
+    realm.stopClock();
+    try (var producer = new KafkaProducer<>(settings, text, text)) {
+      producer.send(new ProducerRecord<>(TOPIC, 0, "key", "before")).get();
+      realm.run(() -> realm.fresh.heldReplies = new ArrayList<>());
+      var stuck = producer.send(new ProducerRecord<>(TOPIC, 1, "key", "stuck"));
+      realm.await(() -> !realm.fresh.heldReplies.isEmpty());
+      failOver(true);
+
+      var refused = producer.send(new ProducerRecord<>(TOPIC, 0, "key", "after"));
+      stuck.get();
+      realm.skipMs(100);
+      assertThat(refused.get().offset()).isOne();
+    }
+    assertThat(endOffset(1)).isOne();
+  }
+
+  @Test
+  void aJavaProducerIsGivenASpareConnectionBeforeItIsToldToStartAgain() throws IOException {
+    realm.stopClock();
+    introduce(client, JAVA, "4.4.0");
+    write(client, 0, idempotentBatch(0));
+    failOver(true);
+
+    assertThat(write(client, 0, idempotentBatch(1)).errorCode()).isEqualTo((short) 6);
+    assertThat(view(client)).isEqualTo("brokers [-1], leaders [1, -1]");
+    try (var spare = new RawClient(realm.old)) {
+      introduce(spare, JAVA, "4.4.0");
+      assertThat(view(spare)).isEqualTo("brokers [1, 2], leaders [1, -1]");
+      assertThat(client.call(metadata(TOPIC), 13, MetadataResponseData.class).errorCode())
+          .isEqualTo(Errors.REBOOTSTRAP_REQUIRED.code());
+      assertThat(view(spare)).isEqualTo("brokers [1], leaders [1, 1]");
+      assertThat(view(client)).isEqualTo("brokers [1], leaders [1, 1]");
+    }
+  }
+
+  @Test
+  void aConnectionThatHasNeverProducedKeepsTheSilentNodeListedAndCloses() throws IOException {
+    realm.stopClock();
+    introduce(client, JAVA, "4.4.0");
+    failOver(true);
+
+    assertThat(view(client)).isEqualTo("brokers [1, 2], leaders [1, -1]");
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void closesAJavaProducersBootstrapConnectionOnceItIsUnused() throws IOException {
+    introduce(client, JAVA, "4.0.0");
+    var request = new InitProducerIdRequestData().setTransactionalId(null);
+    client.call(request, 5, InitProducerIdResponseData.class);
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  /** Each close makes an idle client connect again, to refresh its metadata. */
+  @Test
+  void leavesItsLaterConnectionsOpen() throws IOException {
+    for (int request = 0; request < 6; request++) {
+      view(client);
+    }
+    introduce(client, JAVA, "4.0.0");
+    view(client);
+    try (var bootstrap = new RawClient(realm.old)) {
+      introduce(bootstrap, JAVA, "4.0.0");
+      view(bootstrap);
+      assertThat(bootstrap.isClosedByBroker()).isTrue();
+    }
+
+    assertThat(view(client)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 2.14.1, true, true, 6",
+    "librdkafka, 2.14.1, false, true, 0",
+    "librdkafka, 2.14.1, true, false, 0",
+    "apache-kafka-java, 4.4.0, false, true, 0",
+    "apache-kafka-java, 3.9.0, true, true, 0",
+    "sarama, 1.50.1, true, true, 0",
+  })
+  void refusesABatchOnlyWhereThatIsSafeAndHelps(
+      String software, String version, boolean idempotent, boolean silent, short code)
+      throws IOException {
+    realm.stopClock();
+    introduce(client, software, version);
+    write(client, 0, idempotent ? idempotentBatch(0) : batch(1));
+    failOver(silent);
+
+    assertThat(write(client, 0, idempotent ? idempotentBatch(1) : batch(1)).errorCode())
+        .isEqualTo(code);
+    assertThat(view(client)).isEqualTo("brokers [1], leaders [1, 1]");
+    realm.skipMs(100);
+    assertThat(write(client, 0, idempotent ? idempotentBatch(1) : batch(1)).errorCode()).isZero();
+  }
+
+  @Test
+  void endsAConsumersPollAndRefusesItOnce() throws Exception {
+    introduce(client, JAVA, "2.8.2");
+    client.send(fetch(0).setSessionEpoch(0), BY_NAME);
+    realm.await(() -> realm.old.endOffsetLookups > 0);
+    failOver(true);
+    int session = client.receive(FetchResponseData.class).sessionId();
+
+    var incremental = fetch().setSessionId(session).setSessionEpoch(1);
+    assertThat(client.call(incremental, BY_NAME, FetchResponseData.class).errorCode())
+        .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+    assertThat(fetchInFull()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(fetchInFull()).isZero();
+  }
+
+  @Test
+  void leavesClientsAloneOnceTheNodeIsHeardAgain() throws IOException {
+    introduce(client, JAVA, "4.4.0");
+    fetchInFull();
+    failOver(true);
+    realm.run(() -> realm.old.silentNodes = Set.of());
+
+    assertThat(fetchInFull()).isZero();
+  }
+
+  private void failOver(boolean silent) {
+    realm.run(
+        () -> {
+          realm.fresh.serving = false;
+          realm.old.silentNodes = silent ? Set.of(2) : Set.of();
+        });
+    realm.skipMs(2); // The list of brokers is kept for a millisecond.
+    realm.reroute(TOPIC, 1, route -> route.setLeader(1).setLeaderEpoch(6));
+    realm.run(() -> {});
+  }
+
+  private short fetchInFull() throws IOException {
+    var request = fetch(0).setSessionEpoch(0).setMaxWaitMs(0);
+    return partitions(client.call(request, BY_NAME, FetchResponseData.class))
+        .getFirst()
+        .errorCode();
+  }
+
+  private static void introduce(RawClient client, String software, String version)
+      throws IOException {
+    client.call(
+        hello(software).setClientSoftwareVersion(version), 3, ApiVersionsResponseData.class);
+  }
+
+  private static String view(RawClient client) throws IOException {
+    var response = client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    List<Integer> brokers = response.brokers().stream().map(each -> each.nodeId()).toList();
+    List<Integer> leaders =
+        response.topics().find(TOPIC).partitions().stream().map(each -> each.leaderId()).toList();
+    return "brokers " + brokers + ", leaders " + leaders;
+  }
+}
