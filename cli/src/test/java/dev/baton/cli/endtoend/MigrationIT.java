@@ -68,7 +68,8 @@ class MigrationIT {
           .contains("36 partitions", "apache-kafka-java", "no idempotence");
       changeAByteAndHaveItRepaired("old", 1002, ".segment");
 
-      realm.baton("move", "start", "--from", "old", "--to", "new", "--handoffs-per-second", 1);
+      realm.baton(
+          "move", "start", "--from", "old", "--to", "new", "--hold", "--handoffs-per-second", 1);
       admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2))).all().get();
       admin.deleteTopics(List.of("doomed")).all().get();
       create(admin, "doomed", "late");
@@ -106,6 +107,13 @@ class MigrationIT {
     assertThat(kept.target().records()).isEqualTo(1);
     assertThat(kept.groups()).containsExactly(new Inspection.Group("billing", 1, 1));
     changeAByteAndHaveItRepaired("new", 2002, ".pack");
+    assertThat(read("kept", 0)).containsExactly(NOISE);
+
+    assertThat(fail("verify", "--topics", "kept,gorwn")).contains("no topic matches [gorwn]");
+    assertThat(realm.baton("move", "back")).contains("kept ");
+    assertThat(realm.baton("move", "wait")).contains("from new to old is held");
+    assertThat(fail("retire", "new")).contains("baton move release");
+    assertThat(realm.baton("move", "release")).contains(": done, ");
     assertThat(read("kept", 0)).containsExactly(NOISE);
   }
 
