@@ -32,7 +32,7 @@ class RetirementIT {
   private static final String TOPIC = "parcels";
   private static final int PARTITIONS = 300;
   private static final int MOVED = PARTITIONS + 32 + 1;
-  private static final int RELEASED = 5;
+  private static final int RELEASED = 6;
 
   @RegisterExtension final TestRealm realm = new TestRealm();
 

@@ -27,6 +27,7 @@ final class Recordable {
           "handoffsPerSecond",
           "hold",
           "level",
+          "maxWaitMs",
           "name",
           "nodes",
           "percent",
