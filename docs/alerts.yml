@@ -1,4 +1,4 @@
-# Example alerts for Prometheus. They expect one realm in a job named "baton". See monitoring.md.
+# Example alerts for Prometheus. They expect one realm in the jobs "baton" and "baton-usage". See monitoring.md.
 groups:
   - name: baton
     rules:
@@ -109,6 +109,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
           action: Shorten retention, or add nodes.
+
+      - alert: BatonGroupFallingBehind
+        expr: >
+          sum by (job, group) (baton_group_lag_records) > 10000
+          and sum by (job, group) (baton_group_lag_records)
+            > 1.2 * sum by (job, group) (baton_group_lag_records offset 10m)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} is {{ $value | humanize }} records behind, and losing ground"
+          action: "`kafka-consumer-groups --describe` shows its members and partitions."
+
+      - alert: BatonRetentionOvertakingGroup
+        expr: max by (job, group) (baton_group_retention_used_ratio) >= 0.8
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "What {{ $labels.group }} has not read is {{ $value | humanizePercentage }} of the way to deletion"
+          action: Raise the topic's retention, or speed the group up. Delete a group that is not in use.
 
       - alert: BatonDataDamaged
         expr: sum by (job, instance) (increase(baton_events_total{event=~"damage_found|digest_mismatch"}[1h])) > 0

@@ -59,3 +59,29 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="BatonCertificateExpiring"}', value: 1}]
+
+  - name: lag that grows is reported, and lag that is steady, shrinks or changes leader is not
+    interval: 1m
+    input_series:
+      - {series: 'baton_group_lag_records{job="baton-usage",instance="a",group="stuck"}', values: 0+400x40}
+      - {series: 'baton_group_lag_records{job="baton-usage",instance="b",group="stuck"}', values: 0+400x40}
+      - {series: 'baton_group_lag_records{job="baton-usage",instance="a",group="catching-up"}', values: 900000-9000x40}
+      - {series: 'baton_group_lag_records{job="baton-usage",instance="a",group="moved"}', values: 50000x15 stale}
+      - {series: 'baton_group_lag_records{job="baton-usage",instance="b",group="moved"}', values: _x16 50000x24}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 12m, exp_samples: []}
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{alertname="BatonGroupFallingBehind",group="stuck"}', value: 1}]
+
+  - name: a reader is reported before retention overtakes it on any node
+    interval: 1m
+    input_series:
+      - {series: 'baton_group_retention_used_ratio{job="baton-usage",instance="a",group="slow"}', values: 0.5+0.02x24}
+      - {series: 'baton_group_retention_used_ratio{job="baton-usage",instance="b",group="slow"}', values: 0.4x24}
+      - {series: 'baton_group_retention_used_ratio{job="baton-usage",instance="a",group="well"}', values: 0.1x24}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 14m, exp_samples: []}
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples: [{labels: '{alertname="BatonRetentionOvertakingGroup",group="slow"}', value: 1}]

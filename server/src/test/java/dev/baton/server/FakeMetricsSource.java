@@ -2,6 +2,7 @@ package dev.baton.server;
 
 import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.PartitionSummary;
+import dev.baton.core.api.Usage;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Vitals;
 import dev.baton.server.monitor.Meters;
@@ -22,6 +23,9 @@ final class FakeMetricsSource implements MetricsSource {
 
   @Override
   public void partitions(Consumer<PartitionSummary> done) {}
+
+  @Override
+  public void usage(Consumer<Usage> done) {}
 
   @Override
   public void ownVitals(Consumer<Vitals> done) {}

@@ -21,8 +21,10 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -46,13 +48,19 @@ class RetirementIT {
       client.createTopics(List.of(new NewTopic(TOPIC, PARTITIONS, (short) 1))).all().get();
     }
     assertThat(send(old, "early")).isZero();
+    try (Admin client = Admin.create(Map.of("bootstrap.servers", old))) {
+      var start = Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(0));
+      client.alterConsumerGroupOffsets("readers", start).all().get();
+    }
     assertThatThrownBy(() -> realm.local("signpost", "--cluster", "old"))
         .hasMessageContaining("not retired");
 
     realm.baton("move", "start", "--from", "old", "--to", "new", "--handoffs-per-second", 500);
     assertThat(realm.baton("retire", "old", "--wait", "--timeout", "2m"))
         .contains("must keep answering");
-    assertShowsTheMove(get(admin, "/metrics"), get(admin, "/v1/overview"));
+    assertShowsTheMove(
+        get(admin, "/metrics") + get(admin, "/v1/metrics"), get(admin, "/v1/overview"));
+    assertThat(get(admin, "/metrics")).doesNotContain(TOPIC, "readers");
     assertSaysThatItIsRetired(realm.node(1001).admin());
 
     assertThat(send(old, "retired")).isOne();
@@ -85,6 +93,7 @@ class RetirementIT {
     assertThat(metrics.lines())
         .contains(
             "baton_ready 1.0",
+            "baton_group_lag_records{group=\"readers\"} 1.0",
             "baton_seal_to_open_seconds_count " + MOVED,
             "baton_move_partitions{phase=\"released\"} " + MOVED + ".0")
         .doesNotContain(
@@ -99,6 +108,8 @@ class RetirementIT {
     assertThat(IntStream.range(0, cells.limit()).filter(i -> (cells.get(i) >> 13 & 7) == RELEASED))
         .hasSize(MOVED);
     assertThat(page.get("vitals").findValuesAsText("id")).containsExactlyInAnyOrder("1001", "2001");
+    assertThat(page.get("vitals").findValuesAsText("group")).containsExactly("readers");
+    assertThat(page.get("vitals").findValues("freeBytes")).hasSize(2);
   }
 
   private static List<String> names(String pattern, String text) {

@@ -62,7 +62,7 @@ public final class NodeCounter {
         replicas.all().iterator(),
         replica -> {
           Topic topic = catalog.topic(replica.id().topic());
-          if (topic != null && !replica.isDropped()) {
+          if (topic != null && replica.id().isData() && !replica.isDropped()) {
             partitions.add(
                 new DiskUsage.Partition(topic.getName(), replica.id().index(), heldBytes(replica)));
           }

@@ -1,34 +1,38 @@
 package dev.baton.control.inquiry;
 
+import dev.baton.core.api.Usage;
 import dev.baton.core.call.Calls;
-import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.port.Slices;
-import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Standing;
-import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Vitals;
-import dev.baton.core.state.DataContent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 
-/** Takes this node's {@link Vitals}. All who ask during one pass over the replicas share it. */
+/** Collects this node's {@link Vitals}. All who ask during one pass over the replicas share it. */
 public final class VitalsCollector {
+  private static final int MAX_GROUPS_BEHIND = 20;
+
   private final Host host;
   private final Replicas replicas;
-  private final CatalogCopy catalog;
   private final Calls calls;
+  private final UsageCollector usage;
+  private final NodeCounter counter;
   private final List<Consumer<Vitals>> waiting = new ArrayList<>();
 
-  public VitalsCollector(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
+  public VitalsCollector(
+      Host host, Replicas replicas, Calls calls, UsageCollector usage, NodeCounter counter) {
     this.host = host;
     this.replicas = replicas;
-    this.catalog = catalog;
     this.calls = calls;
+    this.usage = usage;
+    this.counter = counter;
   }
 
   void take(Consumer<Vitals> done) {
@@ -38,13 +42,13 @@ public final class VitalsCollector {
       Slices.run(
           host.scheduler(),
           replicas.all().iterator(),
-          replica -> add(replica, vitals),
-          () -> finish(vitals));
+          replica -> addMissingBytes(replica, vitals),
+          () -> usage.collect(found -> addLags(found, vitals, () -> finish(vitals))));
     }
   }
 
-  private void add(Replica replica, Vitals.Builder vitals) {
-    if (replica.isDropped() || !(replica.state().content() instanceof DataContent data)) {
+  private void addMissingBytes(Replica replica, Vitals.Builder vitals) {
+    if (replica.isDropped() || !replica.id().isData()) {
       return;
     }
     if (replica.route().getUnreleased()
@@ -52,37 +56,52 @@ public final class VitalsCollector {
         : EarlyCopies.isDue(host, replica)) {
       vitals.setMissingBytes(vitals.getMissingBytes() + NodeCounter.missingBytes(host, replica));
     }
-    if (replica.leadership() != null) {
-      vitals.setLagPartitions(vitals.getLagPartitions() + 1);
-      data.commits().all().forEach(commit -> addLag(replica, data, commit, vitals));
-    }
   }
 
-  private void addLag(Replica replica, DataContent data, Commit commit, Vitals.Builder vitals) {
-    long lag = data.endOffset() - Math.max(commit.getOffset(), data.startOffset());
-    if (!commit.hasOffset() || lag <= 0) {
-      return;
-    }
-    vitals.setConsumerLagRecords(vitals.getConsumerLagRecords() + lag);
-    Topic topic =
-        lag > vitals.getWorstLag().getRecords() ? catalog.topic(replica.id().topic()) : null;
-    if (topic != null) {
-      vitals.setWorstLag(
-          Vitals.Lag.newBuilder()
-              .setGroup(commit.getGroup())
-              .setPartition(topic.getName() + "-" + replica.id().index())
-              .setRecords(lag));
-    }
+  private void addLags(Usage found, Vitals.Builder vitals, Runnable done) {
+    vitals.setLagPartitions(found.partitions());
+    var worst = new PriorityQueue<>(Usage.Lag.WORST_LAST);
+    Slices.run(
+        host.scheduler(),
+        found.groups().iterator(),
+        lag -> {
+          vitals.setConsumerLagRecords(vitals.getConsumerLagRecords() + lag.records());
+          if (lag.records() > 0 || lag.retentionUsed() > 0) {
+            worst.add(lag);
+          }
+          if (worst.size() > MAX_GROUPS_BEHIND) {
+            worst.remove();
+          }
+        },
+        () -> {
+          while (!worst.isEmpty()) {
+            Vitals.Lag lag = describe(worst.remove());
+            vitals.addGroupsBehind(0, lag).setWorstLag(lag);
+          }
+          done.run();
+        });
+  }
+
+  private static Vitals.Lag describe(Usage.Lag lag) {
+    return Vitals.Lag.newBuilder()
+        .setGroup(lag.group())
+        .setPartition(lag.partition())
+        .setRecords(lag.records())
+        .setRetentionUsed(lag.retentionUsed())
+        .build();
   }
 
   private void finish(Vitals.Builder vitals) {
     Standing standing = host.directory().standing();
+    DiskSpace disk = counter.diskSpace();
     vitals
         .setNode(host.node())
         .setUptimeMs(host.directory().upForMs(host.node()))
         .setHeldRequests(calls.heldCalls())
         .setScheduled(standing.getScheduled())
-        .setLoopLagMs(standing.getLagMs());
+        .setLoopLagMs(standing.getLagMs())
+        .setDiskFreeBytes(disk.freeBytes())
+        .setDiskBytes(disk.totalBytes());
     host.observer().addVitals(vitals);
     List<Consumer<Vitals>> askers = List.copyOf(waiting);
     waiting.clear();

@@ -10,6 +10,7 @@ import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.TopicAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
+import dev.baton.control.inquiry.UsageCollector;
 import dev.baton.control.inquiry.VitalsCollector;
 import dev.baton.control.maintenance.NodeMaintenance;
 import dev.baton.control.metrics.NodeMetrics;
@@ -115,6 +116,7 @@ public final class Node {
   private final Keeper keeper;
   private final EarlyCopies earlyCopies = new EarlyCopies();
   private final NodeCounter counter;
+  private final UsageCollector usage;
   private final Inquiries inquiries;
   private final Watches watches;
   private final FirstLegs firstLegs;
@@ -157,12 +159,13 @@ public final class Node {
     releases = new Releases(host, calls);
     keeper = new Keeper(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
     counter = new NodeCounter(host, replicas, catalog, keeper.copied());
+    usage = new UsageCollector(host, replicas, catalog);
     inquiries =
         new Inquiries(
             host,
             counter,
             new Examiner(host, replicas, keeper),
-            new VitalsCollector(host, replicas, catalog, calls),
+            new VitalsCollector(host, replicas, calls, usage, counter),
             new Salvager(host, replicas, checkpointer));
     watches = new Watches(scheduler);
     routes.onChange(route -> watches.onChanged(Routes.partition(route)));
@@ -253,7 +256,7 @@ public final class Node {
   }
 
   public MetricsSource metricsSource() {
-    return new NodeMetrics(host, catalog, inquiries);
+    return new NodeMetrics(host, catalog, inquiries, usage);
   }
 
   public Operator operator() {

@@ -9,6 +9,8 @@ public interface MetricsSource {
   /** This node's present view of every partition. It asks nobody. */
   void partitions(Consumer<PartitionSummary> done);
 
+  void usage(Consumer<Usage> done);
+
   void ownVitals(Consumer<Vitals> done);
 
   /** Asks every node that is up, and leaves out those that take over a second. */

@@ -29,10 +29,13 @@ public final class History {
   private Chunk.@Nullable Builder open;
   private long endOffset;
   private long bytes;
+  private long droppedBytes;
   private List<Gap> gaps;
 
   /** No batch gets an offset below it, though the end may lie before it. */
   private long resumeOffset;
+
+  private final long loadedBytes;
 
   History(PartitionId key, List<Chunk> chunks, long endOffset, List<Gap> gaps) {
     this.gaps = gaps;
@@ -47,6 +50,7 @@ public final class History {
         open = chunk.toBuilder();
       }
     }
+    this.loadedBytes = bytes;
   }
 
   /** What the store knows these batches by. */
@@ -113,6 +117,11 @@ public final class History {
 
   public long bytes() {
     return bytes;
+  }
+
+  /** Since this object was made. It is for metrics, and differs between replicas. */
+  public long appendedBytes() {
+    return bytes + droppedBytes - loadedBytes;
   }
 
   /** Gives the batch the next offsets, passes it to the store, and returns its base offset. */
@@ -218,7 +227,9 @@ public final class History {
       closeChunk();
     }
     while (!closed.isEmpty() && closed.getFirst().getEndOffset() <= offset) {
-      bytes -= closed.removeFirst().getBytes();
+      long size = closed.removeFirst().getBytes();
+      bytes -= size;
+      droppedBytes += size;
     }
     endOffset = Math.max(endOffset, offset);
     if (!gaps.isEmpty()) {

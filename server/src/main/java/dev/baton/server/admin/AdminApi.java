@@ -56,9 +56,11 @@ public final class AdminApi {
   CompletableFuture<Answer> ask(Route route, byte[] body) {
     return switch (route) {
       case METRICS -> monitor.metrics().thenApply(text -> new Answer(OK, text));
+      case USAGE_METRICS -> monitor.usageMetrics().thenApply(text -> new Answer(OK, text));
       case OVERVIEW -> monitor.overview().thenApply(overview -> new Answer(OK, overview));
       case PAGE -> pageFile("/index.html");
-      case PAGE_SCRIPT, PAGE_MAP_SCRIPT, PAGE_FIGURES_SCRIPT, PAGE_STYLE -> pageFile(route.path);
+      case PAGE_SCRIPT, PAGE_MAP_SCRIPT, PAGE_FIGURES_SCRIPT, PAGE_WARNINGS_SCRIPT, PAGE_STYLE ->
+          pageFile(route.path);
       default -> askCore(action(route, body));
     };
   }
@@ -151,7 +153,15 @@ public final class AdminApi {
         Bodies.Retire request = MoveRequests.retirement(body);
         yield change(done -> operator.retire(request.cluster(), request.accept(), done));
       }
-      case METRICS, OVERVIEW, PAGE, PAGE_SCRIPT, PAGE_MAP_SCRIPT, PAGE_FIGURES_SCRIPT, PAGE_STYLE ->
+      case METRICS,
+          USAGE_METRICS,
+          OVERVIEW,
+          PAGE,
+          PAGE_SCRIPT,
+          PAGE_MAP_SCRIPT,
+          PAGE_FIGURES_SCRIPT,
+          PAGE_WARNINGS_SCRIPT,
+          PAGE_STYLE ->
           throw new IllegalStateException(route + " is not for the core");
     };
   }

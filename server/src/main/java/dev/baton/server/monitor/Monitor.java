@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.PartitionSummary;
+import dev.baton.core.api.Usage;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Vitals;
 import java.nio.file.Path;
@@ -39,6 +40,7 @@ public final class Monitor {
   private final Executor protocolLoop;
   private final Executor adminLoop;
   private final Shared<PartitionSummary> summary;
+  private final Shared<Usage> usage;
   private final Shared<Vitals> ownVitals;
   private final Shared<List<Vitals>> allVitals;
   private final Shared<Boolean> ready;
@@ -51,6 +53,7 @@ public final class Monitor {
     this.protocolLoop = protocolLoop;
     this.adminLoop = adminLoop;
     summary = new Shared<>(node.metricsSource()::partitions);
+    usage = new Shared<>(node.metricsSource()::usage);
     ownVitals = new Shared<>(node.metricsSource()::ownVitals);
     allVitals = new Shared<>(node.metricsSource()::allVitals);
     ready = new Shared<>(done -> done.accept(node.ready().getAsBoolean()));
@@ -67,6 +70,10 @@ public final class Monitor {
         .handleAsync((reading, _) -> scrape(reading), adminLoop);
   }
 
+  public CompletableFuture<Document> usageMetrics() {
+    return usage.get().thenApplyAsync(found -> exposition(UsageMetrics.scrape(found)), adminLoop);
+  }
+
   public CompletableFuture<Overview> overview() {
     return summary.get().thenCombineAsync(allVitals.get(), Overview::of, adminLoop);
   }
@@ -75,8 +82,11 @@ public final class Monitor {
     if (metrics == null) {
       metrics = new Metrics(node.self(), node.dataDir(), node.meters(), node.certificateExpiry());
     }
-    byte[] text = metrics.scrape(reading).getBytes(UTF_8);
-    return new Document("text/plain; version=0.0.4; charset=utf-8", text);
+    return exposition(metrics.scrape(reading));
+  }
+
+  private static Document exposition(String text) {
+    return new Document("text/plain; version=0.0.4; charset=utf-8", text.getBytes(UTF_8));
   }
 
   /** A question to the protocol loop, whose answer is shared for as long as it is fresh. */

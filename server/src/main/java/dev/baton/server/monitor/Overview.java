@@ -2,6 +2,8 @@ package dev.baton.server.monitor;
 
 import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.Usage;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Vitals;
 import java.util.Arrays;
@@ -43,10 +45,11 @@ public record Overview(
       long missingBytes,
       long consumerLag,
       int lagPartitions,
-      Lag worstLag) {}
+      List<Usage.Lag> groupsBehind,
+      @Nullable Disk disk) {}
 
-  /** How far a group is behind on a partition. */
-  public record Lag(String group, String partition, long records) {}
+  /** Records are refused once no more than the reserve is free. */
+  public record Disk(long totalBytes, long freeBytes, long reserveBytes, boolean filling) {}
 
   static Overview of(PartitionSummary summary, List<Vitals> vitals) {
     return new Overview(
@@ -65,7 +68,6 @@ public record Overview(
   }
 
   private static Node node(Vitals vitals) {
-    Vitals.Lag worst = vitals.getWorstLag();
     return new Node(
         vitals.getNode(),
         vitals.getUptimeMs(),
@@ -80,6 +82,18 @@ public record Overview(
         vitals.getMissingBytes(),
         vitals.getConsumerLagRecords(),
         vitals.getLagPartitions(),
-        new Lag(worst.getGroup(), worst.getPartition(), worst.getRecords()));
+        vitals.getGroupsBehindList().stream().map(Overview::lag).toList(),
+        disk(new DiskSpace(vitals.getDiskFreeBytes(), vitals.getDiskBytes())));
+  }
+
+  private static Usage.Lag lag(Vitals.Lag lag) {
+    return new Usage.Lag(
+        lag.getGroup(), lag.getRecords(), lag.getRetentionUsed(), lag.getPartition());
+  }
+
+  private static @Nullable Disk disk(DiskSpace space) {
+    return space.totalBytes() == 0
+        ? null
+        : new Disk(space.totalBytes(), space.freeBytes(), space.reserveBytes(), space.isFilling());
   }
 }

@@ -3,10 +3,13 @@ package dev.baton.server.monitor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Usage;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
 import dev.baton.core.proto.NodeInfo;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,8 +38,45 @@ class MonitorTest {
             "baton_seal_to_open_seconds_sum 60.041");
   }
 
+  @Test
+  void aGroupsNameStaysInsideItsLabel() {
+    var lag = new Usage.Lag("a\"} 1\nb\\", 7, 0.25, "orders-0");
+    var usage = new Usage(1, List.of(lag), List.of(new Usage.Topic("orders", 10, 30)));
+
+    assertThat(UsageMetrics.scrape(usage).lines())
+        .contains(
+            "baton_group_lag_records{group=\"a\\\"} 1\\nb\\\\\"} 7.0",
+            "baton_topic_size_bytes{topic=\"orders\"} 10.0",
+            "baton_topic_written_bytes_total{topic=\"orders\"} 30.0");
+  }
+
+  @Test
+  void theLimitOnSeriesKeepsTheGroupsAndTopicsThatMatterMost() {
+    var groups =
+        IntStream.range(0, UsageMetrics.MAX_GROUPS + 3)
+            .mapToObj(i -> new Usage.Lag("g" + i, i, i == 0 ? 0.9 : 0, "orders-0"));
+    var topics =
+        IntStream.range(0, UsageMetrics.MAX_TOPICS + 1)
+            .mapToObj(i -> new Usage.Topic("t" + i, i, 0));
+
+    String text = UsageMetrics.scrape(new Usage(1, groups.toList(), topics.toList()));
+
+    assertThat(text.lines().filter(line -> !line.startsWith("#")).count()).isEqualTo(24_002);
+    assertThat(text)
+        .contains("ratio{group=\"g0\"} 0.9", "\"g4\"", "omitted{kind=\"group\"} 3.0", "\"t1\"")
+        .doesNotContain("\"g3\"", "\"t0\"");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"/index.html", "/watch.css", "/watch.js", "/map.js", "/figures.js"})
+  @ValueSource(
+      strings = {
+        "/index.html",
+        "/watch.css",
+        "/watch.js",
+        "/map.js",
+        "/figures.js",
+        "/warnings.js"
+      })
   void thePageNeverMakesMarkupOfTextAndLoadsNothingFromElsewhere(String path) {
     assertThat(new String(Document.ofPage(path).bytes(), UTF_8))
         .isNotEmpty()

@@ -3,9 +3,14 @@
 /** Percentiles are taken over this many answers, so that a quiet second does not blank them. */
 const WINDOW = 10;
 
+/** A disk's growth is taken over this long, and is not guessed from less than a quarter of it. */
+const DISK_WINDOW_MS = 120_000;
+
 export const sum = (items, value = (item) => item) =>
   items.reduce((total, item) => total + value(item), 0);
 export const count = (number) => Math.round(number).toLocaleString('en');
+
+export const percent = (share) => `${Math.floor(share * 100)}%`;
 
 export function bytes(number) {
   const unit = Math.min(Math.floor(Math.log10(Math.max(number, 1)) / 3), 4);
@@ -16,6 +21,7 @@ export function bytes(number) {
 export function duration(ms) {
   const seconds = Math.max(0, Math.round(ms / 1000));
   const minutes = Math.floor(seconds / 60);
+  if (minutes >= 48 * 60) return `${Math.floor(minutes / 60 / 24)} days`;
   if (minutes >= 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
   return minutes > 0 ? `${minutes} min ${seconds % 60} s` : `${seconds} s`;
 }
@@ -78,12 +84,13 @@ export class Rates {
     return sum([...this.#steps.values()], (step) => step[name]);
   }
 
-  /** All nodes' histograms of that name, over the latest few answers. */
-  histogram(name, answers = WINDOW) {
+  /** One node's or all nodes' histograms of that name, over the latest few answers. */
+  histogram(name, {answers = WINDOW, node} = {}) {
     return added(
       this.#recent
         .slice(-answers)
         .flat()
+        .filter((step) => node === undefined || step.node === node)
         .map((step) => step[name]),
     );
   }
@@ -95,10 +102,53 @@ function difference(before, now) {
   const buckets = (name) => now[name].map((inBucket, i) => Math.max(0, inBucket - before[name][i]));
   const writeWaits = buckets('writeWaits');
   return {
+    node: now.id,
     writeWaits,
     sealToOpen: buckets('sealToOpen'),
     writes: sum(writeWaits) / seconds,
     forwarded: grown('forwardedRequests'),
     copied: grown('copiedBytes'),
   };
+}
+
+export const diskUsed = (disk) => 1 - disk.freeBytes / disk.totalBytes;
+
+/** How fast each node's disk fills. */
+export class DiskTrends {
+  #samples = new Map();
+
+  update(vitals) {
+    for (const {id, uptimeMs, disk} of vitals.filter((node) => node.disk)) {
+      const recent = (this.#samples.get(id) ?? []).filter(
+        (each) => each.uptimeMs < uptimeMs && each.uptimeMs >= uptimeMs - DISK_WINDOW_MS,
+      );
+      this.#samples.set(id, [...recent, {uptimeMs, room: disk.freeBytes - disk.reserveBytes}]);
+    }
+  }
+
+  /** Until the node refuses records: Infinity if its disk is not filling, or null if unknown. */
+  msLeft(node) {
+    const samples = this.#samples.get(node) ?? [];
+    const [first, last] = [samples[0], samples.at(-1)];
+    if (last?.room <= 0) return 0;
+    if (!last || last.uptimeMs - first.uptimeMs < DISK_WINDOW_MS / 4) return null;
+    const taken = first.room - last.room;
+    return taken > 0 ? (last.room / taken) * (last.uptimeMs - first.uptimeMs) : Infinity;
+  }
+}
+
+/** The same order as Usage.Lag's. */
+const danger = (lag) => (lag.retentionUsed < 0.5 ? 0 : lag.retentionUsed);
+const worstFirst = (a, b) => danger(b) - danger(a) || b.records - a.records;
+
+/** Each node names only its worst groups, so a sum may fall short. */
+export function groupsBehind(vitals) {
+  const lags = vitals.flatMap((node) => node.groupsBehind).sort(worstFirst);
+  return [...Map.groupBy(lags, (lag) => lag.group).values()]
+    .map((parts) => ({
+      ...parts[0],
+      records: sum(parts, (part) => part.records),
+      retentionUsed: Math.max(...parts.map((part) => part.retentionUsed)),
+    }))
+    .sort(worstFirst);
 }

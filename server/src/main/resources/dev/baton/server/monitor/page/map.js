@@ -20,7 +20,7 @@ export function prepare(canvas, height) {
   return context;
 }
 
-/** Each cell has 3 bits of phase, 2 of health and 11 of leader, as PartitionSummary.java packs them. */
+/** Each cell has 3 bits of phase, 2 of health and 11 of leader. See PartitionSummary.java. */
 function decode(base64) {
   const text = atob(base64);
   return Uint16Array.from(

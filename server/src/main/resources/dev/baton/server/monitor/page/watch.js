@@ -1,13 +1,27 @@
 // The page: it polls the node that served it, and shows the answers.
 // Names come from users, so all text enters the document through text nodes.
 
-import {bound, bytes, count, duration, percentile, Rates, sum} from './figures.js';
+import {
+  bound,
+  bytes,
+  count,
+  DiskTrends,
+  diskUsed,
+  duration,
+  groupsBehind,
+  percent,
+  percentile,
+  Rates,
+  sum,
+} from './figures.js';
 import {colour, PartitionMap, PHASES, prepare} from './map.js';
+import {DISK_WARNING_MS, RETENTION_DANGER, SLOW_WRITE_MS, warnings} from './warnings.js';
 
 const POLL_MS = 1000;
 const MOVE_POLL_MS = 3000;
 const TIMEOUT_MS = 5000;
 const TREND_POINTS = 120;
+const LISTED_GROUPS = 8;
 const TROUBLED = new Set(['down', 'lapsed']);
 const SHADE_NAMES = {
   outside: 'not moving',
@@ -18,11 +32,13 @@ const SHADE_NAMES = {
 const $ = (selector) => document.querySelector(selector);
 const map = new PartitionMap($('#map'), $('#tip'));
 const rates = new Rates();
+const disks = new DiskTrends();
 const tiles = new Map();
 const clusterCards = new Map();
 
 /** The answer of /v1/move, which knows the time left and what is stuck. */
 let details = null;
+let groups = [];
 let moving = false;
 let heardAtMs = Date.now();
 
@@ -32,6 +48,8 @@ function element(tag, className, ...children) {
   made.append(...children);
   return made;
 }
+
+const cell = (text, className = '') => element('td', className, text);
 
 /** Leaves alone what has not changed, so that it can be selected and copied. */
 function fill(parent, children) {
@@ -44,12 +62,17 @@ function fill(parent, children) {
   }
 }
 
+function timeLeft({secondsLeft, bytesLeft}) {
+  return secondsLeft >= 0
+    ? `about ${duration(secondsLeft * 1000)} left`
+    : `time left unknown while it is held up, with ${bytes(bytesLeft)} to copy`;
+}
+
 function showHeader({status, move, phases}) {
   const total = sum(Object.values(phases));
   const complete = move?.state === 'running' && phases.held + phases.released === total;
   let state = move?.state === 'running' && details?.gate ? 'waiting' : move?.state;
   if (complete) state = phases.held > 0 ? 'held' : 'complete';
-  const secondsLeft = details?.progress.secondsLeft ?? -1;
   moving = Boolean(move) && !complete;
   $('#headline').textContent = move ? `${move.from} → ${move.to}` : 'no move';
   Object.assign($('#state'), {hidden: !move, textContent: state, className: `pill ${state}`});
@@ -59,7 +82,7 @@ function showHeader({status, move, phases}) {
         `${count(phases.released)} of ${count(total)} released`,
         phases.held > 0 && `${count(phases.held)} held until baton move release`,
         `started ${duration(Date.now() - move.startedMs)} ago`,
-        state === 'running' && secondsLeft >= 0 && `about ${duration(secondsLeft * 1000)} left`,
+        moving && details && move.state !== 'cancelled' && timeLeft(details.progress),
       ]
         .filter(Boolean)
         .join(' · ');
@@ -67,7 +90,7 @@ function showHeader({status, move, phases}) {
   $('#source').textContent = `as node ${status.node} sees it`;
 }
 
-function showTile(title, value, note, point) {
+function showTile(title, value, note, point, bad = false) {
   if (!tiles.has(title)) {
     const parts = [
       element('h3', '', title),
@@ -83,6 +106,7 @@ function showTile(title, value, note, point) {
     trend,
   } = tiles.get(title);
   strong.textContent = value;
+  strong.className = bad ? 'bad' : '';
   p.textContent = p.title = note;
   if (rates.areKnown && trend.push(point ?? 0) > TREND_POINTS) trend.shift();
   const context = prepare(canvas, 28);
@@ -100,12 +124,14 @@ function showTiles({status, vitals, bucketsMs}) {
     ['Seal to open, p99', 'sealToOpen'],
   ]) {
     const recent = rates.histogram(name),
+      p99 = percentile(recent, bucketsMs, 0.99),
       longest = percentile(recent, bucketsMs, 1);
     showTile(
       title,
-      bound(percentile(recent, bucketsMs, 0.99)),
+      bound(p99),
       longest === null ? 'none in the last 10 s' : `longest ${bound(longest)}`,
-      Math.min(percentile(rates.histogram(name, 1), bucketsMs, 0.99), bucketsMs.at(-1)),
+      Math.min(percentile(rates.histogram(name, {answers: 1}), bucketsMs, 0.99), bucketsMs.at(-1)),
+      p99 > SLOW_WRITE_MS,
     );
   }
   const writes = rates.total('writes'),
@@ -114,7 +140,6 @@ function showTiles({status, vitals, bucketsMs}) {
   const held = sum(vitals, (node) => node.heldRequests),
     lag = sum(vitals, (node) => node.consumerLag);
   const left = details?.progress.bytesLeft ?? sum(vitals, (node) => node.missingBytes);
-  const worst = vitals.map((node) => node.worstLag).sort((a, b) => b.records - a.records)[0];
   showTile(
     'Batches written',
     `${count(writes)}/s`,
@@ -130,17 +155,31 @@ function showTiles({status, vitals, bucketsMs}) {
   showTile('History copy', `${bytes(copied)}/s`, `${bytes(left)} left`, copied);
   // Only a leader knows its partition's lag.
   const unknown = status.partitions - sum(vitals, (node) => node.lagPartitions);
-  const notes = [
-    unknown > 0 && `unknown for ${count(unknown)} of ${count(status.partitions)} partitions`,
-    worst?.records && `${count(worst.records)} by ${worst.group} on ${worst.partition}`,
-  ];
   const atLeast = lag > 0 ? `≥ ${count(lag)}` : '–';
   showTile(
     'Consumer lag, records',
     unknown > 0 ? atLeast : count(lag),
-    notes.filter(Boolean).join('; ') || 'no group is behind',
+    unknown > 0
+      ? `unknown for ${count(unknown)} of ${count(status.partitions)} partitions`
+      : groups.length > 0
+        ? `worst: ${groups[0].group}`
+        : 'no group is behind',
     lag,
   );
+}
+
+function showDiskTile({vitals}) {
+  const measured = vitals.filter((node) => node.disk);
+  const [fullest] = measured.toSorted((a, b) => diskUsed(b.disk) - diskUsed(a.disk));
+  if (!fullest) return;
+  const times = measured.map((node) => disks.msLeft(node.id)).filter((ms) => ms !== null);
+  const soonest = Math.min(...times);
+  let note = `${bytes(fullest.disk.freeBytes)} free on ${fullest.id}`;
+  if (soonest < Infinity)
+    note = soonest > 0 ? `one is full in ${duration(soonest)}` : 'one is full';
+  const used = diskUsed(fullest.disk);
+  const bad = fullest.disk.filling || soonest < DISK_WARNING_MS;
+  showTile('Fullest disk', percent(used), note, used, bad);
 }
 
 function swatch(shade) {
@@ -166,60 +205,49 @@ function showMap(overview) {
   });
 }
 
-/** Each is what is wrong, then why or where, then what helps. */
-function* blockers({status, move, vitals}) {
-  for (const cluster of status.clusters) {
-    const down = cluster.nodes
-      .filter((node) => node.stage === 'down' && node.duty !== 'removed')
-      .map((node) => node.id);
-    if (down.length > 0) yield [`Nodes of ${cluster.name} that are down:`, down.join(', '), ''];
-  }
-  if (details?.gate) yield ['The move waits', details.gate, ''];
-  if (moving && move.state === 'paused') yield ['The move is paused', '', 'baton move resume'];
-  for (const {count: stuck, phase, partitions, cause, remedy, sinceMs} of details?.stuck ?? []) {
-    yield [
-      `${count(stuck)} ${phase} for ${duration(Date.now() - sinceMs)}`,
-      `${cause} (first: ${partitions[0]})`,
-      remedy,
-    ];
-  }
-  const problems = Map.groupBy(
-    status.problems.filter((problem) => problem.remedy),
-    (problem) => problem.cause,
-  );
-  for (const [cause, [first, ...rest]] of problems) {
-    yield [
-      rest.length > 0 ? `${first.partition} and others` : first.partition,
-      cause,
-      first.remedy,
-    ];
-  }
-  for (const node of moving ? [] : vitals.filter((node) => node.dependentClients > 0)) {
-    const title = `Connections that hold up retiring node ${node.id}: ${count(node.dependentClients)}`;
-    yield [title, node.dependentExamples.slice(0, 2).join('; '), ''];
-  }
-}
-
-function showBlockers(overview) {
-  const found = [...blockers(overview)];
-  $('#blockers').hidden = found.length === 0;
+function showWarnings(overview) {
+  const found = warnings(overview, {rates, disks, groups, details, moving});
+  const grave = found.some((warning) => warning.grave);
+  document.title = grave ? '(!) Baton' : 'Baton';
+  $('#warnings').hidden = found.length === 0;
+  $('#warnings').classList.toggle('grave', grave);
   fill(
-    $('#blockers ul'),
-    found.map(([what, why, remedy]) =>
+    $('#warnings ul'),
+    found.map(({grave, what, why = '', remedy}) =>
       element(
         'li',
         '',
-        element('b', '', what),
+        element('b', grave ? 'bad' : '', what),
         element('span', '', why),
-        element('span', 'quiet', remedy && `→ ${remedy}`),
+        element('span', 'quiet', remedy ? `→ ${remedy}` : ''),
       ),
     ),
   );
 }
 
+function showGroups() {
+  $('#groups').hidden = groups.length === 0;
+  fill(
+    $('#groups tbody'),
+    groups
+      .slice(0, LISTED_GROUPS)
+      .map(({group, partition, records, retentionUsed}) =>
+        element(
+          'tr',
+          '',
+          cell(group),
+          cell(partition),
+          cell(count(records)),
+          cell(percent(retentionUsed), retentionUsed >= RETENTION_DANGER ? 'bad' : ''),
+        ),
+      ),
+  );
+}
+
 function nodeRow(node, vitals, bucketsMs) {
   const rate = rates.of(node.id);
-  const cell = (text, className = '') => element('td', className, text);
+  const p99 = percentile(rates.histogram('writeWaits', {node: node.id}), bucketsMs, 0.99);
+  const disk = vitals?.disk;
   return element(
     'tr',
     '',
@@ -233,8 +261,9 @@ function nodeRow(node, vitals, bucketsMs) {
     cell(count(node.seats)),
     cell(vitals ? count(vitals.connections) : '–'),
     cell(rate ? count(rate.writes) : '–'),
-    cell(rate ? bound(percentile(rate.writeWaits, bucketsMs, 0.99)) : '–'),
+    cell(bound(p99), p99 > SLOW_WRITE_MS ? 'bad' : ''),
     cell(rate?.copied ? `${bytes(rate.copied)}/s` : '–'),
+    cell(disk ? percent(diskUsed(disk)) : '–', disk?.filling ? 'bad' : ''),
   );
 }
 
@@ -250,6 +279,7 @@ function showClusters({status, vitals, bucketsMs}) {
     'Batches/s',
     'Wait, p99',
     'Copy',
+    'Disk',
   ];
   for (const cluster of status.clusters) {
     if (!clusterCards.has(cluster.name)) {
@@ -307,6 +337,16 @@ async function get(path) {
   return response.json();
 }
 
+const PARTS = [
+  showHeader,
+  showTiles,
+  showDiskTile,
+  showWarnings,
+  showMap,
+  showClusters,
+  showGroups,
+];
+
 async function refresh() {
   const overview = await get('v1/overview').catch(() => null);
   $('main').classList.toggle('stale', !overview);
@@ -315,7 +355,9 @@ async function refresh() {
     if (!moving || details?.id !== overview.move?.id) details = null;
     $('main').hidden = false;
     rates.update(overview.vitals);
-    for (const show of [showHeader, showTiles, showBlockers, showMap, showClusters]) show(overview);
+    disks.update(overview.vitals);
+    groups = groupsBehind(overview.vitals);
+    for (const show of PARTS) show(overview);
   } else if ($('#sign-in').hidden) {
     $('#source').className = 'bad';
     $('#source').textContent =

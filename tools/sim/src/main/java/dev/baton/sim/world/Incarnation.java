@@ -4,6 +4,7 @@ import dev.baton.control.node.Node;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Maintenance;
+import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
@@ -160,6 +161,10 @@ public final class Incarnation {
     diskSpaceIsFaked = true;
     realm.witnesses().forEach(Witness::diskLimited);
     run(() -> node.setDiskSpace(new DiskSpace(freeBytes, totalBytes)));
+  }
+
+  public MetricsSource metricsSource() {
+    return node.metricsSource();
   }
 
   public Operator operator() {

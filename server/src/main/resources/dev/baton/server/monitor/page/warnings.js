@@ -1,0 +1,113 @@
+// What needs attention, the gravest first. Each warning says what is wrong, why or where, and what
+// helps. A grave one is something that clients notice now.
+
+import {bound, count, duration, percent, percentile} from './figures.js';
+
+/** The same limits as in the example alerts. */
+export const SLOW_WRITE_MS = 250;
+export const RETENTION_DANGER = 0.8;
+
+export const DISK_WARNING_MS = 3_600_000;
+
+const NAMED_GROUPS = 3;
+
+/** Each cause once, with the first partition that has it. */
+function* problems({status}) {
+  for (const [cause, [first, ...rest]] of Map.groupBy(status.problems, (each) => each.cause)) {
+    if (first.remedy) {
+      const what = rest.length > 0 ? `${first.partition} and others` : first.partition;
+      yield {what, why: cause, remedy: first.remedy};
+    }
+  }
+}
+
+function* availability({status}) {
+  if (status.unavailable > 0) {
+    // Only full disks are listed before unavailable partitions.
+    const first = status.problems.find((each) => !each.partition.startsWith('node '));
+    yield {
+      grave: true,
+      what: `Unavailable partitions: ${count(status.unavailable)}`,
+      why: first ? `${first.cause} (first: ${first.partition})` : '',
+      remedy: 'baton status names them',
+    };
+  }
+}
+
+function* writes({vitals, bucketsMs}, {rates, moving}) {
+  const p99 = (node) => percentile(rates.histogram('writeWaits', {node}), bucketsMs, 0.99);
+  if (p99() > SLOW_WRITE_MS) {
+    const nodes = vitals.map((node) => node.id).filter((node) => p99(node) > SLOW_WRITE_MS);
+    yield {
+      grave: true,
+      what: 'Writes are slow',
+      why: `the p99 is ${bound(p99())}, through nodes ${nodes.join(', ')}`,
+      remedy: moving ? 'baton move pause, or baton move limit' : "check those nodes' disks and CPU",
+    };
+  }
+}
+
+function* nodes({status, vitals}, {disks}) {
+  for (const cluster of status.clusters) {
+    const down = cluster.nodes
+      .filter((node) => node.stage === 'down' && node.duty !== 'removed')
+      .map((node) => node.id);
+    if (down.length > 0) {
+      yield {what: `Nodes of ${cluster.name} that are down:`, why: down.join(', ')};
+    }
+  }
+  const filling = vitals
+    .map(({id}) => ({id, ms: disks.msLeft(id)}))
+    .filter(({ms}) => ms > 0 && ms < DISK_WARNING_MS);
+  if (filling.length > 0) {
+    const soonest = Math.min(...filling.map(({ms}) => ms));
+    yield {
+      what: `A disk will be full in about ${duration(soonest)}`,
+      why: `within the hour on nodes ${filling.map(({id}) => id).join(', ')}`,
+      remedy: 'shorten retention, slow any move, or add nodes',
+    };
+  }
+}
+
+function* readers(_, {groups}) {
+  const endangered = groups.filter((lag) => lag.retentionUsed >= RETENTION_DANGER);
+  for (const {group, partition, retentionUsed} of endangered.slice(0, NAMED_GROUPS)) {
+    yield retentionUsed < 1
+      ? {
+          what: `Retention is about to overtake ${group}`,
+          why: `${percent(retentionUsed)} is used on ${partition}`,
+          remedy: "raise the topic's retention, or speed the group up",
+        }
+      : {
+          what: `Records were deleted before ${group} read them`,
+          why: `on ${partition}`,
+          remedy: 'reset its offsets, or delete it if it is not in use',
+        };
+  }
+}
+
+function* progress({move, vitals}, {details, moving}) {
+  if (details?.gate) yield {what: 'The move waits', why: details.gate};
+  if (moving && move.state === 'paused') {
+    yield {what: 'The move is paused', remedy: 'baton move resume'};
+  }
+  for (const {count: stuck, phase, partitions, cause, remedy, sinceMs} of details?.stuck ?? []) {
+    yield {
+      what: `${count(stuck)} ${phase} for ${duration(Date.now() - sinceMs)}`,
+      why: `${cause} (first: ${partitions[0]})`,
+      remedy,
+    };
+  }
+  for (const node of moving ? [] : vitals.filter((node) => node.dependentClients > 0)) {
+    yield {
+      what: `Connections that hold up retiring node ${node.id}: ${count(node.dependentClients)}`,
+      why: node.dependentExamples.slice(0, 2).join('; '),
+    };
+  }
+}
+
+/** The context is what the page has worked out from this answer and earlier ones. */
+export const warnings = (overview, context) =>
+  [availability, writes, nodes, readers, progress, problems].flatMap((find) => [
+    ...find(overview, context),
+  ]);
