@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** One node's view of a {@link FakeRealm}. */
 final class FakeNode implements Broker {
@@ -266,7 +267,12 @@ final class FakeNode implements Broker {
   }
 
   @Override
-  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+  public void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<Reading> done) {
     throw unused();
   }
 

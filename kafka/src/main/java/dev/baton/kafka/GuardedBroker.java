@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +60,13 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
-  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
-    guard(() -> core.read(partition, offset, maxBytes, done));
+  public void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<Reading> done) {
+    guard(() -> core.read(partition, offset, maxBytes, arrays, done));
   }
 
   @Override

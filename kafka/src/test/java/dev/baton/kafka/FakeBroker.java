@@ -1,5 +1,6 @@
 package dev.baton.kafka;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
@@ -25,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** One node of a {@link FakeRealm}. Tests steer it through its fields, on the protocol loop. */
@@ -195,7 +197,12 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   /** Even partitions answer at once, as from memory, and odd ones later, as from a disk. */
   @Override
-  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+  public void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<Reading> done) {
     reads++;
     FakeRealm.Log log = realm.logs.get(partition);
     List<Batch> batches = new ArrayList<>();
@@ -203,7 +210,12 @@ final class FakeBroker implements Broker, Broker.Topics {
     for (Batch batch : after(log, offset).toList()) {
       bytes += batch.getPayload().size();
       if (batches.isEmpty() || bytes <= maxBytes) {
-        batches.add(batch);
+        byte[] lent = arrays.apply(batch.getPayload().size());
+        batch.getPayload().copyTo(lent, 0);
+        batches.add(
+            batch.toBuilder()
+                .setPayload(UnsafeByteOperations.unsafeWrap(lent, 0, batch.getPayload().size()))
+                .build());
       }
     }
     boolean inRange = offset >= log.startOffset && offset <= log.endOffset;

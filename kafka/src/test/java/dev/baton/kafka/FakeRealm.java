@@ -2,6 +2,7 @@ package dev.baton.kafka;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.model.PartitionId;
@@ -245,7 +246,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
             .setCount(records.getCount())
             .setLeaderEpoch(log.route.getLeaderEpoch())
             .setMaxTimestamp(records.getMaxTimestamp())
-            .setPayload(records.getPayload())
+            .setPayload(ByteString.copyFrom(records.getPayload().toByteArray()))
             .build());
     log.endOffset += records.getCount();
     log.changed();

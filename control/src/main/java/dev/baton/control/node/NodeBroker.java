@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node's {@link Broker}. */
@@ -158,8 +159,13 @@ record NodeBroker(
   }
 
   @Override
-  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
-    reader.read(partition, offset, maxBytes, done);
+  public void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<Reading> done) {
+    reader.read(partition, offset, maxBytes, arrays, done);
   }
 
   @Override

@@ -1,47 +1,55 @@
 package dev.baton.control.node;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.port.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Queue;
 
 /** Tells waiting readers when a partition has new records here, or a new route. */
 final class Watches {
   private final Scheduler scheduler;
   private final PartitionMap<Watched> watched = new PartitionMap<>();
-  private List<Watched> changed = new ArrayList<>();
+  private final Queue<Watched> changed = new ArrayDeque<>();
+  private boolean noticeDue;
 
   private static final class Watched {
-    /** Replaced at every change, as a listener may start or cancel a watch. */
-    List<Watcher> watchers = List.of();
+    /**
+     * With some that are cancelled. It only grows until it is replaced, so a pass is never upset.
+     */
+    List<Watcher> watchers = new ArrayList<>(1);
 
+    int live;
     boolean isChanged;
   }
 
   private final class Watcher implements Broker.Watch {
     final PartitionId partition;
+    final Watched all;
     final Runnable listener;
     boolean cancelled;
 
-    Watcher(PartitionId partition, Runnable listener) {
+    Watcher(PartitionId partition, Watched all, Runnable listener) {
       this.partition = partition;
+      this.all = all;
       this.listener = listener;
     }
 
+    /** The list is swept only once half of it is cancelled, since thousands may leave together. */
     @Override
     public void cancel() {
-      if (!cancelled) {
-        cancelled = true;
-        Watched all = requireNonNull(watched.get(partition));
-        all.watchers = all.watchers.stream().filter(watcher -> !watcher.cancelled).toList();
-        if (all.watchers.isEmpty()) {
-          watched.remove(partition);
-        }
+      if (cancelled) {
+        return;
+      }
+      cancelled = true;
+      if (--all.live == 0) {
+        watched.remove(partition);
+      } else if (2 * all.live < all.watchers.size()) {
+        all.watchers = new ArrayList<>(all.watchers);
+        all.watchers.removeIf(watcher -> watcher.cancelled);
       }
     }
   }
@@ -51,9 +59,10 @@ final class Watches {
   }
 
   Broker.Watch watch(PartitionId partition, Runnable listener) {
-    var watcher = new Watcher(partition, listener);
     Watched all = watched.computeIfAbsent(partition, _ -> new Watched());
-    all.watchers = Stream.concat(all.watchers.stream(), Stream.of(watcher)).toList();
+    var watcher = new Watcher(partition, all, listener);
+    all.watchers.add(watcher);
+    all.live++;
     return watcher;
   }
 
@@ -61,22 +70,24 @@ final class Watches {
   void onChanged(PartitionId partition) {
     Watched all = watched.get(partition);
     if (all != null && !all.isChanged) {
-      if (changed.isEmpty()) {
-        scheduler.soon(this::notifyWatchers);
-      }
       all.isChanged = true;
       changed.add(all);
+      if (!noticeDue) {
+        noticeDue = true;
+        scheduler.soon(this::notifyWatchers);
+      }
     }
   }
 
   private void notifyWatchers() {
-    List<Watched> due = changed;
-    changed = new ArrayList<>();
-    for (Watched all : due) {
+    noticeDue = false;
+    for (int due = changed.size(); due > 0; due--) {
+      Watched all = changed.remove();
       all.isChanged = false;
-      for (Watcher watcher : all.watchers) {
-        if (!watcher.cancelled) {
-          watcher.listener.run();
+      List<Watcher> watchers = all.watchers;
+      for (int i = 0, count = watchers.size(); i < count; i++) {
+        if (!watchers.get(i).cancelled) {
+          watchers.get(i).listener.run();
         }
       }
     }

@@ -4,7 +4,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Batch;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.ControlState;
 import dev.baton.core.proto.DataState;
@@ -19,7 +19,6 @@ import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.RouteFold;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /**
  * The state from which a partition goes on in place, after its members have lost too many disks.
@@ -64,7 +63,7 @@ public final class RecoveredState {
    * The replica's state with its tail folded in. A member hears of a commit only after the producer
    * does, so its last entries were most likely acknowledged. A seal is left out, as it may not be.
    */
-  public static PartitionState withTail(Replica replica, BiConsumer<PartitionId, Batch> store) {
+  public static PartitionState withTail(Replica replica, BatchSink store) {
     List<Entry> tail = replica.tail().stream().takeWhile(entry -> !entry.hasSeal()).toList();
     if (tail.isEmpty()) {
       return replica.state();
@@ -83,7 +82,7 @@ public final class RecoveredState {
   }
 
   /** The records of the replica's tail go to the store. */
-  static Snapshot of(Replica replica, Inquiry.Recover order, BiConsumer<PartitionId, Batch> store) {
+  static Snapshot of(Replica replica, Inquiry.Recover order, BatchSink store) {
     return new RecoveredState(withTail(replica, store).snapshot(), order)
         .build(replica.state().snapshot().getData());
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The whole realm, as one node serves it to clients. */
@@ -120,7 +121,7 @@ public interface Broker {
   /**
    * Sends a request to the partition's leader, on this node or any other. While there is none, as
    * during a handoff, the request is held for up to 2 s. Requests to one partition keep their
-   * order.
+   * order. A batch's payload is used only until the answer.
    */
   void call(PartitionId partition, Request request, Consumer<Reply> done);
 
@@ -138,7 +139,17 @@ public interface Broker {
    * maxBytes}. {@code NO_LEADER} means that there is no replica here. {@code OFFSET_OUT_OF_RANGE}
    * is given only as a fact.
    */
-  void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done);
+  default void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+    read(partition, offset, maxBytes, byte[]::new, done);
+  }
+
+  /** The same for a reader that reuses arrays. Payloads may be put in those that it hands out. */
+  void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<Reading> done);
 
   /**
    * Gives the first batch that ends after an offset and has a record at or after a timestamp, or

@@ -31,6 +31,7 @@ public final class AppendMessage extends ReplicaMessage {
   public boolean historyWhole;
   public boolean quiet;
 
+  private final RecordsView records = new RecordsView();
   private final List<EncodedEntry> views = new ArrayList<>();
 
   public long lastIndex() {
@@ -106,7 +107,7 @@ public final class AppendMessage extends ReplicaMessage {
     if (entries.size() < views.size()) {
       return views.get(entries.size());
     }
-    var view = new EncodedEntry();
+    var view = new EncodedEntry(records);
     if (views.size() < MAX_KEPT_VIEWS) {
       views.add(view);
     }

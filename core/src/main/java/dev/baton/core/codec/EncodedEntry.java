@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * {@link AppendMessage} for as long as that is.
  */
 public final class EncodedEntry {
-  private final ProtoReader in = new ProtoReader();
-  private final RecordsView records = new RecordsView();
+  /** Shared with the entries of the same pool or message, as one for each would always be cold. */
+  private final RecordsView records;
+
   private byte @Nullable [] bytes;
   private int offset;
   private int length;
@@ -26,11 +27,13 @@ public final class EncodedEntry {
   /** What holds the bytes, if they are the pool's. */
   @Nullable ProtoWriter buffer;
 
-  EncodedEntry() {}
+  EncodedEntry(RecordsView records) {
+    this.records = records;
+  }
 
   public static EncodedEntry of(Entry entry) {
     byte[] bytes = entry.toByteArray();
-    return new EncodedEntry().wrap(bytes, 0, bytes.length);
+    return new EncodedEntry(new RecordsView()).wrap(bytes, 0, bytes.length);
   }
 
   public long leg() {
@@ -53,7 +56,7 @@ public final class EncodedEntry {
     return length;
   }
 
-  /** Good for as long as this entry is. */
+  /** Good until this entry, or another from its pool, is next used. */
   public RecordsView records() {
     check(body == Entry.BodyCase.RECORDS, "only an entry of records has them");
     return records.read(bytes(), bodyOffset, bodyLength);
@@ -82,7 +85,7 @@ public final class EncodedEntry {
     term = 0;
     featureLevel = 0;
     body = Entry.BodyCase.BODY_NOT_SET;
-    for (in.open(source, offset, length); in.next(); ) {
+    for (ProtoReader in = records.in.open(source, offset, length); in.next(); ) {
       switch (in.field()) {
         case Entry.LEG_FIELD_NUMBER -> leg = in.number();
         case Entry.TERM_FIELD_NUMBER -> term = in.number();
@@ -109,8 +112,6 @@ public final class EncodedEntry {
   void invalidate() {
     bytes = null;
     buffer = null;
-    in.close();
-    records.clear();
   }
 
   @SuppressWarnings("NullAway") // The check throws.

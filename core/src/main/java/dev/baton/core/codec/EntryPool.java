@@ -14,6 +14,7 @@ public final class EntryPool {
 
   private final WriterPool buffers = new WriterPool(MAX_SPARE_BYTES);
   private final Deque<EncodedEntry> spare = new ArrayDeque<>();
+  private final RecordsView records = new RecordsView();
   private long bytesInUse;
 
   public EncodedEntry encode(Entry entry) {
@@ -52,7 +53,7 @@ public final class EntryPool {
   }
 
   private EncodedEntry entryIn(ProtoWriter buffer) {
-    EncodedEntry entry = spare.isEmpty() ? new EncodedEntry() : spare.removeLast();
+    EncodedEntry entry = spare.isEmpty() ? new EncodedEntry(records) : spare.removeLast();
     entry.buffer = buffer;
     bytesInUse += buffer.array().length;
     return entry.wrap(buffer.array(), 0, buffer.size());

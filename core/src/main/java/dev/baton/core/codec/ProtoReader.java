@@ -38,11 +38,6 @@ final class ProtoReader {
     return open(outer.bytes, outer.offset(), outer.length());
   }
 
-  /** Lets go of the array. */
-  void close() {
-    open(NOTHING, 0, 0);
-  }
-
   /** Moves to the next field, if there is one. */
   boolean next() {
     if (position == limit) {

@@ -1,6 +1,5 @@
 package dev.baton.core.codec;
 
-import com.google.protobuf.ByteString;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Scheduled;
 import java.util.ArrayList;
@@ -14,6 +13,8 @@ public final class RecordsView {
   public int firstSequence;
   public int count;
   public long maxTimestamp;
+  public int payloadOffset;
+  public int payloadLength;
   public int checksum;
   public long appendTimeMs;
   public long closesChunk;
@@ -24,14 +25,13 @@ public final class RecordsView {
   public int predecessor;
   public boolean anyQuorum;
 
-  private final ProtoReader in = new ProtoReader();
-  private int payloadOffset;
-  private int payloadLength;
+  final ProtoReader in = new ProtoReader();
 
   RecordsView() {}
 
-  public ByteString copyPayload() {
-    return ByteString.copyFrom(in.array(), payloadOffset, payloadLength);
+  /** Holds the payload. */
+  public byte[] bytes() {
+    return in.array();
   }
 
   RecordsView read(byte[] bytes, int offset, int length) {
@@ -68,8 +68,7 @@ public final class RecordsView {
     return this;
   }
 
-  void clear() {
-    in.close();
+  private void clear() {
     hasProducerId = false;
     producerId = 0;
     producerEpoch = 0;

@@ -45,9 +45,23 @@ public final class WriterPool {
   public void giveBack(ProtoWriter writer) {
     int capacity = writer.array().length;
     int bits = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(capacity);
-    if (bits <= LARGEST_BITS && capacity <= roomBytes) {
+    if (bits <= LARGEST_BITS) {
       roomBytes -= capacity;
       spare.get(bits).addLast(writer);
     }
+    while (roomBytes < 0) {
+      roomBytes += fullest().removeFirst().array().length;
+    }
+  }
+
+  /** What a burst has left behind must make way for the sizes that are in use. */
+  private Deque<ProtoWriter> fullest() {
+    int fullest = 0;
+    for (int bits = 1; bits <= LARGEST_BITS; bits++) {
+      if ((long) spare.get(bits).size() << bits > (long) spare.get(fullest).size() << fullest) {
+        fullest = bits;
+      }
+    }
+    return spare.get(fullest);
   }
 }

@@ -15,6 +15,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.state.DataContent;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * Reads records for consumers. Committed records are facts, so any replica may serve them, and one
@@ -35,7 +36,11 @@ public final class Reader {
   }
 
   public void read(
-      PartitionId partition, long offset, int maxBytes, Consumer<Broker.Reading> done) {
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<Broker.Reading> done) {
     Replica replica = replicas.get(partition);
     if (replica == null) {
       done.accept(failure(Status.NO_LEADER));
@@ -50,6 +55,7 @@ public final class Reader {
           partition,
           offset,
           maxBytes,
+          arrays,
           batches -> done.accept(reading(replica, Status.OK, batches)));
     } else if (offset <= data.records().nextOffset()) {
       done.accept(reading(replica, Status.OK, List.of()));
@@ -101,12 +107,23 @@ public final class Reader {
   /** Reads one of the replica's histories here, or else from a node that has it. */
   public void fetch(
       Replica replica, PartitionId key, long from, int maxBytes, Consumer<List<Batch>> done) {
+    fetch(replica, key, from, maxBytes, byte[]::new, done);
+  }
+
+  private void fetch(
+      Replica replica,
+      PartitionId key,
+      long from,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<List<Batch>> done) {
     long offset = key.equals(replica.id()) ? replica.state().data().records().skipGaps(from) : from;
     host.store()
         .read(
             key,
             offset,
             maxBytes,
+            arrays,
             stored -> {
               // Consumers check what they read, but a delivery would spread a wrong payload.
               List<Batch> batches =

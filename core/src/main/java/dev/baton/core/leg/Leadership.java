@@ -283,8 +283,8 @@ public final class Leadership {
   private long quorumIndex() {
     int copies = wantedCopies > 0 && membersInSync() >= wantedCopies ? wantedCopies : 0;
     long highest = 0;
-    for (Member member : ledger.leg().getMembersList()) {
-      long index = matchIndex(member.getNode());
+    for (int i = 0; i < ledger.leg().getMembersCount(); i++) {
+      long index = matchIndex(ledger.leg().getMembers(i).getNode());
       if (index > highest
           && index > ledger.commitIndex()
           && (copies == 0 || copiesOf(index) >= copies)

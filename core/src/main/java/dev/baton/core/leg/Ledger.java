@@ -10,6 +10,7 @@ import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
@@ -25,7 +26,6 @@ import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.TermHistory;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +40,24 @@ final class Ledger {
     void accept(long index, Reply reply);
   }
 
+  /** The store, with this partition looked up once. */
+  private record OwnStore(BatchSink store, PartitionId id, Appender own) implements BatchSink {
+    @Override
+    public void add(PartitionId key, Batch batch) {
+      store.add(key, batch);
+    }
+
+    @Override
+    public Appender appender(PartitionId key) {
+      return key.equals(id) ? own : store.appender(key);
+    }
+  }
+
   private final PartitionId id;
   private final Host host;
   private final EntryPool pool;
   private final Log log;
-  private final BiConsumer<PartitionId, Batch> toStore;
+  private final BatchSink toStore;
   private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
 
@@ -62,7 +75,7 @@ final class Ledger {
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
     this.log = new Log(pool, state.index(), state.ballot());
-    this.toStore = host.store()::add;
+    this.toStore = new OwnStore(host.store(), id, host.store().appender(id));
     derive();
   }
 
@@ -276,7 +289,9 @@ final class Ledger {
       long index = commitIndex() + 1;
       EncodedEntry entry = log.entry(index);
       BodyCase body = entry.body();
-      Reply reply = state.apply(entry, index <= storeThrough ? toStore : (_, _) -> {});
+      Reply reply =
+          state.apply(
+              entry, outcomes != Outcomes.IGNORE, index <= storeThrough ? toStore : BatchSink.NONE);
       // A leg or a term begins only with an entry of another kind.
       if (body != BodyCase.RECORDS && body != BodyCase.COMMIT) {
         derive();

@@ -94,7 +94,7 @@ final class Outbox {
       network.send(address, EncodedEnvelope.empty(header.build()));
     } else {
       network.send(address, new EncodedEnvelope(header.build(), messages.array(), 0, liveBytes));
-      usualLiveBytes = Math.max(liveBytes, usualLiveBytes - usualLiveBytes / 16);
+      usualLiveBytes = Math.max(liveBytes, usualLiveBytes - usualLiveBytes / 64);
       buffers.giveBack(messages);
     }
   }
@@ -123,7 +123,7 @@ final class Outbox {
 
   private ProtoWriter openBuffer() {
     if (live.isEmpty() || live.getLast().size() >= MAX_ENVELOPE_BYTES) {
-      live.addLast(buffers.take(usualLiveBytes));
+      live.addLast(buffers.take(usualLiveBytes + usualLiveBytes / 2));
     }
     return live.getLast();
   }

@@ -1,11 +1,11 @@
 package dev.baton.core.port;
 
-import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /**
@@ -15,38 +15,10 @@ import java.util.function.LongConsumer;
  * stored is a fact, so a crash may bring back what was removed and may lose what was not flushed.
  * Every offset given to a method that removes records is a boundary between batches.
  */
-public interface RecordStore {
-  /** Adds one partition's batches with no look-up and no allocation. It never goes out of date. */
-  interface Appender {
-    /**
-     * As {@link RecordStore#add}, for a payload in part of an array, which is copied in the call.
-     */
-    void add(
-        long baseOffset,
-        int count,
-        int leaderEpoch,
-        long maxTimestamp,
-        int checksum,
-        byte[] bytes,
-        int from,
-        int length);
-  }
-
-  default Appender appender(PartitionId partition) {
-    return (baseOffset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length) ->
-        add(
-            partition,
-            Batch.newBuilder()
-                .setBaseOffset(baseOffset)
-                .setCount(count)
-                .setLeaderEpoch(leaderEpoch)
-                .setMaxTimestamp(maxTimestamp)
-                .setChecksum(checksum)
-                .setPayload(ByteString.copyFrom(bytes, from, length))
-                .build());
-  }
+public interface RecordStore extends BatchSink {
 
   /** Adds a batch, unless it is already held. It can be read at once. */
+  @Override
   void add(PartitionId partition, Batch batch);
 
   /** Those of which anything is held. */
@@ -65,7 +37,17 @@ public interface RecordStore {
    *
    * <p>Damaged records are never given. They stop being held, and {@link #onDamage} is told.
    */
-  void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done);
+  default void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
+    read(partition, offset, maxBytes, byte[]::new, done);
+  }
+
+  /** The same, with the caller's arrays, of at least the size asked for, for payloads in memory. */
+  void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<List<Batch>> done);
 
   /**
    * Skips forward from an offset, over held batches whose records are all older than a timestamp.

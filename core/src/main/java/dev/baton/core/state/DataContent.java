@@ -5,6 +5,7 @@ import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.DataState;
@@ -16,7 +17,6 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.proto.WriteOff;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,7 @@ public final class DataContent implements Content {
    * committed fact, and a retry is never answered before its original has committed.
    */
   Reply append(
-      RecordsView sent, int featureLevel, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
+      RecordsView sent, int featureLevel, int leaderEpoch, boolean answered, BatchSink store) {
     long offset = sent.scheduled.isEmpty() ? records.nextOffset() : NO_OFFSET;
     if (sent.hasProducerId) {
       if (featureLevel >= FeatureLevel.FENCES) {
@@ -144,23 +144,27 @@ public final class DataContent implements Content {
     }
     int immediate = sent.count - sent.scheduled.size();
     if (immediate > 0) {
-      Batch.Builder batch =
-          Batch.newBuilder()
-              .setCount(immediate)
-              .setLeaderEpoch(leaderEpoch)
-              .setMaxTimestamp(sent.maxTimestamp)
-              .setPayload(sent.copyPayload())
-              .setChecksum(sent.checksum);
-      records.append(batch, sent.appendTimeMs, store);
+      records.append(
+          immediate,
+          leaderEpoch,
+          sent.maxTimestamp,
+          sent.checksum,
+          sent.bytes(),
+          sent.payloadOffset,
+          sent.payloadLength,
+          sent.appendTimeMs,
+          store);
     }
     for (int i = 0; i < sent.scheduled.size(); i++) {
       schedule.add(sent.scheduled.get(i), sent.appendTimeMs, store);
     }
-    return Reply.newBuilder().setOffset(offset).setStartOffset(startOffset).build();
+    return answered
+        ? Reply.newBuilder().setOffset(offset).setStartOffset(startOffset).build()
+        : Replies.OK;
   }
 
   /** One entry both gives a message its offset and ends its wait, so it appears exactly once. */
-  Reply deliver(Deliver deliver, int leaderEpoch, BiConsumer<PartitionId, Batch> store) {
+  Reply deliver(Deliver deliver, int leaderEpoch, BatchSink store) {
     if (deliver.hasClosesChunk()) {
       records.closeChunkAt(deliver.getClosesChunk());
     }

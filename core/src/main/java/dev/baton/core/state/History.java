@@ -2,7 +2,8 @@ package dev.baton.core.state;
 
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Batch;
+import dev.baton.core.port.BatchSink;
+import dev.baton.core.proto.BatchOrBuilder;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.Gap;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,26 +125,51 @@ public final class History {
   }
 
   /** Gives the batch the next offsets, passes it to the store, and returns its base offset. */
-  long append(Batch.Builder unplaced, long nowMs, BiConsumer<PartitionId, Batch> store) {
-    endOffset = nextOffset();
-    Batch batch = unplaced.setBaseOffset(endOffset).build();
+  long append(BatchOrBuilder batch, long nowMs, BatchSink store) {
+    byte[] payload = batch.getPayload().toByteArray();
+    return append(
+        batch.getCount(),
+        batch.getLeaderEpoch(),
+        batch.getMaxTimestamp(),
+        batch.getChecksum(),
+        payload,
+        0,
+        payload.length,
+        nowMs,
+        store);
+  }
+
+  /** The same for a payload in part of an array. */
+  long append(
+      int count,
+      int leaderEpoch,
+      long maxTimestamp,
+      int checksum,
+      byte[] payload,
+      int from,
+      int size,
+      long nowMs,
+      BatchSink store) {
+    long offset = nextOffset();
     if (open == null) {
       open =
           Chunk.newBuilder()
-              .setFirstOffset(endOffset)
+              .setFirstOffset(offset)
               .setFirstAppendMs(nowMs)
-              .setMaxTimestamp(batch.getMaxTimestamp());
+              .setMaxTimestamp(maxTimestamp);
     }
-    int size = batch.getPayload().size();
-    endOffset += batch.getCount();
+    endOffset = offset + count;
     bytes += size;
     open.setEndOffset(endOffset)
         .setBytes(open.getBytes() + size)
-        .setMaxTimestamp(Math.max(open.getMaxTimestamp(), batch.getMaxTimestamp()))
+        .setMaxTimestamp(Math.max(open.getMaxTimestamp(), maxTimestamp))
         .setLastAppendMs(Math.max(open.getLastAppendMs(), nowMs))
-        .setDigest(open.getDigest() + Digests.of(batch, batch.getChecksum()));
-    store.accept(key, batch);
-    return batch.getBaseOffset();
+        .setDigest(
+            open.getDigest() + Digests.of(offset, count, leaderEpoch, maxTimestamp, checksum));
+    store
+        .appender(key)
+        .add(offset, count, leaderEpoch, maxTimestamp, checksum, payload, from, size);
+    return offset;
   }
 
   void closeChunk() {

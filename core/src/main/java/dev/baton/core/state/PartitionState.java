@@ -4,16 +4,14 @@ import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.model.Ballot;
-import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
-import dev.baton.core.proto.Batch;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
-import java.util.function.BiConsumer;
 
 /** Everything that moves with a partition, as of one committed entry. */
 public final class PartitionState {
@@ -56,21 +54,27 @@ public final class PartitionState {
     return (DataContent) content;
   }
 
-  public Reply apply(Entry entry, BiConsumer<PartitionId, Batch> store) {
-    return apply(EncodedEntry.of(entry), store);
+  public Reply apply(Entry entry, BatchSink store) {
+    return apply(EncodedEntry.of(entry), true, store);
   }
 
-  /** Folds in the next entry. Its payloads go to the store. */
-  public Reply apply(EncodedEntry encoded, BiConsumer<PartitionId, Batch> store) {
+  /**
+   * Folds in the next entry. Its payloads go to the store.
+   *
+   * @param answered false if nobody reads the reply, which may then lack its offsets
+   */
+  public Reply apply(EncodedEntry encoded, boolean answered, BatchSink store) {
     check(encoded.leg() == route.getLeg().getNumber(), "an entry belongs to the open leg", route);
     check(!route.getDeleted(), "nothing follows a final seal", route);
     terms.add(++index, encoded);
     return encoded.body() == Entry.BodyCase.RECORDS
-        ? data().append(encoded.records(), encoded.featureLevel(), route.getLeaderEpoch(), store)
+        ? data()
+            .append(
+                encoded.records(), encoded.featureLevel(), route.getLeaderEpoch(), answered, store)
         : fold(encoded.parse(), store);
   }
 
-  private Reply fold(Entry entry, BiConsumer<PartitionId, Batch> store) {
+  private Reply fold(Entry entry, BatchSink store) {
     return switch (entry.getBodyCase()) {
       case FORGET_PRODUCERS -> data().producers().forget(entry.getForgetProducers());
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.ChunkOrBuilder;
 import dev.baton.core.proto.DataState;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -112,7 +112,7 @@ public final class Schedule {
     return lanes.values().stream().map(Lane::history);
   }
 
-  void add(Scheduled message, long nowMs, BiConsumer<PartitionId, Batch> store) {
+  void add(Scheduled message, long nowMs, BatchSink store) {
     int delayBits = Long.SIZE - Long.numberOfLeadingZeros(Math.max(message.getDueMs() - nowMs, 0));
     int number =
         Math.clamp(

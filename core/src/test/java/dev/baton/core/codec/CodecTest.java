@@ -3,6 +3,7 @@ package dev.baton.core.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Entry;
@@ -119,7 +120,7 @@ class CodecTest {
             .setFirstSequence(view.firstSequence)
             .setCount(view.count)
             .setMaxTimestamp(view.maxTimestamp)
-            .setPayload(view.copyPayload())
+            .setPayload(ByteString.copyFrom(view.bytes(), view.payloadOffset, view.payloadLength))
             .setChecksum(view.checksum)
             .setAppendTimeMs(view.appendTimeMs)
             .addAllScheduled(view.scheduled)

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /** A store that can be written and inspected. Its asynchronous half is left to the simulator. */
@@ -51,7 +52,12 @@ public final class MemoryStore implements RecordStore {
   }
 
   @Override
-  public void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
+  public void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<List<Batch>> done) {
     throw new UnsupportedOperationException();
   }
 

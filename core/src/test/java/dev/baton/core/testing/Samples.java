@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Batch;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Leg;
@@ -13,13 +13,12 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Snapshot;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** Short ways to write the values that tests need. */
 public final class Samples {
   public static final String CLUSTER = "blue";
   public static final PartitionId PARTITION = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
-  public static final BiConsumer<PartitionId, Batch> NO_STORE = (_, _) -> {};
+  public static final BatchSink NO_STORE = (_, _) -> {};
 
   private Samples() {}
 

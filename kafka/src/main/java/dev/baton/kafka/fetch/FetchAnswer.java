@@ -1,5 +1,6 @@
 package dev.baton.kafka.fetch;
 
+import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import java.util.ArrayList;
@@ -35,8 +36,17 @@ final class FetchAnswer {
   }
 
   private final List<Share> shares = new ArrayList<>(4);
+  private final LentArrays arrays;
   private int batches;
   private int bytes;
+
+  FetchAnswer(WriterPool buffers) {
+    arrays = new LentArrays(buffers);
+  }
+
+  LentArrays arrays() {
+    return arrays;
+  }
 
   /** Puts the partition in the response, even if it has no records. */
   Share include(Cursor cursor) {
@@ -80,6 +90,6 @@ final class FetchAnswer {
       share.knownEpoch = share.cursor.leaderEpoch;
       share.cursor.share = null;
     }
-    return new FetchReply(sessionId, shares);
+    return new FetchReply(sessionId, shares, arrays);
   }
 }

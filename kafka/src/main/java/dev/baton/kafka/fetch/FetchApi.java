@@ -1,6 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FetchApi {
 
+  private static final long MAX_SPARE_BYTES = 16 << 20;
+
   private final Broker broker;
   private final Directory directory;
   private final Leaders leaders;
@@ -45,7 +48,9 @@ public final class FetchApi {
     this.broker = broker;
     this.directory = directory;
     this.leaders = leaders;
-    this.context = new LongPoll.Context(broker, directory, redirects, new FetchSpacing());
+    this.context =
+        new LongPoll.Context(
+            broker, directory, redirects, new FetchSpacing(), new WriterPool(MAX_SPARE_BYTES));
     this.waiting = new WaitingPolls(broker.scheduler());
     leaders.onGain(waiting::gained);
   }

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The layout of a Fetch response. Its batches are copied straight into the socket's buffer. */
-record FetchReply(int sessionId, List<Share> shares) implements Response {
+record FetchReply(int sessionId, List<Share> shares, LentArrays arrays) implements Response {
   static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   private static final short FIRST_VERSION_WITH_LOG_START = 5;
@@ -58,6 +58,11 @@ record FetchReply(int sessionId, List<Share> shares) implements Response {
       out.endStruct();
     }
     out.endWithEndpoints();
+  }
+
+  @Override
+  public void release() {
+    arrays.giveBack();
   }
 
   /** Each topic must come once: Sarama keeps only the last of its mentions. */

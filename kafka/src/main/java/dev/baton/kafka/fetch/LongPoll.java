@@ -1,6 +1,7 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Batch;
@@ -27,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class LongPoll {
   /** What all of a node's fetches work with. */
-  record Context(Broker broker, Directory directory, Redirects redirects, FetchSpacing spacing) {}
+  record Context(
+      Broker broker,
+      Directory directory,
+      Redirects redirects,
+      FetchSpacing spacing,
+      WriterPool buffers) {}
 
   /** How soon to look again at a partition that is in the middle of a change. */
   private static final long RETRY_MS = 20;
@@ -42,7 +48,7 @@ final class LongPoll {
   private final Exchange exchange;
   private final FetchSession session;
   private final Consumer<LongPoll> whenAnswered;
-  private final FetchAnswer answer = new FetchAnswer();
+  private final FetchAnswer answer;
   private final int maxWaitMs;
   private final long startedAtMs;
   private int minBytes;
@@ -80,6 +86,7 @@ final class LongPoll {
     this.directory = context.directory();
     this.redirects = context.redirects();
     this.spacing = context.spacing();
+    this.answer = new FetchAnswer(context.buffers());
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
@@ -281,6 +288,7 @@ final class LongPoll {
         partition,
         share.nextOffset,
         limit,
+        answer.arrays(),
         reading -> {
           share.reading = false;
           readsInProgress--;

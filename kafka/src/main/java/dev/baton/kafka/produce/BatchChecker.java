@@ -1,21 +1,22 @@
 package dev.baton.kafka.produce;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.model.Digests;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Request;
 import dev.baton.kafka.wire.Limits;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
-import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedCompressionTypeException;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -35,23 +36,35 @@ final class BatchChecker {
 
   private static final short FIRST_VERSION_WITH_ZSTD = 7;
 
-  private static final FastThreadLocal<BufferSupplier> BUFFERS =
+  private static final FastThreadLocal<BatchChecker> OF_LOOP =
       new FastThreadLocal<>() {
         @Override
-        protected BufferSupplier initialValue() {
-          return BufferSupplier.create();
+        protected BatchChecker initialValue() {
+          return new BatchChecker();
         }
       };
 
-  private final short version;
-  private final short acks;
+  private final BufferSupplier buffers = BufferSupplier.create();
+  private final CRC32C crc = new CRC32C();
   private final ScheduleSplitter splitter = new ScheduleSplitter();
   private final RecordScanner scanner = new RecordScanner();
+  private final Records.Builder records = Records.newBuilder();
+  private final Entry.Builder entry = Entry.newBuilder();
+  private final Request.Builder request = Request.newBuilder();
+  private short version;
+  private short acks;
   private long decompressedBytes;
 
-  BatchChecker(short version, short acks) {
-    this.acks = acks;
-    this.version = version;
+  private BatchChecker() {}
+
+  /** The calling loop's checker, which is this request's until the loop begins another. */
+  static BatchChecker forRequest(short version, short acks) {
+    BatchChecker checker = OF_LOOP.get();
+    checker.version = version;
+    checker.acks = acks;
+    checker.decompressedBytes = 0;
+    checker.splitter.startRequest();
+    return checker;
   }
 
   long decompressedBytes() {
@@ -68,13 +81,14 @@ final class BatchChecker {
    *
    * @throws ApiException the one that Kafka has for the fault
    */
-  Records check(byte @Nullable [] sent) {
+  Request check(@Nullable ProtoWriter sent) {
     if (sent == null) {
       throw new InvalidRecordException("A partition must have exactly one record batch");
     }
     try {
-      ByteBuffer bytes = ByteBuffer.wrap(sent);
-      return check(onlyBatch(bytes), bytes);
+      ByteBuffer bytes = ByteBuffer.wrap(sent.array(), 0, sent.size());
+      Records checked = check(bytes);
+      return request.setWrite(entry.setRecords(checked).build()).build();
     } catch (ApiException e) {
       throw e;
     } catch (IOException | RuntimeException | SnappyError e) {
@@ -83,38 +97,29 @@ final class BatchChecker {
     }
   }
 
-  /** As in Kafka, what follows the batch is ignored unless it is another. */
-  private DefaultRecordBatch onlyBatch(ByteBuffer bytes) {
-    var batches = MemoryRecords.readableRecords(bytes).batchIterator();
-    if (!batches.hasNext()) {
-      throw new InvalidRecordException("A partition must have exactly one record batch");
-    }
-    if (!(batches.next() instanceof DefaultRecordBatch batch)
-        || batch.magic() != RecordBatch.MAGIC_VALUE_V2) {
-      throw new InvalidRecordException("A record batch must have the magic number 2");
-    }
-    if (version < FIRST_VERSION_WITH_ZSTD && batch.compressionType() == CompressionType.ZSTD) {
-      throw new UnsupportedCompressionTypeException("Produce v" + version + " may not use zstd");
-    }
-    if (batch.sizeInBytes() < bytes.limit() && batches.hasNext()) {
-      throw new InvalidRecordException("A partition must have exactly one record batch");
-    }
-    bytes.limit(batch.sizeInBytes());
-    return batch;
+  /** Kafka's own reader, for the rarer kinds of batch. */
+  private static DefaultRecordBatch inKafkasClass(ByteBuffer bytes) {
+    return (DefaultRecordBatch)
+        MemoryRecords.readableRecords(bytes.slice(0, bytes.limit())).firstBatch();
   }
 
-  private Records check(DefaultRecordBatch batch, ByteBuffer bytes) throws IOException {
-    batch.ensureValid();
-    var records = Records.newBuilder().setCount(checkHeader(batch)).setAnyQuorum(acks >= 0);
+  private Records check(ByteBuffer bytes) throws IOException {
+    var batch = new BatchHeader(bytes);
+    batch.check(crc);
+    if (version < FIRST_VERSION_WITH_ZSTD && batch.codec() == CompressionType.ZSTD) {
+      throw new UnsupportedCompressionTypeException("Produce v" + version + " may not use zstd");
+    }
+    records.clear().setCount(batch.count()).setAnyQuorum(acks >= 0);
     scanner.startBatch(batch.baseTimestamp());
-    if (batch.isCompressed()) {
-      scanCompressed(batch, records.getCount());
+    if (batch.codec() != CompressionType.NONE) {
+      scanCompressed(inKafkasClass(bytes), records.getCount());
     } else {
-      scanPlain(bytes.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD), records.getCount());
+      scanPlain(bytes.position(BatchHeader.BYTES), records.getCount());
     }
     if (scanner.hasScheduled()) {
-      try (var each = batch.streamingIterator(BUFFERS.get(), RECORD_BYTES)) {
-        splitter.split(batch, each, records);
+      RecordBatch whole = inKafkasClass(bytes);
+      try (var each = whole.streamingIterator(buffers, RECORD_BYTES)) {
+        splitter.split(whole, each, records);
       }
     } else {
 
@@ -133,61 +138,36 @@ final class BatchChecker {
     return records.build();
   }
 
-  /** Gives the number of records. */
-  private static int checkHeader(RecordBatch batch) {
-    Integer count = batch.countOrNull();
-    if (batch.isTransactional()) {
-      throw new TransactionalIdAuthorizationException("Baton does not support transactions");
-    }
-    if (batch.isControlBatch()) {
-      throw new InvalidRecordException("A producer may not send a control batch");
-    }
-    if (batch.baseOffset() != 0) {
-      throw new InvalidRecordException("The base offset must be 0, not " + batch.baseOffset());
-    }
-    if (count == null || count <= 0 || batch.lastOffset() != count - 1) {
-      throw new InvalidRecordException(
-          "A batch of " + count + " records cannot end at offset " + batch.lastOffset());
-    }
-    if (batch.hasProducerId() && (batch.baseSequence() < 0 || batch.producerEpoch() < 0)) {
-      throw new InvalidRecordException("A batch with a producer id needs a sequence and an epoch");
-    }
-    if (batch.timestampType() != TimestampType.CREATE_TIME) {
-      throw new InvalidTimestampException("A producer may not set the type LogAppendTime");
-    }
-    return count;
-  }
-
-  private void scanPlain(ByteBuffer records, int count) {
+  private void scanPlain(ByteBuffer in, int count) {
     for (int i = 0; i < count; i++) {
-      if (!records.hasRemaining()) {
+      if (!in.hasRemaining()) {
         throw wrongCount(count);
       }
-      int bodyBytes = ByteUtils.readVarint(records);
+      int bodyBytes = ByteUtils.readVarint(in);
       countExpanded(bodyBytes);
-      scanner.scan(records, bodyBytes);
+      scanner.scan(in, bodyBytes);
     }
-    if (records.hasRemaining()) {
+    if (in.hasRemaining()) {
       throw wrongCount(count);
     }
   }
 
   private void scanCompressed(DefaultRecordBatch batch, int count) throws IOException {
     boolean passed = false;
-    try (InputStream records = batch.recordInputStream(BUFFERS.get())) {
+    try (InputStream in = batch.recordInputStream(buffers)) {
       ByteBuffer record = ByteBuffer.allocate(0);
       for (int i = 0; i < count; i++) {
-        int bodyBytes = readSize(records, count);
+        int bodyBytes = readSize(in, count);
         countExpanded(bodyBytes);
         if (bodyBytes > record.capacity()) {
           record =
               ByteBuffer.allocate(
                   Math.max(bodyBytes, Math.min(2 * record.capacity(), RECORD_BYTES)));
         }
-        int read = records.readNBytes(record.array(), 0, bodyBytes);
+        int read = in.readNBytes(record.array(), 0, bodyBytes);
         scanner.scan(record.clear().limit(read), bodyBytes);
       }
-      if (records.read() >= 0) {
+      if (in.read() >= 0) {
         throw wrongCount(count);
       }
       passed = true;
@@ -197,9 +177,9 @@ final class BatchChecker {
     }
   }
 
-  private static int readSize(InputStream records, int count) throws IOException {
+  private static int readSize(InputStream in, int count) throws IOException {
     try {
-      return ByteUtils.readVarint(records);
+      return ByteUtils.readVarint(in);
     } catch (IllegalArgumentException endOfStream) {
       throw wrongCount(count);
     }

@@ -2,6 +2,7 @@ package dev.baton.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -16,7 +17,7 @@ final class PartitionWrite {
 
   final Uuid topicId;
   final int index;
-  final byte @Nullable [] sent;
+  final @Nullable ProtoWriter sent;
 
   /** Set once the batch has passed its checks. */
   @Nullable Request request;
@@ -27,7 +28,7 @@ final class PartitionWrite {
   long logStartOffset = -1;
   @Nullable Redirect redirect;
 
-  PartitionWrite(String topicName, Uuid topicId, int index, byte @Nullable [] sent) {
+  PartitionWrite(String topicName, Uuid topicId, int index, @Nullable ProtoWriter sent) {
     this.topicName = topicName;
     this.topicId = topicId;
     this.index = index;

@@ -56,12 +56,12 @@ public final class ProduceApi {
 
   /** Checks the batches on the client's loop, and gives the step that writes them. */
   public Runnable prepare(Exchange exchange, ProduceMessage message) {
-    var checker = new BatchChecker(exchange.version(), message.acks);
+    BatchChecker checker = BatchChecker.forRequest(exchange.version(), message.acks);
     for (int i = 0; i < message.writes.size(); i++) {
       PartitionWrite write = message.writes.get(i);
       try {
         checkOptions(message);
-        write.request = Requests.write(Entry.newBuilder().setRecords(checker.check(write.sent)));
+        write.request = checker.check(write.sent);
       } catch (ApiException e) {
         write.fail(Errors.forException(e), e.getMessage());
       }
@@ -164,7 +164,7 @@ public final class ProduceApi {
           .client()
           .profile()
           .produced(partition, exchange.version(), write.records().hasProducerId());
-      int bytes = requireNonNull(write.sent).length;
+      int bytes = requireNonNull(write.sent).size();
       long maxBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
       if (bytes > maxBytes) {
         String cause = "The batch has " + bytes + " bytes, and max.message.bytes is " + maxBytes;

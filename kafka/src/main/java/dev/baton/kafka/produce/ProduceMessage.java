@@ -1,10 +1,13 @@
 package dev.baton.kafka.produce;
 
+import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.codec.WriterPool;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.RequestReader;
 import dev.baton.kafka.wire.Response;
 import dev.baton.kafka.wire.ResponseWriter;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -20,6 +23,16 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
 
   /** All but the strings of a partition that is alone in its topic, or of the response itself. */
   private static final int MAX_FIXED_BYTES = 80;
+
+  private static final long MAX_SPARE_BYTES_ON_A_LOOP = 8 << 20;
+
+  private static final FastThreadLocal<WriterPool> BUFFERS =
+      new FastThreadLocal<>() {
+        @Override
+        protected WriterPool initialValue() {
+          return new WriterPool(MAX_SPARE_BYTES_ON_A_LOOP);
+        }
+      };
 
   final boolean transactional;
   final short acks;
@@ -37,7 +50,7 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
       String name = byId ? "" : in.readString();
       Uuid id = byId ? in.readUuid() : Uuid.ZERO_UUID;
       for (int partitions = in.readCount(); partitions > 0; partitions--) {
-        writes.add(new PartitionWrite(name, id, in.readInt(), in.readNullableBytes()));
+        writes.add(new PartitionWrite(name, id, in.readInt(), in.readNullableBytes(BUFFERS.get())));
         in.endStruct();
       }
       in.endStruct();
@@ -74,6 +87,16 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
     }
     out.writeInt(throttleMs);
     out.endWithEndpoints();
+  }
+
+  /** Every write has had its outcome by now, so the core no longer refers to its batch. */
+  @Override
+  public void release() {
+    for (int i = 0; i < writes.size(); i++) {
+      if (writes.get(i).sent instanceof ProtoWriter buffer) {
+        BUFFERS.get().giveBack(buffer);
+      }
+    }
   }
 
   private boolean startsTopic(int at) {

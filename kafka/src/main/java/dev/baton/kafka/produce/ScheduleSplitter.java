@@ -46,6 +46,10 @@ final class ScheduleSplitter {
     return false;
   }
 
+  void startRequest() {
+    madeBytes = 0;
+  }
+
   /** The size of all the batches that were built. */
   int madeBytes() {
     return madeBytes;

@@ -133,6 +133,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       allowance.release(exchange.requestBytes);
       gatheredBytes += exchange.gatheredBytes;
       write(exchange);
+      if (exchange.response() instanceof Response own) {
+        own.release();
+      }
     }
     socket.flush();
     slowTransfers.countUnsent();

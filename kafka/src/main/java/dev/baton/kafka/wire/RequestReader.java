@@ -1,5 +1,7 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.codec.WriterPool;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -60,9 +62,19 @@ public final class RequestReader extends ByteBufferAccessor {
     return length < 0 ? null : readString(length);
   }
 
-  public byte @Nullable [] readNullableBytes() {
+  /** Copies a field of bytes into a buffer from the pool. */
+  public @Nullable ProtoWriter readNullableBytes(WriterPool pool) {
     int length = flexible ? readUnsignedVarint() - 1 : readInt();
-    return length < 0 ? null : super.readArray(length);
+    if (length > remaining()) {
+      throw new InvalidRequestException("its " + key.name + " ends inside a field");
+    }
+    if (length < 0) {
+      return null;
+    }
+    ProtoWriter copy = pool.take(length);
+    copy.skip(length);
+    buffer().get(copy.array(), 0, length);
+    return copy;
   }
 
   /** Skips a structure's tagged fields. */

@@ -10,4 +10,7 @@ public interface Response {
   int maxBytes();
 
   void writeTo(ResponseWriter out, short version);
+
+  /** Runs on the client's loop, once the response has been written or is no longer wanted. */
+  default void release() {}
 }

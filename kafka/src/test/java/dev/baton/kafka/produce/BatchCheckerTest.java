@@ -2,6 +2,7 @@ package dev.baton.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.proto.Records;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,7 +27,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.xerial.snappy.SnappyError;
 
 class BatchCheckerTest {
-  private record Summary(int count, long maxTimestamp, int fingerprint) {}
+  private record Summary(
+      int count, long maxTimestamp, int fingerprint, long producer, int epoch, int sequence) {}
 
   private final Random random = new Random(1);
 
@@ -50,9 +52,18 @@ class BatchCheckerTest {
 
   private static Optional<Summary> check(byte[] batch) {
     try {
-      Records records = new BatchChecker((short) 13, (short) -1).check(batch);
+      var sent = new ProtoWriter(batch.length);
+      System.arraycopy(batch, 0, sent.array(), sent.skip(batch.length), batch.length);
+      Records records =
+          BatchChecker.forRequest((short) 13, (short) -1).check(sent).getWrite().getRecords();
       return Optional.of(
-          new Summary(records.getCount(), records.getMaxTimestamp(), records.getFingerprint()));
+          new Summary(
+              records.getCount(),
+              records.getMaxTimestamp(),
+              records.getFingerprint(),
+              records.getProducerId(),
+              records.getProducerEpoch(),
+              records.getFirstSequence()));
     } catch (ApiException refused) {
       return Optional.empty();
     }
@@ -73,7 +84,14 @@ class BatchCheckerTest {
       }
       maxTimestamp = Math.max(maxTimestamp, records.get(i).timestamp());
     }
-    return Optional.of(new Summary(records.size(), maxTimestamp, Fingerprint.of(records)));
+    return Optional.of(
+        new Summary(
+            records.size(),
+            maxTimestamp,
+            Fingerprint.of(records),
+            batch.producerId(),
+            batch.producerEpoch(),
+            batch.baseSequence()));
   }
 
   private byte[] batch(CompressionType codec) {
@@ -86,7 +104,12 @@ class BatchCheckerTest {
       records[i] = new SimpleRecord(random.nextLong(1L << 41), field(), field(), headers);
     }
     return Utils.toArray(
-        MemoryRecords.withIdempotentRecords(Compression.of(codec).build(), 1, (short) 0, 0, records)
+        MemoryRecords.withIdempotentRecords(
+                Compression.of(codec).build(),
+                random.nextLong(Long.MAX_VALUE),
+                (short) random.nextInt(1_000),
+                random.nextInt(1 << 30),
+                records)
             .buffer());
   }
 

@@ -88,7 +88,8 @@ class ProduceMessageTest {
         assertThat(
                 write.sent == null
                     ? null
-                    : MemoryRecords.readableRecords(ByteBuffer.wrap(write.sent)))
+                    : MemoryRecords.readableRecords(
+                        ByteBuffer.wrap(write.sent.array(), 0, write.sent.size())))
             .isEqualTo(sent.records());
         answers.partitionResponses().add(answer(write, response, version));
       }

@@ -63,8 +63,8 @@ final class JournalWriter implements Closeable {
     synchronized (this) {
       queue.add(records);
       usualBytes =
-          Math.min(Math.max(records.size(), usualBytes - usualBytes / 16), folder.maxFrameBytes());
-      next = buffers.take(usualBytes);
+          Math.min(Math.max(records.size(), usualBytes - usualBytes / 64), folder.maxFrameBytes());
+      next = buffers.take(usualBytes + usualBytes / 2);
       wasWriting = writing;
       writing = true;
     }

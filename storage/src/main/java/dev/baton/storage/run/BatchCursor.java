@@ -97,16 +97,16 @@ public abstract class BatchCursor {
     return HEADER_BYTES + payloadBytes();
   }
 
-  public final Batch copy() {
-    var payload = new byte[payloadBytes()];
-    buffer.get(position + HEADER_BYTES, payload);
+  /** Its payload goes to the start of the array. */
+  public final Batch copy(byte[] payload) {
+    buffer.get(position + HEADER_BYTES, payload, 0, payloadBytes());
     return Batch.newBuilder()
         .setBaseOffset(offset)
         .setCount(buffer.getInt(position))
         .setLeaderEpoch(buffer.getInt(position + LEADER_EPOCH))
         .setMaxTimestamp(maxTimestamp())
         .setChecksum(buffer.getInt(position + CHECKSUM))
-        .setPayload(UnsafeByteOperations.unsafeWrap(payload))
+        .setPayload(UnsafeByteOperations.unsafeWrap(payload, 0, payloadBytes()))
         .build();
   }
 

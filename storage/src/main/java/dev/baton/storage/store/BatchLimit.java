@@ -4,12 +4,13 @@ import dev.baton.core.proto.Batch;
 import dev.baton.storage.run.BatchCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** Gathers a read's answer: one batch, and then as many as fit. */
 final class BatchLimit {
   private static final int LARGE_BATCH_BYTES = 64 << 10;
 
-  final List<Batch> batches = new ArrayList<>();
+  final List<Batch> batches = new ArrayList<>(2);
   private long bytesLeft;
 
   BatchLimit(int maxBytes) {
@@ -17,10 +18,10 @@ final class BatchLimit {
   }
 
   /** Returns whether there may be room for another. */
-  boolean offer(BatchCursor batch) {
+  boolean offer(BatchCursor batch, IntFunction<byte[]> arrays) {
     bytesLeft -= batch.payloadBytes();
     if (bytesLeft >= 0 || batches.isEmpty()) {
-      batches.add(batch.copy());
+      batches.add(batch.copy(arrays.apply(batch.payloadBytes())));
     }
     return bytesLeft > 0;
   }

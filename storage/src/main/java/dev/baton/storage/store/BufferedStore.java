@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -148,14 +149,19 @@ public final class BufferedStore implements RecordStore {
   }
 
   @Override
-  public void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
+  public void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<List<Batch>> done) {
     PartitionState state = partitions.get(partition);
     if (state == null) {
       done.accept(List.of());
       return;
     }
     var answer = new BatchLimit(maxBytes);
-    visitMemory(state, offset, answer::offer);
+    visitMemory(state, offset, batch -> answer.offer(batch, arrays));
     if (!answer.batches.isEmpty() || state.held().at(offset) == null) {
       done.accept(answer.batches);
       return;
@@ -165,7 +171,10 @@ public final class BufferedStore implements RecordStore {
         state,
         () -> {
           files.read(
-              partition, offset, end, batch -> answer.offer(batch) && !answer.isNearlyFull());
+              partition,
+              offset,
+              end,
+              batch -> answer.offer(batch, byte[]::new) && !answer.isNearlyFull());
           return answer.batches;
         },
         done,

@@ -6,6 +6,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Member;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /** Stands between the core and its store. It tells witnesses what goes in, and may garble it. */
@@ -63,8 +64,13 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
-  public void read(PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
-    store.read(key, offset, maxBytes, done);
+  public void read(
+      PartitionId key,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<List<Batch>> done) {
+    store.read(key, offset, maxBytes, arrays, done);
   }
 
   @Override
