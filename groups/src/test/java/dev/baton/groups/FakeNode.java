@@ -237,6 +237,9 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public void onStarved(Runnable listener) {}
+
+  @Override
   public boolean isCutOff() {
     throw unused();
   }

@@ -213,6 +213,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public void onStarved(Runnable listener) {
+    core.onStarved(listener);
+  }
+
+  @Override
   public boolean isCutOff() {
     return core.isCutOff();
   }

@@ -145,6 +145,9 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public void onStarved(Runnable listener) {}
+
+  @Override
   public boolean isCutOff() {
     return cutOff;
   }

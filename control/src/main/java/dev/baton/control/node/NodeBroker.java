@@ -103,8 +103,13 @@ record NodeBroker(
   }
 
   @Override
+  public void onStarved(Runnable listener) {
+    host.directory().starvation().onStart(listener);
+  }
+
+  @Override
   public boolean isCutOff() {
-    if (host.directory().isStarved()) {
+    if (host.directory().starvation().isOn()) {
       return true;
     }
     List<NodeInfo> cluster = host.directory().nodesOf(host.cluster());

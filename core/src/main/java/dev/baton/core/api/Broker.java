@@ -109,6 +109,9 @@ public interface Broker {
   /** Whether this node reaches too few of its cluster's nodes, or too slowly, to know anything. */
   boolean isCutOff();
 
+  /** The one listener hears at once when a want of CPU cuts the node off, as every turn counts. */
+  void onStarved(Runnable listener);
+
   /**
    * Whether the node's heartbeats have stopped with its connection still open. Asking makes this
    * node watch it for a while, so that a resting link gives the answer within 0.7 s too.

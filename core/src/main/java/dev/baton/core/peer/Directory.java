@@ -28,6 +28,9 @@ public final class Directory {
   private static final long MAX_SPARE_OUTBOX_BYTES = 16 << 20;
   private static final Comparator<NodeInfo> BY_ID = Comparator.comparingInt(NodeInfo::getId);
 
+  /** A starved node first gets rid of its clients, and leaves it to its peers to depose it. */
+  private static final long RECOUNT_DELAY_WHEN_STARVED_MS = 1_000;
+
   private final Member self;
   private final NodeInfo selfInfo;
   private final Scheduler scheduler;
@@ -35,6 +38,7 @@ public final class Directory {
   private final long startedAtMs;
   private final Duties duties;
   private final SlowNodes slowNodes;
+  private final Starvation starvation;
   private final Throttle neverOn = new Throttle();
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private final WriterPool outboxBuffers = new WriterPool(MAX_SPARE_OUTBOX_BYTES);
@@ -46,7 +50,6 @@ public final class Directory {
   private Runnable fitnessListener = () -> {};
   private Set<Integer> neighbours = Set.of();
   private boolean recountDue;
-  private boolean starved;
   private int linksUp;
   private int peersWithFullDisks;
   private long lastStranger;
@@ -58,6 +61,7 @@ public final class Directory {
     this.observer = observer;
     this.startedAtMs = scheduler.nowMs();
     this.duties = new Duties(scheduler);
+    this.starvation = new Starvation(self.getNode(), scheduler);
     this.slowNodes = new SlowNodes(this, scheduler, observer);
   }
 
@@ -118,13 +122,8 @@ public final class Directory {
     return slowNodes.contains(node);
   }
 
-  /** Whether this node gets so little CPU that its clients would be better off without it. */
-  public boolean isStarved() {
-    return starved;
-  }
-
-  void setStarved(boolean starved) {
-    this.starved = starved;
+  public Starvation starvation() {
+    return starvation;
   }
 
   public Throttle throttle(int node) {
@@ -370,6 +369,7 @@ public final class Directory {
     }
     if (before.getSuspectsCount() + after.getSuspectsCount() > 0
         && !before.getSuspectsList().equals(after.getSuspectsList())) {
+      starvation.onCharges(standing, before, after);
       recountSoon();
     }
   }
@@ -377,7 +377,8 @@ public final class Directory {
   private void recountSoon() {
     if (!recountDue) {
       recountDue = true;
-      scheduler.soon(
+      scheduler.after(
+          starvation.isOn() ? RECOUNT_DELAY_WHEN_STARVED_MS : 0,
           () -> {
             recountDue = false;
             if (slowNodes.recount()) {

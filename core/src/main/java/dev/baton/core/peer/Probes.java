@@ -31,7 +31,7 @@ public final class Probes {
   private static final int TIMES_THE_USUAL = 4;
   private static final long ACTIVE_FOR_MS = 3_000;
   private static final int LAG_OF_A_STARVED_LOOP_MS = 20;
-  private static final long OVERDUE_WHEN_STARVED_MS = 350;
+  private static final long OVERDUE_WHEN_BEHIND_MS = 500;
 
   /** What is known of one incarnation. */
   private static final class Peer {
@@ -86,7 +86,7 @@ public final class Probes {
       followNeighbours();
       judge(nowMs);
       publish();
-      directory.setStarved(isStarved(nowMs));
+      directory.starvation().setBehind(isBehindAll(nowMs));
       probed.values().forEach(peer -> probe(peer, nowMs));
     } else {
       probed.values().forEach(peer -> peer.trips.forget());
@@ -173,26 +173,26 @@ public final class Probes {
       } else if (!peer.suspicion.isSuspected()) {
         throttle.open();
       }
-      if (peer.suspicion.hasDoubts() || throttle.isOn() || directory.isStarved()) {
+      if (peer.suspicion.hasDoubts() || throttle.isOn() || directory.starvation().isOn()) {
         activeUntilMs = nowMs + ACTIVE_FOR_MS;
       }
     }
   }
 
-  /**
-   * A node that gets almost no CPU may take many seconds to read its peers' verdict. It can tell
-   * for itself that it is far behind all of them, and that they were not short of CPU when last
-   * heard.
-   */
-  private boolean isStarved(long nowMs) {
-    int lagMs = directory.standing().getLagMs();
-    List<Peer> others =
-        probed.values().stream().filter(peer -> answers(peer) || isFlapping(peer)).toList();
-    return lagMs >= 2 * LAG_OF_A_STARVED_LOOP_MS
-        && others.size() > 1
-        && others.stream().allMatch(peer -> peer.trips.overdueMs(nowMs) > OVERDUE_WHEN_STARVED_MS)
-        && others.stream().filter(peer -> 2 * peer.link.standing.getLagMs() < lagMs).count()
-            > others.size() / 2;
+  /** Whether this node is behind all of its peers, and far shorter of CPU than most of them. */
+  private boolean isBehindAll(long nowMs) {
+    int others = 0;
+    int betterOff = 0;
+    for (Peer peer : probed.values()) {
+      if (answers(peer) || isFlapping(peer)) {
+        if (peer.trips.overdueMs(nowMs) <= OVERDUE_WHEN_BEHIND_MS) {
+          return false;
+        }
+        others++;
+        betterOff += Starvation.isFarShorterOfCpu(directory.standing(), peer.link.standing) ? 1 : 0;
+      }
+    }
+    return others > 1 && betterOff > others / 2;
   }
 
   /** Several times the median of the other peers. With none to compare, nobody is late. */

@@ -81,6 +81,7 @@ public final class Shedder implements AutoCloseable {
   }
 
   public void start() {
+    broker.onStarved(clients::followCutOff);
     tick();
   }
 
@@ -106,9 +107,8 @@ public final class Shedder implements AutoCloseable {
     long nowMs = broker.scheduler().nowMs();
     leaders.followCatalog();
     monitors.forgetExpired();
-    if (broker.isCutOff()) {
-      clients.all().forEach(Client::closeNow);
-    } else if (clients.isUnprotected()) {
+    clients.followCutOff();
+    if (clients.isUnprotected()) {
       clients.all().forEach(clients::barIfUnprotected);
     }
     followReason(nowMs);

@@ -17,12 +17,28 @@ public final class Clients {
   private final Phase firstPhase;
   private final RefusalLog log = new RefusalLog(Clients.class);
   private Consumer<Client> connectListener = _ -> {};
+  private volatile boolean turningAway;
 
   public Clients(Broker broker, Phase firstPhase) {
     this.firstPhase = firstPhase;
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.catalogChecks = new CatalogChecks(broker);
+  }
+
+  /** While the node is cut off it has no clients, and client loops close new ones unasked. */
+  public void followCutOff() {
+    turningAway = broker.isCutOff();
+    if (turningAway) {
+      for (Client client : connected) {
+        client.closeNow();
+      }
+    }
+  }
+
+  /** Any loop may ask. */
+  boolean isTurningAway() {
+    return turningAway;
   }
 
   public Collection<Client> all() {

@@ -86,6 +86,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     toProtocol.add(() -> clients.add(client));
+    if (clients.isTurningAway()) {
+      closeNow();
+    }
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -167,6 +168,21 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     peers.forEach(Machine::feed);
     assertThat(realm.timeline().runUntil(starved::isCutOff, 3_000)).isTrue();
     assertThat(starved.brokers()).as("its links are up").hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aStarvedNodeDropsItsClientsAtTheFirstChargeAndTakesThemAgainLater() {
+    startBusy(3, 0, PARTITIONS);
+    Broker starved = leader().process().broker();
+    var told = new AtomicBoolean();
+    starved.onStarved(() -> told.set(true));
+
+    afflict(leader(), Ailment.CPU);
+
+    assertThat(realm.timeline().runUntil(told::get, 1_000)).isTrue();
+    assertThat(starved.isCutOff()).isTrue();
+    scenario.runFor(5_000);
+    assertThat(starved.isCutOff()).isFalse();
   }
 
   @Test

@@ -1,0 +1,72 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.Suspect;
+
+/**
+ * Whether this node gets so little CPU that its clients are better off without it. At a twentieth
+ * of a core, handing over and answering each client takes seconds, above all in code that has never
+ * run. Closing their connections takes a few milliseconds, so that comes first.
+ */
+public final class Starvation {
+  private static final int LAG_MS = 30;
+
+  /** Long enough for its peers to depose it, and for its clients to hear of that. */
+  private static final long AFTER_A_CHARGE_MS = 3_000;
+
+  private final int self;
+  private final Scheduler scheduler;
+  private Runnable listener = () -> {};
+  private boolean behind;
+  private long untilMs;
+
+  Starvation(int self, Scheduler scheduler) {
+    this.self = self;
+    this.scheduler = scheduler;
+  }
+
+  public boolean isOn() {
+    return behind || scheduler.nowMs() < untilMs;
+  }
+
+  /** The one listener is called inside the core's own work, and must not call back into it. */
+  public void onStart(Runnable listener) {
+    this.listener = listener;
+  }
+
+  /** If a peer is as short of CPU, clients have nowhere better to go. */
+  static boolean isFarShorterOfCpu(Standing own, Standing peer) {
+    return own.getLagMs() >= LAG_MS && own.getLagMs() > 2 * peer.getLagMs();
+  }
+
+  void onCharges(Standing own, Standing before, Standing after) {
+    if (isFarShorterOfCpu(own, after) && names(after) && !names(before)) {
+      boolean wasOn = isOn();
+      untilMs = scheduler.nowMs() + AFTER_A_CHARGE_MS;
+      tellUnless(wasOn);
+    }
+  }
+
+  /** A node that is far behind all its peers may take many seconds to read their charges. */
+  void setBehind(boolean behind) {
+    boolean wasOn = isOn();
+    this.behind = behind;
+    tellUnless(wasOn);
+  }
+
+  private void tellUnless(boolean wasOn) {
+    if (isOn() && !wasOn) {
+      listener.run();
+    }
+  }
+
+  private boolean names(Standing peer) {
+    for (Suspect charge : peer.getSuspectsList()) {
+      if (charge.getNode() == self) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
