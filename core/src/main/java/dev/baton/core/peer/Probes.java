@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,12 +154,12 @@ public final class Probes {
       peer.trips.sample(nowMs);
     }
     for (Peer peer : probed.values()) {
-      long limitMs = limitMs(peer);
+      long limitMs = Math.max(MIN_LATE_MS, TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
       Throttle throttle = peer.link.throttle;
       if (peer.trips.waitMs() > limitMs) {
         peer.suspicion.onLate(
             peer.heardSequence != peer.link.receivedSequence,
-            limitMs <= TIMES_THE_USUAL * MIN_LATE_MS,
+            usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS,
             nowMs);
         charge(peer);
       } else if (!isFlapping(peer)) {
@@ -195,17 +196,15 @@ public final class Probes {
     return others > 1 && betterOff > others / 2;
   }
 
-  /** Several times the median of the other peers. With none to compare, nobody is late. */
-  private long limitMs(Peer judged) {
+  /** The median of the other peers. With none to compare, it is so long that nobody is late. */
+  private long usualMs(Peer judged, ToLongFunction<RoundTrips> measure) {
     long[] others =
         probed.values().stream()
             .filter(peer -> peer != judged && answers(peer))
-            .mapToLong(peer -> peer.trips.recentMs())
+            .mapToLong(peer -> measure.applyAsLong(peer.trips))
             .sorted()
             .toArray();
-    return others.length == 0
-        ? Long.MAX_VALUE
-        : Math.max(MIN_LATE_MS, TIMES_THE_USUAL * others[(others.length - 1) / 2]);
+    return others.length == 0 ? Integer.MAX_VALUE : others[(others.length - 1) / 2];
   }
 
   /** A starved loop is late with syncs and replies too, so it is the first to be blamed. */

@@ -43,12 +43,12 @@ final class Suspicion {
 
   /**
    * @param heard whether anything at all has come from the peer in the interval
-   * @param othersArePrompt if not, there is less to gain, and it takes twice the evidence
+   * @param othersArePrompt if not, there is less to gain, and it takes far more evidence
    */
   void onLate(boolean heard, boolean othersArePrompt, long nowMs) {
     inFirstSilence = points == 0 || (inFirstSilence && !heard);
     if (!inFirstSilence || points < MAX_POINTS_FOR_A_PAUSE) {
-      int added = othersArePrompt ? POINTS_FOR_LATENESS : POINTS_FOR_LATENESS / 2;
+      int added = othersArePrompt ? POINTS_FOR_LATENESS : 1;
       points = Math.min(points + added, MAX_POINTS);
     }
     if (points >= POINTS_TO_SUSPECT && !suspected) {

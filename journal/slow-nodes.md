@@ -1,0 +1,55 @@
+# A node that is slow, but not dead
+
+## The problem
+
+On real machines at 90,000 messages a second, one source node was starved by its host. It answered heartbeats, so it kept its partitions, and writes
+waited 15 s. On one machine, a node that ran for 10 ms in every 200 did the same. Failure detection knew only up and down, and it gave a node that said
+it was short of CPU *longer*.
+
+## Who judges
+
+| Option | Why not, or why |
+|---|---|
+| The node reports its own loop lag | Blind to its disk and its links, and a starved node is the last to act |
+| The controller compares write waits | The controller may be the slow node, a follower has no write waits, and a plan needs the slow leader to commit it |
+| Time each append and its acknowledgement | A clock read and a look-up for each message |
+| **Neighbours probe each other, and every node counts their charges** | Ten small messages a second for each link, none when idle. Needs neither the slow node nor a controller. Chosen |
+
+A peer is late only beside the judge's other peers. That one rule covers a judge that is slow itself, and a cluster that is slow as a whole.
+
+Using the drain's states for a slow node was tempting, as older builds would have honoured them. But a drained node that dies keeps its seats for five minutes,
+counts as safe to stop, and holds up an upgrade. Slow nodes die often, so slowness is a verdict of its own.
+
+## What real processes showed, and the simulator had not
+
+Three source and three target nodes, 240 partitions, 4,000 messages a second from light clients, on a 32-core machine whose load was 50 to 80 from other work.
+Each row is one run, with one node running for 10 ms in every 200 for 15 s. The first three builds were not trained, and had no move and no target.
+
+| Build | Worst write | Worst delivery | Afterwards |
+|---|--:|--:|---|
+| 0.1.0, at 10,000 a second | 16.3 s | 16.8 s | For as long as the fault lasts |
+| Probes, handoff, election and throttle | 16.4 s | 16.4 s | The same |
+| A link that flaps keeps its probes' ages; a node that is behind all peers closes its clients | 4.1 s | 7.1 s | As the control after 4 s |
+| 0.1.0, trained, in a move, with the victim at a higher priority so that it gets its 10 ms | 4.6 s | 5.4 s | 2 to 5 s throughout |
+| As the third, under those conditions | 3.2 s | 4.5 s | As the control after 5 s |
+| The node closes its clients at the first charge, before anything else; two faults | 2.2 and 1.1 s | 3.7 and 1.8 s | As the control after 5 s |
+
+Wrong guesses:
+
+- **That the node would stay up.** A collection of 20 ms takes it 400, so its links go down and up every two seconds. Each time the first version forgot the probes
+  that were out, and the verdict came after 15 s.
+- **That taking its leads away was enough.** It lost them within a second even before, by failover. The wait belongs to the requests that lie in its sockets,
+  and stock clients wait 30 s for those. Only the slow node can free them.
+- **That it could hand over.** With the verdict in 0.6 s, it then fell silent for two seconds. The likely cause, not profiled, is that counting charges, sealing and
+  stepping down had never run in that JVM: 100 ms of class loading takes it two seconds. So it closes its clients first, and counts a second later.
+- **That four times the others' wait was proof enough.** With every simulated disk slow, one that had a few syncs in a row was found slow. Lateness now counts
+  a quarter while the others are late too.
+
+A slow disk hardly showed in 0.1.0 either, since two followers commit without the leader's own sync. With 5% of its packets lost, the worst write was 0.8 s on both builds,
+but 0.1.0 went on waiting 0.3 to 0.7 s in every second, and this build under 0.1 s after 4 s. With about 19% lost, single TCP connections backed off for 7 and 30 s, which no server can mend.
+
+## The throttle
+
+A link keeps its order, and its window is 16 MB. At a twentieth of a core, a second of entries takes a follower many seconds to read, and the news of its deposal
+lies behind them. Dropping entries at the receiver would break the links' rule that nothing is lost without a reset, and a node cannot tell by itself whether all are
+overloaded. So the sender holds back what no quorum needs, from the first overdue probe. Its gain was shown only in the simulator.
