@@ -17,7 +17,9 @@ again: 901 MB for 300 MB of records in a rehearsal, and 80 TB at Northwind.
 The first looked like the whole job until the uses of `unreleased` were listed. It was not built.
 
 A standby is a shadow that keeps history as a planned node does with `--copy-first`. Going back is then an ordinary handoff whose
-placement prefers those nodes, and the ordinary release checks their digests before the other side is let go.
+members are those nodes, and the ordinary release checks their digests before the other side is let go. At first placement only
+preferred them, as it does any holder. The simulator found a way back that passed over a standby which had just been slow, and so copied
+history after the status had said "instant".
 
 The hold is a flag of the move, which each later move inherits. Had it been an option of each wave, one forgotten `--hold` would
 have deleted the copies of all earlier waves. Going back inherits it too, so that going out again is also free.

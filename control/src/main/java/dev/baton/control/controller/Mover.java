@@ -9,6 +9,7 @@ import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -170,15 +171,16 @@ final class Mover {
       return false;
     }
     int count = placer.replicas(item.id(), item.topic().getReplicas());
+    IntPredicate fit = node -> host.directory().participant(node, item.id()) != null;
     List<Integer> nodes =
         placer.choose(
             count,
-            List.of(),
+            standbysHere(item.route()).filter(fit::test).limit(count).toList(),
             Stream.concat(
                     Routes.otherHolders(item.route()).stream(),
                     item.route().getPlanned().getNodesList().stream())
                 .toList(),
-            node -> host.directory().participant(node, item.id()) != null);
+            fit);
     if (nodes.size() < count) {
       return false;
     }
@@ -191,5 +193,12 @@ final class Mover {
             .setHold(move.getHold()),
         placer.seat(nodes));
     return true;
+  }
+
+  /** They were kept so that nothing need be copied, which comes before a better placement. */
+  private Stream<Integer> standbysHere(Route route) {
+    return route.getStandbys().getNodesList().stream()
+        .filter(_ -> route.getStandbys().getCluster().equals(host.cluster()))
+        .filter(node -> !host.directory().duties().isLeaving(node));
   }
 }

@@ -115,6 +115,22 @@ class HoldStoriesTest extends OperatorStories {
   }
 
   @Test
+  void goingBackTakesTheStandbysEvenIfOtherNodesWouldBeBetterPlaced() {
+    goOutHeld(6, 3);
+    List<Integer> standbys = route().getStandbys().getNodesList();
+    for (int node : standbys) {
+      realm.machine(node).kill();
+      realm.machine(node).moveToHost("crowded");
+      scenario.recover();
+    }
+
+    finish(back());
+
+    assertThat(report().handovers().getLast().toNodes())
+        .containsExactlyInAnyOrderElementsOf(standbys);
+  }
+
+  @Test
   void aLaterWaveNeitherReleasesAnEarlierOneNorForgetsToHold() {
     start(3, 3, 20);
     finish(start(held(25)));
