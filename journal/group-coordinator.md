@@ -23,6 +23,17 @@ gives three runs.
 | 280 KIP-848 groups of 4 members, the first time | 50 ms |
 | The same, warm | 10 ms |
 
+With 8,000 topics, copying them into Kafka's image cost more than the groups did: 107 ms in one task when cold, and 8 to 47 ms at each change of the
+catalog. The image is now a view, and keys load 128 a turn. For 280 groups in 2,801 keys, against the fakes on a loaded machine, the longest turn took 3 to 13 ms
+of CPU, and a change under 1 ms after the first.
+
+| Bytes allocated on three real nodes, in all | 0.1.0 | Requests as objects, timers put off in place, no records built | With entries encoded once too |
+|---|---|---|---|
+| A commit of one partition | 18,074 | 12,258 | 7,523 |
+| Of three | 33,483 | 27,684 | 17,718 |
+| A classic heartbeat | 4,944 | 1,560 | 1,405 |
+| A KIP-848 heartbeat | 6,187 | 1,671 | 1,510 |
+
 **What the shard class does not do for us.**
 
 - It trusts its topic image. A coordinator on a node whose catalog lags would revoke the partitions

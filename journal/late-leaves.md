@@ -18,4 +18,5 @@ Only the last was built.
 | Hold every leave that a new coordinator cannot judge | Would hold up members that close just after any planned handoff |
 | Hold only a doubtful leave, until its member has been silent for two heartbeats | Chosen. It stores nothing, and a wrong doubt costs at most 6 s |
 
-What is left: a leave that is late without having been repeated, and reaches a coordinator that has yet to hear from the member.
+That left a leave that is late without having been repeated, and reaches a coordinator that has yet to hear from the member. So the shard now
+logs each join's connection and token after all. It needed no feature level, as 0.1.0 ignores the key. A leave that is not known to follow the join is held too.

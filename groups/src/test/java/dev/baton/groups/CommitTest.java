@@ -47,6 +47,8 @@ final class CommitTest extends RealmFixture {
     var huge = Connection.commitRequest(member, 0, 1);
     huge.topics().get(0).partitions().get(0).setCommittedMetadata("m".repeat(5_000));
     assertThat(client.await(client.sendCommit(huge))).isEqualTo(Errors.OFFSET_METADATA_TOO_LARGE);
+    assertThat(client.await(client.sendCommit(huge.setMemberId("x"))))
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     assertThat(client.committed()).isEqualTo(-1);
   }
 

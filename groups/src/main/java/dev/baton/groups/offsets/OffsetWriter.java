@@ -93,7 +93,7 @@ public final class OffsetWriter {
           allExist = false;
           result.setErrorCode(unknown(exchange, topic).code());
         } else if (metadata.length() > KafkaShard.MAX_METADATA_CHARS) {
-          result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
+          batch.refuseMetadata(result);
         } else {
           batch
               .add(topic, offset.partitionIndex(), result::setErrorCode)
@@ -172,6 +172,7 @@ public final class OffsetWriter {
 
     private final ApiMessage response;
     private final List<Write> writes = new ArrayList<>();
+    private List<OffsetCommitResponsePartition> tooLarge = List.of();
     private boolean superseded;
     private boolean fenced;
 
@@ -190,6 +191,14 @@ public final class OffsetWriter {
       var write = new Write(topic, new PartitionId(topic.getNumber(), index), result);
       writes.add(write);
       return write.commit;
+    }
+
+    /** As in Kafka, a refusal of the member takes this one's place. */
+    void refuseMetadata(OffsetCommitResponsePartition result) {
+      if (tooLarge.isEmpty()) {
+        tooLarge = new ArrayList<>();
+      }
+      tooLarge.add(result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code()));
     }
 
     List<PartitionId> partitions() {
@@ -234,22 +243,24 @@ public final class OffsetWriter {
 
     /** If the member may not commit, says so and returns false. */
     private boolean validate() {
-      // Validation creates a group that is missing, which a commit to no partition must not do.
-      if (request == null || writes.isEmpty()) {
+      if (request == null || (writes.isEmpty() && tooLarge.isEmpty())) {
         return true;
       }
       try {
-        if (ledger.of(group).getTopicsCount() == 0) {
+        boolean stores = !writes.isEmpty();
+        if (stores && ledger.of(group).getTopicsCount() == 0) {
           kafka.room().requireForNewcomer();
         }
-        CommitPartitionValidator validator = kafka.validateCommit(exchange, request);
+        CommitPartitionValidator validator = kafka.validateCommit(exchange, request, stores);
         for (Write write : writes) {
           Uuid id = TopicIds.of(broker.catalog(), write.topic);
           validator.validate(write.topic.getName(), id, write.partition.index());
         }
         return true;
       } catch (ApiException refusal) {
-        writes.forEach(write -> write.refuse(Errors.forException(refusal)));
+        Errors error = Errors.forException(refusal);
+        writes.forEach(write -> write.refuse(error));
+        tooLarge.forEach(result -> result.setErrorCode(error.code()));
         log.answerProven(exchange, response);
         return false;
       }

@@ -215,17 +215,20 @@ public final class KafkaShard {
 
   /** Refuses a commit as Kafka does, and takes it for a classic member's heartbeat. */
   public CommitPartitionValidator validateCommit(
-      Exchange exchange, OffsetCommitRequestData request) {
-    return read(_ -> validate(exchange, request));
+      Exchange exchange, OffsetCommitRequestData request, boolean mayCreateGroup) {
+    return read(_ -> validate(exchange, request, mayCreateGroup));
   }
 
-  private CommitPartitionValidator validate(Exchange exchange, OffsetCommitRequestData request) {
+  private CommitPartitionValidator validate(
+      Exchange exchange, OffsetCommitRequestData request, boolean mayCreateGroup) {
     Group group;
     try {
       group = members.group(request.groupId());
     } catch (GroupIdNotFoundException missing) {
       // Kafka creates the group for a non-member, and refuses a member in its version's way.
-      groups.commitOffset(exchange.context(), request.duplicate().setTopics(List.of()));
+      if (mayCreateGroup || request.generationIdOrMemberEpoch() >= 0) {
+        groups.commitOffset(exchange.context(), request.duplicate().setTopics(List.of()));
+      }
       return CommitPartitionValidator.NO_OP;
     }
     var validator =
