@@ -10,20 +10,29 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the holes in this node's store, a few partitions at a time. It keeps no progress of its
  * own: the store knows what is missing, so after a crash the copy resumes where it stopped.
+ *
+ * <p>One connection carries far less than a disk takes, so the reads are spread over the holders.
  */
 final class Copier {
   private static final int READ_BYTES = 1 << 20;
-  private static final int READS_AT_ONCE = 8;
+  private static final int READS_AT_ONCE = 12;
   private static final long RETRY_MS = 500;
 
   /** One pass over a replica's holes. {@code passedOver} marks those that no holder could fill. */
@@ -37,9 +46,10 @@ final class Copier {
   private final Meter copied = new Meter();
 
   /** History that has too few copies goes first, and is not throttled. */
-  private final Deque<Job> urgent = new ArrayDeque<>();
+  private final JobsBySource urgent = new JobsBySource();
 
-  private final Deque<Job> paced = new ArrayDeque<>();
+  private final JobsBySource paced = new JobsBySource();
+  private final Int2IntCounterMap readsBySource = new Int2IntCounterMap(0);
   private int reading;
   private boolean awaitingRoom;
 
@@ -63,13 +73,14 @@ final class Copier {
 
   /** A holder may have gone, and left some history short of copies. */
   void onReset() {
-    paced.removeIf(job -> isUrgent(job.replica()) && urgent.add(job));
+    paced.removeIf(job -> isUrgent(job.replica())).forEach(job -> enqueue(job, false));
     next();
   }
 
   /** Scheduled messages go ahead of records, since some may soon be due. */
   private void enqueue(Job job, boolean underWay) {
-    Deque<Job> queue = isUrgent(job.replica()) ? urgent : paced;
+    Deque<Job> queue =
+        (isUrgent(job.replica()) ? urgent : paced).of(peers.firstHolder(job.replica(), job.skip()));
     Verifier.Hole hole = nextHole(job);
     if (underWay || (hole != null && !hole.history().key().equals(job.replica().id()))) {
       queue.addFirst(job);
@@ -120,7 +131,9 @@ final class Copier {
   private void read(Job job, Verifier.Hole hole) {
     int deposit = isUrgent(job.replica()) ? 0 : pace.stepBytes(READ_BYTES);
     pace.spend(deposit);
+    int source = peers.firstHolder(job.replica(), job.skip());
     reading++;
+    readsBySource.incrementAndGet(source);
     peers.fetch(
         job.replica(),
         hole.history().key(),
@@ -128,6 +141,7 @@ final class Copier {
         isUrgent(job.replica()) ? READ_BYTES : deposit,
         job.skip(),
         batches -> {
+          readsBySource.decrementAndGet(source);
           pace.spend(-deposit);
           store(job, hole, batches);
         });
@@ -181,5 +195,39 @@ final class Copier {
               enqueue(job, true);
               next();
             });
+  }
+
+  /** Waiting jobs, by the holder that each would ask first. */
+  private final class JobsBySource {
+    private final SortedMap<Integer, Deque<Job>> queues = new TreeMap<>();
+
+    boolean isEmpty() {
+      return queues.isEmpty();
+    }
+
+    /** The queue to add a job to. */
+    Deque<Job> of(int source) {
+      return queues.computeIfAbsent(source, _ -> new ArrayDeque<>());
+    }
+
+    /** The first job of the holder with the fewest reads under way. */
+    @Nullable Job poll() {
+      if (queues.isEmpty()) {
+        return null;
+      }
+      int source = Collections.min(queues.keySet(), Comparator.comparingInt(readsBySource::get));
+      Deque<Job> queue = of(source);
+      if (queue.size() == 1) {
+        queues.remove(source);
+      }
+      return queue.remove();
+    }
+
+    List<Job> removeIf(Predicate<Job> test) {
+      var removed = new ArrayList<Job>();
+      queues.values().forEach(queue -> queue.removeIf(job -> test.test(job) && removed.add(job)));
+      queues.values().removeIf(Deque::isEmpty);
+      return removed;
+    }
   }
 }

@@ -45,14 +45,17 @@ public final class HistoryPeers {
       int maxBytes,
       int skip,
       Consumer<List<Batch>> done) {
-    var holders = new ArrayList<>(holders(replica));
-    Collections.rotate(holders, -skip);
     askInTurn(
         key,
-        holders.iterator(),
+        holders(replica, skip).iterator(),
         HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes),
         reply -> reply.getBatchesCount() > 0,
         reply -> done.accept(reply.getBatchesList()));
+  }
+
+  /** The node that a fetch would ask first, or zero. */
+  int firstHolder(Replica replica, int skip) {
+    return holders(replica, skip).stream().filter(host.directory()::isUp).findFirst().orElse(0);
   }
 
   /** Finds out whether some other holder has a copy of the chunk with the right digest. */
@@ -121,6 +124,12 @@ public final class HistoryPeers {
       }
     }
     done.accept(NOTHING);
+  }
+
+  private List<Integer> holders(Replica replica, int skip) {
+    var holders = new ArrayList<>(holders(replica));
+    Collections.rotate(holders, -skip);
+    return holders;
   }
 
   /** The leader comes first, so that history crosses between clusters only once. */
