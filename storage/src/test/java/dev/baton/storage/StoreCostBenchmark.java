@@ -3,6 +3,8 @@ package dev.baton.storage;
 import com.sun.management.ThreadMXBean;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
+import dev.baton.storage.host.Backlog;
+import dev.baton.storage.store.BufferedStore;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -29,11 +31,14 @@ class StoreCostBenchmark {
   private long[] ends;
   private long bytesSinceFlush;
   private long loopNanos;
+  private long heldTicks;
 
   @ParameterizedTest
   @CsvSource({
     "SEGMENTS, 1200, 75000, 270, 1070",
     "PACKS, 1200, 75000, 270, 1070",
+    "SEGMENTS, 1200, 300000, 270, 1070",
+    "PACKS, 1200, 300000, 270, 1070",
     "SEGMENTS, 12, 200, 500000, 1000000",
     "PACKS, 12, 200, 500000, 1000000"
   })
@@ -50,17 +55,19 @@ class StoreCostBenchmark {
       Runnable tick = () -> addSome(store, perSecond * TICK_MS / 1000, minBytes, maxBytes);
       run(node, tick, WARM_UP_MS);
       loopNanos = 0;
+      heldTicks = 0;
       long cpuNanos = -backgroundNanos();
       long allocated = -THREADS.getTotalThreadAllocatedBytes();
       run(node, tick, TIMED_MS);
       double batches = perSecond * (TIMED_MS / 1000.0);
       System.out.printf(
-          "%s, up to %d B: a batch takes %.2f µs on the loop, %.2f µs beside it, and %.0f B%n",
+          "%s, up to %d B: a batch takes %.2f µs on the loop, %.2f µs beside it, and %.0f B; %d holds%n",
           format,
           maxBytes,
           loopNanos / batches / 1e3,
           (cpuNanos + backgroundNanos()) / batches / 1e3,
-          (allocated + THREADS.getTotalThreadAllocatedBytes()) / batches);
+          (allocated + THREADS.getTotalThreadAllocatedBytes()) / batches,
+          heldTicks);
     }
   }
 
@@ -74,6 +81,10 @@ class StoreCostBenchmark {
                 loopNanos -= THREADS.getCurrentThreadCpuTime();
                 tick.run();
                 loopNanos += THREADS.getCurrentThreadCpuTime();
+                heldTicks +=
+                    ((BufferedStore) node.storage.store()).backlog() == Backlog.WITHIN_LIMIT
+                        ? 0
+                        : 1;
                 node.storage.journal().whenDurable(() -> done.accept(true));
               }));
     }

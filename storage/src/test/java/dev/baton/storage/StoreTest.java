@@ -207,9 +207,10 @@ class StoreTest {
     assertThat(recordFiles()).hasSize(2);
   }
 
-  @Test
-  void aFlushOfOnePartitionSyncsNoOtherSegment() throws IOException {
-    start(StoreFormat.SEGMENTS);
+  @ParameterizedTest
+  @EnumSource
+  void aFlushOfOnePartitionWritesNoOther(StoreFormat format) throws IOException {
+    start(format);
     for (int index = 0; index < 20; index++) {
       node.store().add(new PartitionId(16, index), Samples.batch(0, PAYLOAD_BYTES));
     }
@@ -217,7 +218,7 @@ class StoreTest {
     node.settle();
     node.disk.crash();
     restart();
-    assertThat(node.store().partitions()).contains(PARTITION).hasSizeLessThan(20);
+    assertThat(node.store().partitions()).containsExactly(PARTITION);
   }
 
   @Test

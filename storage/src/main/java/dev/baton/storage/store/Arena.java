@@ -5,13 +5,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * The bytes of the batches that one pass writes, in the order in which they came. They lie in
- * native slabs that are used again, so the collector sees nothing of them.
+ * The bytes of the batches between two writes of the whole buffer, in the order in which they came.
+ * They lie in native slabs that are used again, so the collector sees nothing of them.
  *
- * <p>It belongs to the protocol loop. Once it is closed, the writer may read it until its pass
- * ends.
+ * <p>It belongs to the protocol loop, but the writer reads the batches of the stretches in its
+ * pass.
  */
 final class Arena {
   /** An address is a slab's number, and a position in it. */
@@ -19,18 +20,11 @@ final class Arena {
 
   private static final int POSITION_BITS = 24;
 
-  enum State {
-    OPEN,
-    WRITING,
-    WRITTEN
-  }
-
   final List<Stretch> stretches = new ArrayList<>();
-  State state = State.OPEN;
 
   private final Queue<ByteBuffer> pool;
   private final int slabBytes;
-  private final List<ByteBuffer> slabs = new ArrayList<>();
+  private final List<ByteBuffer> slabs = new CopyOnWriteArrayList<>();
   private long nextAddress;
   private int bytesLeftInSlab;
   private long bytes;

@@ -1,5 +1,6 @@
 package dev.baton.storage.store;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.RangeMap.Range;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /** The batches in memory: all unwritten ones, and the latest of those at partitions' ends. */
 final class Buffer {
@@ -23,7 +25,7 @@ final class Buffer {
   private final int slabBytes;
   private final Queue<ByteBuffer> pool = new ArrayDeque<>();
 
-  /** Oldest first. Only the last may still be being written. */
+  /** Oldest first. */
   private final Deque<Arena> cached = new ArrayDeque<>();
 
   private Arena live;
@@ -31,7 +33,8 @@ final class Buffer {
   /** Copied history is kept apart, so that it does not push out what consumers are reading. */
   private Arena backfill;
 
-  private List<Arena> writing = List.of();
+  private final List<Arena> closed = new ArrayList<>();
+  private final List<Stretch> writing = new ArrayList<>();
 
   /** The size of the live arena at which the oldest cached one has had its time. */
   private long evictAtBytes = Long.MAX_VALUE;
@@ -65,25 +68,34 @@ final class Buffer {
     }
   }
 
-  /** Closes the open arenas. Gives what is left of them, which another thread may then read. */
-  List<BatchCursor> startWriting() {
-    writing = List.of(live, backfill);
+  /** Closes the open arenas. Gives what is left to write, which another thread may then read. */
+  List<BatchCursor> startWritingAll() {
+    List<BatchCursor> batches = startWriting(_ -> true);
+    closed.addAll(List.of(live, backfill));
     if (live.bytes() > 0) {
       cached.add(live);
     }
     live = new Arena(pool, slabBytes);
     backfill = new Arena(pool, slabBytes);
+    trimCache();
+    return batches;
+  }
+
+  /** The same for some partitions, whose bytes count as open until their arena is closed. */
+  List<BatchCursor> startWriting(Predicate<PartitionId> partitions) {
     var batches = new ArrayList<BatchCursor>();
-    for (Arena arena : writing) {
-      arena.state = Arena.State.WRITING;
+    for (Arena arena : List.of(live, backfill)) {
       for (Stretch stretch : arena.stretches) {
-        stretch.partition.expectBatches(stretch.batchCount());
-        for (Range<Stretch> part : stretch.partition.partsOf(stretch)) {
-          batches.add(stretch.batches(part.from(), part.to()));
+        if (stretch.state == Stretch.State.OPEN && partitions.test(stretch.partition.id)) {
+          stretch.state = Stretch.State.WRITING;
+          writing.add(stretch);
+          stretch.partition.expectBatches(stretch.batchCount());
+          for (Range<Stretch> part : stretch.partition.partsOf(stretch)) {
+            batches.add(stretch.batches(part.from(), part.to()));
+          }
         }
       }
     }
-    trimCache();
     return batches;
   }
 
@@ -94,18 +106,17 @@ final class Buffer {
   }
 
   void finishWriting() {
-    if (!writing.isEmpty()) {
-      writing.forEach(arena -> arena.state = Arena.State.WRITTEN);
-      evict(writing.getLast());
-      writing = List.of();
-      trimCache();
-    }
+    writing.forEach(stretch -> stretch.state = Stretch.State.WRITTEN);
+    writing.clear();
+    closed.stream().filter(arena -> !cached.contains(arena)).forEach(Buffer::evict);
+    closed.clear();
+    trimCache();
   }
 
   /** An arena stays until the cache's size in newer batches has come. */
   private void trimCache() {
     evictAtBytes = Long.MAX_VALUE;
-    while (!cached.isEmpty() && cached.getFirst().state == Arena.State.WRITTEN) {
+    while (!cached.isEmpty() && !closed.contains(cached.getFirst())) {
       long newerBytes = cached.stream().skip(1).mapToLong(Arena::bytes).sum();
       if (cached.size() <= MAX_CACHED_ARENAS && newerBytes + live.bytes() <= cacheBytes) {
         evictAtBytes = cacheBytes - newerBytes;

@@ -217,7 +217,7 @@ public final class BufferedStore implements RecordStore {
     // The slabs may be used again before a reader gets to them, so these are summed here.
     var digest = new DigestSum();
     for (Range<Stretch> part : state.inMemory().within(fromOffset, toOffset)) {
-      if (part.value().arena.state != Arena.State.WRITTEN) {
+      if (part.value().state != Stretch.State.WRITTEN) {
         written.remove(part.from(), part.to());
         visit(part.value().batches(part.from(), part.to()), digest::add);
       }

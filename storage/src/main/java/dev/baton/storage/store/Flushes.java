@@ -58,6 +58,10 @@ final class Flushes {
     return !running && !nextRound.isEmpty() && (nextIsOfAll || gapsOpen == 0);
   }
 
+  boolean isNextOfAll() {
+    return nextIsOfAll;
+  }
+
   /** Gives the partitions to sync, for any thread to ask. */
   Predicate<PartitionId> beginRound() {
     Predicate<PartitionId> partitions = nextIsOfAll ? _ -> true : nextPartitions::contains;

@@ -8,10 +8,17 @@ final class Stretch {
   private static final long ADDRESS_MASK = (1L << Arena.ADDRESS_BITS) - 1;
   private static final long MAX_OFFSETS = Long.MAX_VALUE >>> Arena.ADDRESS_BITS;
 
+  enum State {
+    OPEN,
+    WRITING,
+    WRITTEN
+  }
+
   final PartitionState partition;
   final Arena arena;
   final long firstOffset;
   long endOffset;
+  State state = State.OPEN;
 
   /** For each batch, how far its offset is from the first, and below that its address. */
   private long[] entries;
@@ -31,9 +38,7 @@ final class Stretch {
   }
 
   boolean continuesAt(long offset) {
-    return offset == endOffset
-        && arena.state == Arena.State.OPEN
-        && offset - firstOffset <= MAX_OFFSETS;
+    return offset == endOffset && state == State.OPEN && offset - firstOffset <= MAX_OFFSETS;
   }
 
   /** Makes room for the next batch, and gives its address. */
@@ -84,8 +89,8 @@ final class Stretch {
     private int index;
     private int touchedTo;
 
-    /** Only keeps the compiler from dropping the loads. */
-    int touched;
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private int touched;
 
     Cursor(int index, long to) {
       super(

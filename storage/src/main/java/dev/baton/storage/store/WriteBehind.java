@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the files up to date with the buffer, one pass at a time. A pass applies removals, and
- * then writes if half the budget is waiting or a flush is due. Syncing and tidying run beside later
- * passes.
+ * then writes all if half the budget is waiting, or else what a flush asks for. Syncing and tidying
+ * run beside later passes.
  */
 final class WriteBehind {
   /**
@@ -84,7 +84,7 @@ final class WriteBehind {
   void spillIfFull() throws IOException {
     Invariants.check(!started, "only a replay writes on the protocol loop");
     if (isWriteDue()) {
-      run(nextPass(true), _ -> {});
+      run(nextPass(takeAll()), _ -> {});
       finishWriting();
     }
   }
@@ -157,18 +157,24 @@ final class WriteBehind {
       return;
     }
     passing = true;
+    boolean writesAll = isWriteDue() || (flushDue && flushes.isNextOfAll());
     Predicate<PartitionId> toSync = flushDue ? flushes.beginRound() : null;
-    Pass pass = nextPass(flushDue || isWriteDue());
+    Pass pass =
+        nextPass(writesAll ? takeAll() : toSync != null ? buffer.startWriting(toSync) : List.of());
     workers.inBackground(
         () -> {
-          run(pass, new Progress());
+          run(pass, writesAll ? new Progress() : _ -> {});
           workers.onLoop(() -> passed(toSync));
         });
   }
 
-  private Pass nextPass(boolean write) {
-    bytesLeftInPass.set(write ? buffer.openBytes() : 0);
-    var pass = new Pass(removals, cuts, write ? buffer.startWriting() : List.of());
+  private List<BatchCursor> takeAll() {
+    bytesLeftInPass.set(buffer.openBytes());
+    return buffer.startWritingAll();
+  }
+
+  private Pass nextPass(List<BatchCursor> batches) {
+    var pass = new Pass(removals, cuts, batches);
     removals = new ArrayList<>();
     cuts = new ArrayList<>();
     removalsDue = false;
