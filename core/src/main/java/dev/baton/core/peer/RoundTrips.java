@@ -39,7 +39,7 @@ final class RoundTrips {
   void sample(long nowMs) {
     roundTripMs = Math.max(longestMs, overdueMs(nowMs));
     longestMs = 0;
-    recentMs = Math.max(waitMs(), recentMs * DECAY);
+    recentMs = Math.max((double) waitMs(), recentMs * DECAY);
   }
 
   /** The age of the oldest probe that is still out, or less than zero. */

@@ -23,7 +23,7 @@ public final class SlowNodes {
   static final long FLAP_MS = 3_000;
 
   private static final Comparator<Suspect> GRAVEST_FIRST =
-      Comparator.comparing(Suspect::getOnProbation).thenComparing(charge -> -charge.getWaitMs());
+      Comparator.comparing(Suspect::getOnProbation).thenComparingInt(charge -> -charge.getWaitMs());
 
   /** One peer alone may have a bad link, or be the slow one. */
   private static final int MIN_ACCUSERS = 2;
