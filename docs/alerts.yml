@@ -64,11 +64,11 @@ groups:
           action: "`baton verify` says which nodes lack it. Check the room on their disks."
 
       - alert: BatonWritesSlow
-        expr: histogram_quantile(0.99, sum by (job, le) (rate(baton_write_wait_seconds_bucket[2m]))) > 0.25
+        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(baton_write_wait_seconds_bucket[2m]))) > 0.25
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 of writes is {{ $value | humanizeDuration }}"
+          summary: "The p99 of writes through {{ $labels.instance }} is {{ $value | humanizeDuration }}"
           action: Look at baton_journal_sync_seconds and baton_loop_lag_seconds. Slow or pause any move.
 
       - alert: BatonHandoffsSlow

@@ -85,3 +85,17 @@ tests:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 19m
         exp_samples: [{labels: '{alertname="BatonRetentionOvertakingGroup",group="slow"}', value: 1}]
+
+  - name: a node whose few writes are slow is not hidden by a busy one
+    interval: 1m
+    input_series:
+      - {series: 'baton_write_wait_seconds_bucket{job="baton",instance="busy",le="0.02"}', values: 0+60000x10}
+      - {series: 'baton_write_wait_seconds_bucket{job="baton",instance="busy",le="3.0"}', values: 0+60000x10}
+      - {series: 'baton_write_wait_seconds_bucket{job="baton",instance="busy",le="+Inf"}', values: 0+60000x10}
+      - {series: 'baton_write_wait_seconds_bucket{job="baton",instance="slow",le="0.02"}', values: 0x10}
+      - {series: 'baton_write_wait_seconds_bucket{job="baton",instance="slow",le="3.0"}', values: 0+100x10}
+      - {series: 'baton_write_wait_seconds_bucket{job="baton",instance="slow",le="+Inf"}', values: 0+100x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="BatonWritesSlow",instance="slow"}', value: 1}]

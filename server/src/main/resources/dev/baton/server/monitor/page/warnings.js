@@ -11,37 +11,41 @@ export const DISK_WARNING_MS = 3_600_000;
 
 const NAMED_GROUPS = 3;
 
-/** Each cause once, with the first partition that has it. */
+/** Only full disks are listed before unavailable partitions. */
+const firstUnavailable = (status) =>
+  status.unavailable > 0 && status.problems.find((each) => !each.partition.startsWith('node '));
+
+function* availability({status}) {
+  const first = firstUnavailable(status);
+  if (status.unavailable > 0) {
+    yield {
+      grave: true,
+      what: `Unavailable partitions: ${count(status.unavailable)}`,
+      why: first ? `${first.cause} (first: ${first.partition})` : '',
+      remedy: first?.remedy,
+    };
+  }
+}
+
+/** Each other cause once, with the first partition that has it. */
 function* problems({status}) {
   for (const [cause, [first, ...rest]] of Map.groupBy(status.problems, (each) => each.cause)) {
-    if (first.remedy) {
+    if (first.remedy && first !== firstUnavailable(status)) {
       const what = rest.length > 0 ? `${first.partition} and others` : first.partition;
       yield {what, why: cause, remedy: first.remedy};
     }
   }
 }
 
-function* availability({status}) {
-  if (status.unavailable > 0) {
-    // Only full disks are listed before unavailable partitions.
-    const first = status.problems.find((each) => !each.partition.startsWith('node '));
-    yield {
-      grave: true,
-      what: `Unavailable partitions: ${count(status.unavailable)}`,
-      why: first ? `${first.cause} (first: ${first.partition})` : '',
-      remedy: 'baton status names them',
-    };
-  }
-}
-
+/** Node by node: producers that wait send few batches, which a p99 of all nodes would hide. */
 function* writes({vitals, bucketsMs}, {rates, moving}) {
   const p99 = (node) => percentile(rates.histogram('writeWaits', {node}), bucketsMs, 0.99);
-  if (p99() > SLOW_WRITE_MS) {
-    const nodes = vitals.map((node) => node.id).filter((node) => p99(node) > SLOW_WRITE_MS);
+  const slow = vitals.map((node) => node.id).filter((node) => p99(node) > SLOW_WRITE_MS);
+  if (slow.length > 0) {
     yield {
       grave: true,
       what: 'Writes are slow',
-      why: `the p99 is ${bound(p99())}, through nodes ${nodes.join(', ')}`,
+      why: `on nodes ${slow.join(', ')}, where the worst p99 is ${bound(Math.max(...slow.map(p99)))}`,
       remedy: moving ? 'baton move pause, or baton move limit' : "check those nodes' disks and CPU",
     };
   }
@@ -62,8 +66,8 @@ function* nodes({status, vitals}, {disks}) {
   if (filling.length > 0) {
     const soonest = Math.min(...filling.map(({ms}) => ms));
     yield {
-      what: `A disk will be full in about ${duration(soonest)}`,
-      why: `within the hour on nodes ${filling.map(({id}) => id).join(', ')}`,
+      what: `At this rate a disk is full in ${duration(soonest)}`,
+      why: `nodes ${filling.map(({id}) => id).join(', ')} have under an hour`,
       remedy: 'shorten retention, slow any move, or add nodes',
     };
   }

@@ -246,7 +246,8 @@ function showGroups() {
 
 function nodeRow(node, vitals, bucketsMs) {
   const rate = rates.of(node.id);
-  const p99 = percentile(rates.histogram('writeWaits', {node: node.id}), bucketsMs, 0.99);
+  const waits = vitals ? rates.histogram('writeWaits', {node: node.id}) : [];
+  const p99 = percentile(waits, bucketsMs, 0.99);
   const disk = vitals?.disk;
   return element(
     'tr',
