@@ -39,6 +39,7 @@ final class ProduceRequests {
   private final Topics topics;
   private final long startMs;
   private final Map<String, Stream> stored = new HashMap<>();
+  private final Map<Stream, MemoryRecords> firstSent = new HashMap<>();
 
   ProduceRequests(Session session, Topics topics, long startMs) {
     this.session = session;
@@ -94,7 +95,15 @@ final class ProduceRequests {
     } else {
       next = last.next(1 + session.below(3));
     }
-    var request = request(version, topics.lasting(), partition, batch(next, Compression.NONE));
+    MemoryRecords records = batch(next, Compression.NONE);
+    if (!next.equals(last)) {
+      firstSent.put(next, records);
+    } else if (session.oneIn(2)) {
+      session.mark("other records");
+    } else {
+      records = firstSent.get(next);
+    }
+    var request = request(version, topics.lasting(), partition, records);
     session
         .compare(request, version, ProduceResponseData.class)
         .map(answer -> answer.responses().iterator().next().partitionResponses().getFirst())
