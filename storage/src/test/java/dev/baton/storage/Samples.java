@@ -2,7 +2,7 @@ package dev.baton.storage;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
-import dev.baton.core.port.RecordStore;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.JournalRecord;
@@ -53,7 +53,7 @@ final class Samples {
         .sum();
   }
 
-  static void append(RecordStore.Appender appender, Batch batch) {
+  static void append(BatchSink.Appender appender, Batch batch) {
     int length = batch.getPayload().size();
     var padded = new byte[length + 7];
     batch.getPayload().copyTo(padded, 3);

@@ -2,6 +2,7 @@ package dev.baton.storage;
 
 import com.sun.management.ThreadMXBean;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.RecordStore;
 import dev.baton.storage.host.Backlog;
 import dev.baton.storage.store.BufferedStore;
@@ -27,7 +28,7 @@ class StoreCostBenchmark {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final byte[] noise = new byte[4 << 20];
-  private RecordStore.Appender[] appenders;
+  private BatchSink.Appender[] appenders;
   private long[] ends;
   private long bytesSinceFlush;
   private long loopNanos;
@@ -45,7 +46,7 @@ class StoreCostBenchmark {
   void steadyLoad(StoreFormat format, int partitions, int perSecond, int minBytes, int maxBytes)
       throws Exception {
     random.nextBytes(noise);
-    appenders = new RecordStore.Appender[partitions];
+    appenders = new BatchSink.Appender[partitions];
     ends = new long[partitions];
     try (var node = new LocalNode(dir, format, _ -> {})) {
       RecordStore store = node.storage.store();

@@ -3,7 +3,7 @@ package dev.baton.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.port.RecordStore;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,7 +36,7 @@ final class StoreModel {
   private final Map<Long, List<Batch>> everAdded = new HashMap<>();
   private final List<OpenDigest> openDigests = new ArrayList<>();
   private final Set<Batch> erased = Collections.newSetFromMap(new IdentityHashMap<>());
-  private RecordStore.Appender appender;
+  private BatchSink.Appender appender;
   private int liveEnd;
   private int removals;
   int unanswered;

@@ -55,7 +55,7 @@ class RecreatedTopicIT {
   private static void send(KafkaProducer<String, String> java, Program kcat, String when)
       throws Exception {
     for (int i = 0; i < COUNT; i++) {
-      java.send(new ProducerRecord<>(TOPIC, line("java-" + when, i)));
+      var _ = java.send(new ProducerRecord<>(TOPIC, line("java-" + when, i)));
       kcat.in().write(line("kcat-" + when, i) + "\n");
       kcat.in().flush();
     }

@@ -106,7 +106,7 @@ public final class Salvager {
     Snapshot recovered =
         replica == null
             ? RecoveredState.empty(order)
-            : RecoveredState.of(replica, order, host.store()::add);
+            : RecoveredState.of(replica, order, host.store());
     // No journal will replay the tail's records once the state has passed them.
     host.store()
         .flush(

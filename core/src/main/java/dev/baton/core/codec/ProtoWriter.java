@@ -17,7 +17,7 @@ public final class ProtoWriter {
   /** A nested message's length is filled in at its end, so it is padded to this many bytes. */
   private static final int LENGTH_BYTES = 4;
 
-  private static final int MAX_NESTED_BYTES = (1 << 7 * LENGTH_BYTES) - 1;
+  private static final int MAX_NESTED_BYTES = (1 << (7 * LENGTH_BYTES)) - 1;
   private static final int MAX_SCALAR_FIELD_BYTES = 15;
 
   private byte[] bytes;

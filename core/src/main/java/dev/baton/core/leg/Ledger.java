@@ -284,6 +284,7 @@ final class Ledger {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // IGNORE is one instance.
   private void fold(long through, Outcomes outcomes) {
     while (commitIndex() < Math.min(through, log.lastIndex())) {
       long index = commitIndex() + 1;

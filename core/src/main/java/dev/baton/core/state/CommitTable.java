@@ -61,7 +61,7 @@ public final class CommitTable {
   public long growthBy(Commit commit) {
     Commit stored = byGroup.get(commit.getGroup());
     if (stored != null) {
-      return commit.getMetadata().length() - stored.getMetadata().length();
+      return (long) commit.getMetadata().length() - stored.getMetadata().length();
     }
     return commit.getDrop() ? 0 : (long) commit.getSerializedSize() + OVERHEAD_BYTES;
   }

@@ -48,7 +48,7 @@ class HistoryTest {
         .map(recovered::skipGaps)
         .containsExactly(4L, 1_000L, 1_000L, 1_001L);
 
-    assertThat(recovered.append(Batch.newBuilder().setCount(2), 0, store::add)).isEqualTo(1_000);
+    assertThat(recovered.append(Batch.newBuilder().setCount(2), 0, store)).isEqualTo(1_000);
 
     assertThat(recovered.endOffset()).isEqualTo(1_002);
     recovered.dropBefore(999);
@@ -113,6 +113,6 @@ class HistoryTest {
             .setPayload(payload)
             .setChecksum(Digests.checksum(payload)),
         timeMs,
-        store::add);
+        store);
   }
 }

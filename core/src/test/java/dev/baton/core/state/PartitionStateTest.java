@@ -45,7 +45,7 @@ class PartitionStateTest {
   void offsetsAreDenseAndEpochsOnlyRise(@ForAll Random random) {
     var replica = new PartitionState(Samples.emptyPartition());
     var stored = new MemoryStore();
-    new RandomLog(random, 100).entries.forEach(entry -> replica.apply(entry, stored::add));
+    new RandomLog(random, 100).entries.forEach(entry -> replica.apply(entry, stored));
 
     long next = 0;
     for (Batch batch : stored.batches(Samples.PARTITION).values()) {
@@ -98,7 +98,7 @@ class PartitionStateTest {
     assertThat(state.route().getVersion()).isEqualTo(2);
     assertThat(state.data().records().chunks()).singleElement().matches(Chunk::getClosed);
     assertThatIllegalStateException()
-        .isThrownBy(() -> state.apply(Samples.entry(1, "of the sealed leg"), store::add))
+        .isThrownBy(() -> state.apply(Samples.entry(1, "of the sealed leg"), store))
         .withMessageContaining("open leg");
   }
 
@@ -114,6 +114,6 @@ class PartitionStateTest {
   }
 
   private Reply apply(Entry.Builder entry) {
-    return state.apply(entry.setLeg(1).setTerm(1).build(), store::add);
+    return state.apply(entry.setLeg(1).setTerm(1).build(), store);
   }
 }

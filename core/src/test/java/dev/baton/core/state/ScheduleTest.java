@@ -37,7 +37,7 @@ class ScheduleTest {
                 .setDueMs(nowMs + random.nextInt(-2, 20) * 5_000L)
                 .setTimestamp(produced++)
                 .build();
-        subject.add(message, nowMs, store::add);
+        subject.add(message, nowMs, store);
         model.add(message);
       }
       model.sort(Comparator.comparingLong(Scheduled::getDueMs));

@@ -50,7 +50,7 @@ public final class RandomLog {
       nowMs += random.nextInt(5_000);
       Entry entry = next().setLeg(state.route().getLeg().getNumber()).setTerm(term).build();
       entries.add(entry);
-      replies.add(state.apply(entry, store::add));
+      replies.add(state.apply(entry, store));
       snapshots.add(state.snapshot());
       term = entry.hasSeal() ? Ballot.FIRST_TERM : term;
     }

@@ -103,6 +103,7 @@ final class BatchChecker {
         MemoryRecords.readableRecords(bytes.slice(0, bytes.limit())).firstBatch();
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer wraps its array from the start.
   private Records check(ByteBuffer bytes) throws IOException {
     var batch = new BatchHeader(bytes);
     batch.check(crc);

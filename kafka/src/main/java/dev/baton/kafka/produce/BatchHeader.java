@@ -58,7 +58,7 @@ record BatchHeader(ByteBuffer bytes) {
     }
     bytes.limit(size);
     crc.reset();
-    crc.update(bytes.array(), ATTRIBUTES, size - ATTRIBUTES);
+    crc.update(bytes.array(), bytes.arrayOffset() + ATTRIBUTES, size - ATTRIBUTES);
     if ((int) crc.getValue() != bytes.getInt(CRC)) {
       throw new CorruptRecordException("The record batch has a wrong checksum");
     }

@@ -93,7 +93,8 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
   @Override
   public void release() {
     for (int i = 0; i < writes.size(); i++) {
-      if (writes.get(i).sent instanceof ProtoWriter buffer) {
+      ProtoWriter buffer = writes.get(i).sent;
+      if (buffer != null) {
         BUFFERS.get().giveBack(buffer);
       }
     }

@@ -27,20 +27,22 @@ final class UsageMetrics {
     var scraper = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     PrometheusRegistry registry = scraper.getPrometheusRegistry();
     gauge("baton_group_lag_records", "Records past a group's commits", "group")
-        .callback(series -> groups.forEach(lag -> series.call(lag.records(), lag.group())))
+        .callback(series -> groups.forEach(lag -> series.call((double) lag.records(), lag.group())))
         .register(registry);
     gauge("baton_group_retention_used_ratio", "How near unread records are to deletion", "group")
         .callback(series -> groups.forEach(lag -> series.call(lag.retentionUsed(), lag.group())))
         .register(registry);
     gauge("baton_topic_size_bytes", "What one replica of a topic holds", "topic")
-        .callback(series -> topics.forEach(topic -> series.call(topic.bytes(), topic.name())))
+        .callback(
+            series -> topics.forEach(topic -> series.call((double) topic.bytes(), topic.name())))
         .register(registry);
     CounterWithCallback.builder()
         .name("baton_topic_written_bytes_total")
         .help("Bytes added to a topic")
         .labelNames("topic")
         .callback(
-            series -> topics.forEach(topic -> series.call(topic.writtenBytes(), topic.name())))
+            series ->
+                topics.forEach(topic -> series.call((double) topic.writtenBytes(), topic.name())))
         .register(registry);
     gauge("baton_names_omitted", "Groups and topics beyond the limit on series", "kind")
         .callback(
