@@ -216,3 +216,19 @@ The last 59 sends of a run expired after 120 s. kafka-python keeps a throttle ac
 stream of new batches had always woken it, and an application that waits for each send makes none. Closing nearer to the throttle's end would be a race
 with a busy client's next request, so its silent new connection is closed instead. Through one slow move, with 16 such producers, at least 2 had a
 send fail before. With the second close none did, and the worst wait was 1.9 s (one run each).
+
+## The Go clients
+
+| Finding | Tried | Chosen |
+|---|---|---|
+| franz-go took a hint's epoch, and then insisted on OffsetForLeaderEpoch. After one move, 4,516 messages never reached its group, and after a kill 497 sends never ended | An epoch's true end would look like truncation, as fetches show newer batches under the known epoch | Every epoch ends where the log does. All 5,394 were then acknowledged and read. The API is hidden from libraries that would only pay a round trip for it |
+| Sarama keeps to a leader until it fails, so a forwarded one never left | Its name is missing before some version after 1.45, and applications change its client id | It is also known by a batch with sequence 0, epoch -1 and no producer id. kafkajs leaves epoch 0 there |
+| Idempotent Sarama 1.45 broke at 300 messages a second | Refusals: 9,014 errors, and 20 acknowledged messages lost. A throttle and a close: 22,893 errors. 1.50 had no failed send with either | It is forwarded, and `retire` says to restart it |
+| Sarama's `Consume` returned `EOF` in a move back | We had closed an idle connection a move earlier, to make it refresh. It had not noticed | Its connections are neither closed nor waited for once idle |
+
+## Dismissing at a rate
+
+A vacated node closed all its untold connections within 2.5 s of losing its last group shard, which all nodes do at about the same time. With 7,500
+connections that is 3,000 refreshes a second from each node. Idle connections can go from the start of the move, if the partition that they last wrote to has
+left. Tracking all of a connection's partitions would cost a set on the produce path, and a producer that has lost another one has had a hint anyway.
+The rates, a 60th and then a tenth of the connections a second, are set by a move's length and by the 25 s of a stop. They were not tuned at full counts.

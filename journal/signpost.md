@@ -29,3 +29,13 @@ It holds `retire` for up to 5 minutes. We read kafkajs 2.2.4's `producer/sendMes
 | Retire despite it | Switching the node off cuts a send in the same way |
 
 Only a failed send, a new topic or its metadata's age makes it refresh. So `retire` waits, names the client, and says that a restart helps.
+
+## The retired node as a signpost
+
+A retired node used to close its Kafka port, and the signpost was advice for late clients. But running Java clients go back to their bootstrap
+addresses when they lose all nodes, and kafka-go asks nothing else. So the node now becomes one by itself, also after a restart. That also let us
+bound the wait for a client that never follows: it is cut off, and comes back through the signpost.
+
+Kafka answers an ApiVersions that expects another node with `REBOOTSTRAP_REQUIRED`. Through a signpost that left Java 4.4's coordinator connection half
+open, and `commitSync` timed out under both group protocols. Closing after that answer cures the commits, but the answer can also throw in the client.
+So a client of this realm is simply served, and the commits took 15 and 39 ms.

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -85,6 +86,18 @@ class SilentNodeTest extends OnFakeRealm {
       assertThat(view(spare)).isEqualTo("brokers [1], leaders [1, 1]");
       assertThat(view(client)).isEqualTo("brokers [1], leaders [1, 1]");
     }
+  }
+
+  @Test
+  void aProducerThatShowsAGapIsLedThroughTheStepsOnANewConnectionToo() throws Exception {
+    realm.stopClock();
+    failOver(true);
+    introduce(client, JAVA, "4.4.0");
+    assertThat(write(client, 0, idempotentBatch(3)).errorCode()).isEqualTo((short) 6);
+    assertThat(view(client)).isEqualTo("brokers [1], leaders [1, 1]");
+
+    assertThat(write(client, 1, idempotentBatch(3)).errorCode()).isEqualTo((short) 6);
+    assertThat(view(client)).isEqualTo("brokers [-1], leaders [1, -1]");
   }
 
   @Test
@@ -180,7 +193,10 @@ class SilentNodeTest extends OnFakeRealm {
         });
     realm.skipMs(2); // The list of brokers is kept for a millisecond.
     realm.reroute(TOPIC, 1, route -> route.setLeader(1).setLeaderEpoch(6));
-    realm.run(() -> {});
+    // Timers run in order, so by then the node has acted.
+    var acted = new CompletableFuture<Boolean>();
+    realm.run(() -> realm.after(200, () -> acted.complete(true)));
+    acted.join();
   }
 
   private short fetchInFull() throws IOException {

@@ -243,6 +243,9 @@ public final class ProduceApi {
         write.logStartOffset = reply.getStartOffset();
       } else {
         refused.onRefused(partition, write.records());
+        if (reply.getStatus() == Status.SEQUENCE_GAP) {
+          refresh.sawGap(exchange.client(), partition);
+        }
         Errors error = errorOf(reply.getStatus());
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(broker.route(partition));

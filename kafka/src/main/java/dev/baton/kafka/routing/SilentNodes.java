@@ -21,6 +21,9 @@ public final class SilentNodes {
   /** Clients should hear of all new leaders at once, but some partitions may find none. */
   private static final long ELECTIONS_MS = 700;
 
+  /** Lets the new routes spread first, since a client may ask any node for them. */
+  private static final long GRACE_MS = 100;
+
   /** Longer than it takes to miss a node's heartbeats. */
   private static final long SUSPICION_MS = 2_500;
 
@@ -54,7 +57,9 @@ public final class SilentNodes {
   private void check(int node, long sinceMs) {
     long waitedMs = broker.scheduler().nowMs() - sinceMs;
     if (broker.isSilent(node) && (leaders.countLedBy(node) == 0 || waitedMs >= ELECTIONS_MS)) {
-      listener.accept(node, requireNonNull(lostBySuspect.remove(node)));
+      broker
+          .scheduler()
+          .after(GRACE_MS, () -> listener.accept(node, requireNonNull(lostBySuspect.remove(node))));
     } else if (waitedMs >= SUSPICION_MS) {
       lostBySuspect.remove(node);
     } else {

@@ -109,6 +109,13 @@ public final class ForcedRefresh {
     return true;
   }
 
+  /** For a batch that is refused because an earlier one has not arrived. */
+  public void sawGap(Client client, PartitionId partition) {
+    if (isOn()) {
+      rebootstrap.enrolAgain(client, partition);
+    }
+  }
+
   /** Gives what to send in place of a true Metadata answer, which is mostly that answer. */
   public MetadataResponseData answerMetadata(Client client, MetadataResponseData truth) {
     return isOn() ? rebootstrap.answer(client, truth) : truth;

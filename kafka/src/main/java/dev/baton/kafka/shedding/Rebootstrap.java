@@ -87,8 +87,9 @@ final class Rebootstrap {
   private final Set<PartitionId> failedOver = new HashSet<>();
   private final Set<Integer> failedOverTopics = new HashSet<>();
 
-  // Each of these has at most one entry for each connection that was open when a node fell silent.
+  // Each of these has at most one entry for each connection that has been open in the outage.
   private final Set<Client> producers = new HashSet<>();
+  private final Set<Client> enrolledAgain = new HashSet<>();
   private final Set<Client> unused = new HashSet<>();
   private final Map<Client, Attempt> attemptsByOld = new HashMap<>();
   private final Map<Client, Attempt> attemptsBySpare = new HashMap<>();
@@ -134,7 +135,23 @@ final class Rebootstrap {
     return false;
   }
 
+  /**
+   * A gap shows that a batch is still stuck, as when a node that had yet to miss the silent one has
+   * answered between steps. Each connection gets one more try.
+   */
+  void enrolAgain(Client client, PartitionId partition) {
+    Attempt attempt = attemptsByOld.get(client);
+    if (failedOver.contains(partition)
+        && client.profile().obeysRebootstrap()
+        && !producers.contains(client)
+        && (attempt == null || !isUnderWay(attempt))
+        && enrolledAgain.add(client)) {
+      producers.add(client);
+    }
+  }
+
   void clear() {
+    enrolledAgain.clear();
     silentNodes.clear();
     failedOver.clear();
     failedOverTopics.clear();
