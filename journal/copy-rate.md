@@ -67,6 +67,22 @@ A move of 10 GB at f2ebb7a was released in 1.13 times what the rate allows, with
 **Wrong guesses.** Ten collections a second, each set off by a large array, looked like the cause. They came only with the flight recorder on, which
 left 250 MB more on the heap. Regions of 4 MB changed nothing: pauses added up to 202 to 216 ms, against 150 to 226.
 
+## One connection's worth
+
+Real machines copied 66 to 85 MB/s a node, where one TCP stream carries 38: about two streams' worth. A node of three takes two thirds of its
+bytes from its two peers, so three streams' worth is the most. Its eight reads were given out in order of arrival, so they gathered at whichever holder was
+slowest, while the other links idled. Now there are twelve, and each goes to the holder with the fewest under way.
+
+Six nodes on one machine, with `tc` holding each pair to 8 MB/s each way, moved 384 MB. The links allow 16 s, and the times include the start and the release.
+
+| Released after, s | Before | After |
+|---|---|---|
+| 384 partitions | 31.1, 28.5, 29.8 | 20.6, 21.2, 19.9 |
+| 48 partitions | 33.0 | 26.7 |
+
+With few partitions, followers idle until their leader has copied a whole one. To go further a node needs more peers, or a second connection to each.
+This has not been run on real machines.
+
 ## A backlog's reader
 
 Three nodes freed 34 GB to serve 4 GB. A read gives at least one batch, so a Fetch answer with a few bytes of room left read a batch of every

@@ -92,7 +92,11 @@ class StorageBenchmark {
           Invariants.check(!batches.isEmpty(), "all is held");
           for (Batch batch : batches) {
             Invariants.check(
-                batch.getPayload().equals(expected(payloads, index, offset++)), "all is right");
+                batch
+                    .getPayload()
+                    .asReadOnlyByteBuffer()
+                    .equals(expected(payloads, index, offset++).asReadOnlyByteBuffer()),
+                "all is right");
           }
         }
       }
