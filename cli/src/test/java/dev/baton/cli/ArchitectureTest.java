@@ -91,7 +91,7 @@ class ArchitectureTest {
         .resideOutsideOfPackages("dev.baton.core..", "dev.baton.control..", "dev.baton.server..")
         .should()
         .dependOnClassesThat()
-        .haveNameMatching("dev\\.baton\\.core\\.(?!(api|port|model|proto)\\.).*")
+        .haveNameMatching("dev\\.baton\\.core\\.(?!(api|port|model|proto|codec)\\.).*")
         .check(BATON);
   }
 
