@@ -18,9 +18,11 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.service.ProducerLimits;
+import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
@@ -150,7 +152,10 @@ class ProducerStoriesTest extends Stories {
     if (change == Change.FAILOVER) {
       depose(Machine::wipe).start();
     } else {
-      changeLeader(change);
+      // Given at the node, as an operator who lost four answers in five might never hear "yes".
+      Incarnation node = realm.serving().getFirst();
+      node.run(() -> node.operator().startMove(MoveAdmin.everything(OLD, NEW), _ -> {}));
+      awaitOpenOn(NEW);
     }
     scenario.runUntil("the state is sent", transferred);
     scenario.runFor(3_000);
