@@ -192,7 +192,11 @@ final class Feeds {
     long snapshotsInFlight = isCrowd() ? feeds.stream().filter(f -> f.awaitsSnapshot).count() : 0;
     for (int i = 0; i < feeds.size(); i++) {
       Feed feed = feeds.get(i);
-      if (mustWait(feed) || (feed.throttle.isOn() && HoldBack.applies(replica, feed))) {
+      if (mustWait(feed)) {
+        continue;
+      }
+      int room = feed.throttle.isOn() ? HoldBack.room(replica, feed) : HoldBack.NO_LIMIT;
+      if (room == 0) {
         continue;
       }
       long sentBefore = feed.sentIndex;
@@ -203,7 +207,7 @@ final class Feeds {
         }
         continue;
       }
-      sendEntries(feed);
+      sendEntries(feed, room);
       if (feed.prompted || (withNews && hasNews(feed))) {
         AppendMessage news = append(feed, feed.sentIndex);
         news.quiet = !feed.prompted;
@@ -308,12 +312,13 @@ final class Feeds {
     feed.prompted = inTree;
   }
 
-  private void sendEntries(Feed feed) {
+  private void sendEntries(Feed feed, int room) {
     long through = sendableIndex(feed);
     int window =
         feed.toMember || !isCrowd()
             ? MAX_BYTES_IN_FLIGHT
             : MAX_BYTES_IN_FLIGHT * FEEDS_OF_A_CROWD / feeds.size();
+    window = Math.min(window, room);
     while (feed.sentIndex < through && (feed.prompted || bytesInFlight(feed) < window)) {
       AppendMessage append = append(feed, feed.sentIndex);
       feed.sentIndex = log.endOfRun(feed.sentIndex, through, Math.min(window, MAX_APPEND_BYTES));

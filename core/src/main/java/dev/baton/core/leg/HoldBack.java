@@ -3,38 +3,38 @@ package dev.baton.core.leg;
 import dev.baton.core.peer.Directory;
 import dev.baton.core.peer.Throttle;
 
-/** Decides whether a feed to a lagging peer waits for its {@link Throttle}. */
+/** Decides how much a feed may send to a lagging peer, by its {@link Throttle}. */
 final class HoldBack {
   /** What a message costs its receiver beyond its entries, counted in their bytes. */
   private static final long MESSAGE_BYTES = 256;
 
-  /** No feed sends more before it is answered. */
-  private static final long MAX_BYTES = 4 << 20;
+  static final int NO_LIMIT = Integer.MAX_VALUE;
 
   private HoldBack() {}
 
-  /** If so, the replica is flushed again once there is room. */
-  static boolean applies(Replica replica, Feed feed) {
+  /** The bytes that the feed may send now. With none, the replica is flushed again in time. */
+  static int room(Replica replica, Feed feed) {
     Log log = replica.ledger().log();
     boolean idle = feed.sentIndex >= log.lastIndex() && !feed.prompted;
     if (idle || !replica.id().isData() || (feed.toMember && isNeededForQuorum(replica))) {
-      return false;
+      return NO_LIMIT;
     }
-    if (feed.heldBack) {
-      return true;
+    boolean awaitsAck =
+        feed.receiver != null && feed.windowStart < feed.sentIndex && !feed.prompted;
+    if (feed.heldBack || awaitsAck) {
+      return 0;
     }
-    long bytes =
-        log.bytes(Math.clamp(feed.sentIndex, log.baseIndex(), log.lastIndex()), log.lastIndex());
-    if (feed.throttle.admits(MESSAGE_BYTES + Math.min(bytes, MAX_BYTES))) {
-      return false;
+    long from = Math.clamp(feed.sentIndex, log.baseIndex(), log.lastIndex());
+    int room = feed.throttle.take(MESSAGE_BYTES + log.bytes(from, log.lastIndex()));
+    if (room == 0) {
+      feed.heldBack = true;
+      feed.throttle.whenRoom(
+          () -> {
+            feed.heldBack = false;
+            replica.flushSoon();
+          });
     }
-    feed.heldBack = true;
-    feed.throttle.whenRoom(
-        () -> {
-          feed.heldBack = false;
-          replica.flushSoon();
-        });
-    return true;
+    return room;
   }
 
   private static boolean isNeededForQuorum(Replica replica) {

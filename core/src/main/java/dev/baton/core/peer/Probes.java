@@ -109,7 +109,7 @@ public final class Probes {
     peer.trips.onReply(reply, scheduler.nowMs());
     long roundTripMs = scheduler.nowMs() - reply.getSentAtMs();
     if (peer.suspicion.isSuspected()) {
-      peer.link.throttle.grant(roundTripMs);
+      peer.link.throttle.grant(reply.getSentAtMs(), scheduler.nowMs());
     } else if (roundTripMs < MIN_LATE_MS) {
       peer.link.throttle.open();
     }

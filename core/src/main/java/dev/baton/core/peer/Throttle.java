@@ -26,18 +26,17 @@ public final class Throttle {
   private long allowanceBytes;
   private long creditBytes;
   private long quickestMs;
+  private long grantedAtMs;
 
   public boolean isOn() {
     return on;
   }
 
-  /** Whether that much may be sent now. A send may overdraw, and later allowances repay that. */
-  public boolean admits(long bytes) {
-    if (creditBytes <= 0) {
-      return false;
-    }
-    creditBytes -= bytes;
-    return true;
+  /** Gives as much of the wanted room as is left of the allowance. */
+  public int take(long bytes) {
+    long taken = Math.min(bytes, creditBytes);
+    creditBytes -= taken;
+    return (int) taken;
   }
 
   public void whenRoom(Runnable action) {
@@ -63,17 +62,21 @@ public final class Throttle {
   }
 
   /** The peer has answered a probe, and so has read all that was sent before it. */
-  void grant(long roundTripMs) {
+  void grant(long sentAtMs, long nowMs) {
+    long roundTripMs = nowMs - sentAtMs;
     quickestMs = Math.min(quickestMs, roundTripMs);
     if (roundTripMs - quickestMs > MAX_QUEUE_MS) {
+      // A queue shrinks only if the last allowance is read before the next is given.
+      if (sentAtMs <= grantedAtMs) {
+        return;
+      }
       allowanceBytes = Math.max(allowanceBytes / 2, MIN_ALLOWANCE_BYTES);
     } else if (isHoldingBack()) {
       allowanceBytes = Math.min(allowanceBytes + allowanceBytes / 4, MAX_ALLOWANCE_BYTES);
     }
-    creditBytes = Math.min(creditBytes, 0) + allowanceBytes;
-    if (creditBytes > 0) {
-      wake();
-    }
+    grantedAtMs = nowMs;
+    creditBytes = allowanceBytes;
+    wake();
   }
 
   private void wake() {

@@ -9,6 +9,8 @@ import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus.NodeStatus;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
@@ -95,12 +97,26 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     startBusy(3, 0, PARTITIONS);
     Machine slow = follower(0);
 
-    wires.narrow(slow, 20_000);
-    scenario.runFor(20_000);
-    PartitionId added = scenario.createTopic("added", 1);
+    // Simulated producers stay where they are, so these must connect while it is away.
+    slow.kill();
+    for (int more = 0; more < 3; more++) {
+      scenario
+          .clients()
+          .partitions()
+          .forEach(each -> keepWriting(new Producer(scenario.clients(), each)));
+    }
+    scenario.runFor(1_000);
+    slow.start();
     scenario.runFor(2_000);
 
-    assertThat(slow.process().broker().route(added)).isNotNull();
+    wires.narrow(slow, 50_000);
+    scenario.runFor(10_000);
+    long askedAtMs = realm.timeline().nowMs();
+    var news = new PartitionId(partition.topic() + 1, 0);
+    wires.slipIn(leader(), slow, RouteTable.message(Routes.first(news, route().getLeg())));
+    scenario.runUntil("it hears", () -> slow.process().broker().route(news) != null);
+
+    assertThat(realm.timeline().nowMs() - askedAtMs).isLessThan(1_000);
     assertThat(slow.process().broker().endOffset(partition))
         .isLessThan(leader().process().broker().endOffset(partition));
   }
