@@ -32,7 +32,9 @@ Each row is one run, with one node running for 10 ms in every 200 for 15 s. The 
 | A link that flaps keeps its probes' ages; a node that is behind all peers closes its clients | 4.1 s | 7.1 s | As the control after 4 s |
 | 0.1.0, trained, in a move, with the victim at a higher priority so that it gets its 10 ms | 4.6 s | 5.4 s | 2 to 5 s throughout |
 | As the third, under those conditions | 3.2 s | 4.5 s | As the control after 5 s |
-| The node closes its clients at the first charge, before anything else; two faults | 2.2 and 1.1 s | 3.7 and 1.8 s | As the control after 5 s |
+| The node closes its clients at the first charge, before anything else; three faults in two runs | 2.2, 1.1 and 1.7 s | 3.7, 1.8 and 3.3 s | As the control after 5 s |
+
+Why deliveries take up to 1.5 s longer than writes has not been traced.
 
 Wrong guesses:
 
