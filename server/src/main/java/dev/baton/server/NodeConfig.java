@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A node's settings, which {@code docs/configuration.md} describes.
+ * A node's settings, which {@code docs/reference.md} describes.
  *
  * @param store "segments" or "packs"
  * @param clientThreads zero runs clients on the protocol loop

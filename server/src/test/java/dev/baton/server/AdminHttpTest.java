@@ -93,7 +93,7 @@ class AdminHttpTest {
   @ParameterizedTest
   @EnumSource
   void theManualListsEveryRoute(Route route) throws IOException {
-    assertThat(Files.readString(Path.of("../docs/admin-api.md")))
+    assertThat(Files.readString(Path.of("../docs/reference.md")))
         .contains("`" + route.method + " " + route.path + "`");
   }
 

@@ -158,7 +158,7 @@ class NodeConfigTest {
 
   @Test
   void theManualListsEverySetting() throws IOException {
-    String manual = Files.readString(Path.of("../docs/configuration.md"));
+    String manual = Files.readString(Path.of("../docs/reference.md"));
 
     assertThat(NodeConfig.KEYS).allSatisfy(key -> assertThat(manual).contains("`" + key + "`"));
   }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Rough speeds on real files. It runs only when asked for by name, as docs/storage.md shows. */
+/** Rough speeds on real files. It runs only when asked for by name, as docs/testing.md shows. */
 class StorageBenchmark {
   private static final int DISTINCT_PAYLOADS = 4093;
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What a batch costs the store at a steady rate, with a checkpoint's flush every 128 MiB. It runs
- * only when asked for by name, as docs/storage.md shows.
+ * only when asked for by name, as docs/testing.md shows.
  */
 class StoreCostBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();

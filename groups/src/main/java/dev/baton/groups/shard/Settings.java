@@ -6,7 +6,7 @@ import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
 
-/** Where Baton's group settings differ from Kafka's defaults. docs/groups.md has the reasons. */
+/** Where Baton's group settings differ from Kafka's defaults. docs/limits.md has the reasons. */
 final class Settings {
   static final GroupCoordinatorConfig KAFKA =
       new GroupCoordinatorConfig(

@@ -21,7 +21,7 @@ import picocli.CommandLine.ScopeType;
 /** The command behind {@code scripts/faults}, which gives it namespaces of its own. */
 @Command(
     name = "scripts/faults",
-    description = "Breaks real nodes under checked load. See docs/fault-tests.md.",
+    description = "Breaks real nodes under checked load. See docs/testing.md.",
     showDefaultValues = true,
     scope = ScopeType.INHERIT)
 public final class Faults implements Callable<Integer> {
