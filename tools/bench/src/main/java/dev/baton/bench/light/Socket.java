@@ -88,17 +88,17 @@ final class Socket {
     }
   }
 
-  /** Does what the selector has found possible. */
+  /** Does what the selector has found possible. Any step may close this socket, or another. */
   void serve() {
     try {
-      int ready = key.readyOps();
+      int ready = closed ? 0 : key.readyOps();
       if ((ready & SelectionKey.OP_CONNECT) != 0 && channel.finishConnect()) {
         connected();
       }
-      if ((ready & SelectionKey.OP_WRITE) != 0) {
+      if ((ready & SelectionKey.OP_WRITE) != 0 && !closed) {
         flush();
       }
-      if ((ready & SelectionKey.OP_READ) != 0) {
+      if ((ready & SelectionKey.OP_READ) != 0 && !closed) {
         read();
       }
     } catch (IOException | RuntimeException e) {
