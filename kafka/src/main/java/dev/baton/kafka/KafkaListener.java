@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 
 /**
  * A node's Kafka port. Sockets, parsing, the checking of batches and encoding run on the client
@@ -61,10 +62,18 @@ public final class KafkaListener implements AutoCloseable {
             .syncUninterruptibly()
             .resultNow();
     var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+    int clientLoops =
+        (int) StreamSupport.stream(server.config().childGroup().spliterator(), false).count();
     ChannelFuture bound =
         server
             .childHandler(
-                new Acceptor(services.apis(), services.clients(), protocolLoop, sockets, encrypt))
+                new Acceptor(
+                    services.apis(),
+                    services.clients(),
+                    protocolLoop,
+                    clientLoops,
+                    sockets,
+                    encrypt))
             .bind(bind)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

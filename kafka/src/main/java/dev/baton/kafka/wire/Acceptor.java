@@ -14,12 +14,13 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Sets up each accepted socket, and holds what all connections share. */
 public final class Acceptor extends ChannelInitializer<Channel> {
-  /** The two directions between one client loop and the protocol loop. */
-  record Lanes(Lane toProtocol, Lane toSocket) {}
+  /** The two directions between one client loop and the protocol loop, and what may enter. */
+  record Lanes(Lane toProtocol, Lane toSocket, Admission admission) {}
 
   private final Map<ApiKeys, Api> apis;
   private final Clients clients;
   private final EventLoop protocolLoop;
+  private final int clientLoops;
   private final ChannelGroup sockets;
   private final Consumer<Channel> encrypt;
   private final Map<EventLoop, Lanes> lanes = new ConcurrentHashMap<>();
@@ -31,11 +32,13 @@ public final class Acceptor extends ChannelInitializer<Channel> {
       Map<ApiKeys, Api> apis,
       Clients clients,
       EventLoop protocolLoop,
+      int clientLoops,
       ChannelGroup sockets,
       Consumer<Channel> encrypt) {
     this.apis = apis;
     this.clients = clients;
     this.protocolLoop = protocolLoop;
+    this.clientLoops = clientLoops;
     this.sockets = sockets;
     this.encrypt = encrypt;
   }
@@ -62,7 +65,13 @@ public final class Acceptor extends ChannelInitializer<Channel> {
   private Lanes lanesOf(EventLoop clientLoop) {
     Executor protocol = tasks -> runOn(protocolLoop, tasks);
     Executor socket = tasks -> runOn(clientLoop, tasks);
-    return new Lanes(Lane.toProtocol(clientLoop, protocol), Lane.toSockets(protocolLoop, socket));
+    Lane toProtocol = Lane.toProtocol(clientLoop, protocol);
+    Lane toSocket = Lane.toSockets(protocolLoop, socket);
+    int queuedWork = Math.max(Limits.QUEUED_WORK / clientLoops, Limits.MIN_LOOP_QUEUED_WORK);
+    int writingWork = Math.max(Limits.WRITING_WORK / clientLoops, Limits.MIN_LOOP_WRITING_WORK);
+    var admission =
+        new Admission(clientLoop, toProtocol::add, toSocket::add, queuedWork, writingWork);
+    return new Lanes(toProtocol, toSocket, admission);
   }
 
   private static void runOn(EventLoop loop, Runnable task) {

@@ -44,6 +44,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final RefusalLog LOG = new RefusalLog(Connection.class);
   private static final int NODE_FULL_RETRY_MS = 5;
 
+  /** While it waits for its turn it reads this far, as pausing a socket costs two system calls. */
+  private static final int READ_AHEAD_BYTES = 8 << 10;
+
   /** Closing at once with bytes unread would reset the socket, and could destroy last answers. */
   private static final int LINGER_MS = 2_000;
 
@@ -54,6 +57,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final SlowTransfers slowTransfers;
   private final Clients clients;
   private final Lane toProtocol;
+  private final Admission admission;
+  private final Admission.Flow flow = new Admission.Flow(this::startRequests);
   private final Client client;
   private final Queue<Exchange> inFlight = new ArrayDeque<>(4);
   private State state = State.OPEN;
@@ -80,6 +85,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.slowTransfers = new SlowTransfers(socket, room, this::drop);
     this.clients = clients;
     this.toProtocol = lanes.toProtocol();
+    this.admission = lanes.admission();
     this.client = new Client(clients, this, lanes.toSocket(), toProtocol, address);
   }
 
@@ -134,6 +140,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Exchange exchange = inFlight.remove();
       allowance.answered(exchange.header().apiKey());
       allowance.release(exchange.requestBytes);
+      if (exchange.writingWork > 0) {
+        admission.writeAnswered(exchange.writingWork);
+      }
       gatheredBytes += exchange.gatheredBytes;
       write(exchange);
       if (exchange.response() instanceof Response own) {
@@ -197,6 +206,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       } else if (unread.readableBytes() < Frames.PREFIX_BYTES + size) {
         awaitRemainder();
         break;
+      } else if (!admission.admits(flow, isWrite(nextApiKey()))) {
+        slowTransfers.endArrival();
+        wantsBytes = socket.isActive() && unread.readableBytes() < READ_AHEAD_BYTES;
+        break;
       } else {
         startRequest(phase);
       }
@@ -214,11 +227,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private short nextApiKey() {
+    return unread.getShort(unread.readerIndex() + Frames.PREFIX_BYTES);
+  }
+
+  private static boolean isWrite(short apiKey) {
+    return apiKey == ApiKeys.PRODUCE.id || apiKey == ApiKeys.OFFSET_COMMIT.id;
+  }
+
   private boolean reserve(int size) {
     if (allowance.isConnectionFull() || (state == State.OPEN && !socket.isWritable())) {
       return false;
     }
-    if (allowance.reserve(size, unread.getShort(unread.readerIndex() + Frames.PREFIX_BYTES))) {
+    if (allowance.reserve(size, nextApiKey())) {
       reservedBytes = size;
       return true;
     }
@@ -263,6 +284,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     var frame = unread.internalNioBuffer(unread.readerIndex() + Frames.PREFIX_BYTES, size);
     unread.skipBytes(Frames.PREFIX_BYTES + size);
     Exchange exchange;
+    int work;
     try {
       Frames.Parsed request = Frames.parse(frame, apis, phase, clientId);
       clientId = request.header().clientId();
@@ -272,6 +294,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
       exchange = new Exchange(client, request.header(), size, room);
       exchange.work = request.api().handler().prepare(exchange, request.body());
+      work = Admission.workOf(exchange.requestBytes, request.fields());
       int restMs = allowance.restMsAfter(size, request.fields(), exchange.expandedBytes);
       if (restMs > 0) {
         rest(restMs);
@@ -288,6 +311,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     inFlight.add(exchange);
     requestsStarted++;
     toProtocol.add(() -> client.received(exchange));
+    boolean write = isWrite(exchange.header().apiKey().id);
+    exchange.writingWork = write ? work : 0;
+    admission.started(work, write);
   }
 
   private void write(Exchange exchange) {

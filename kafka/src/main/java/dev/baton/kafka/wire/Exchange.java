@@ -25,6 +25,7 @@ public final class Exchange {
   int requestBytes;
   long expandedBytes;
   int gatheredBytes;
+  int writingWork;
   Runnable work = () -> {};
   private CatalogCheck catalogCheck = CatalogCheck.NOT_ASKED;
   private @Nullable Censor censor;

@@ -39,6 +39,21 @@ public final class Limits {
   public static final int CONNECTION_BYTES_IN_FLIGHT = 32 << 20;
   public static final int NODE_BYTES_IN_FLIGHT = 128 << 20;
 
+  /** A request is one unit of work, and one more for each so many bytes and so many fields. */
+  public static final int BYTES_PER_WORK = 8 << 10;
+
+  public static final int FIELDS_PER_WORK = 64;
+
+  /** The work that waits for the protocol loop. Client loops share it, but each has a minimum. */
+  public static final int QUEUED_WORK = Integer.getInteger("x.queued", 1_024);
+
+  public static final int MIN_LOOP_QUEUED_WORK = QUEUED_WORK / 4;
+
+  /** Writes and commits that await their answers, shared out likewise. */
+  public static final int WRITING_WORK = Integer.getInteger("x.writing", 16_384);
+
+  public static final int MIN_LOOP_WRITING_WORK = WRITING_WORK / 4;
+
   /** Answers that clients have yet to read. Past it, fetches wait. */
   public static final int NODE_UNSENT_BYTES = 256 << 20;
 
