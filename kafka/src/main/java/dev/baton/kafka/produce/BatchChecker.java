@@ -113,7 +113,7 @@ final class BatchChecker {
     records.clear().setCount(batch.count()).setAnyQuorum(acks >= 0);
     scanner.startBatch(batch.baseTimestamp());
     if (batch.codec() != CompressionType.NONE) {
-      scanCompressed(inKafkasClass(bytes), records.getCount());
+      scanCompressed(bytes, batch.codec(), records.getCount());
     } else {
       scanPlain(bytes.position(BatchHeader.BYTES), records.getCount());
     }
@@ -153,9 +153,15 @@ final class BatchChecker {
     }
   }
 
-  private void scanCompressed(DefaultRecordBatch batch, int count) throws IOException {
+  private void scanCompressed(ByteBuffer bytes, CompressionType codec, int count)
+      throws IOException {
+    // Opening the stream may already expand a chunk.
+    checkExpandedSoFar();
+    if (codec == CompressionType.SNAPPY) {
+      SnappyChunks.check(bytes.position(BatchHeader.BYTES), RECORD_BYTES);
+    }
     boolean passed = false;
-    try (InputStream in = batch.recordInputStream(buffers)) {
+    try (InputStream in = inKafkasClass(bytes).recordInputStream(buffers)) {
       ByteBuffer record = ByteBuffer.allocate(0);
       for (int i = 0; i < count; i++) {
         int bodyBytes = readSize(in, count);
@@ -186,11 +192,15 @@ final class BatchChecker {
     }
   }
 
-  private void countExpanded(int bodyBytes) {
+  private void checkExpandedSoFar() {
     if (decompressedBytes > Limits.DECOMPRESSED_BYTES) {
       throw new RecordTooLargeException(
           "The request's records expand to over " + Limits.DECOMPRESSED_BYTES + " bytes");
     }
+  }
+
+  private void countExpanded(int bodyBytes) {
+    checkExpandedSoFar();
     if (bodyBytes < 0 || bodyBytes > RECORD_BYTES) {
       throw new InvalidRecordException(
           "A record has " + bodyBytes + " bytes, where the limit is " + RECORD_BYTES);
