@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -41,6 +42,40 @@ class ConnectionTest extends OnFakeRealm {
     for (int i = 0; i < 5; i++) {
       assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isEqualTo(i);
     }
+  }
+
+  @Test
+  void aNodeFullOfWritesStillServesOtherRequestsAndLosesNoWrite() throws Exception {
+    int each = Limits.CONNECTION_REQUESTS_IN_FLIGHT;
+    var writers = new ArrayList<RawClient>();
+    realm.run(() -> realm.old.heldReplies = new ArrayList<>());
+    while (writers.size() * each < Limits.WRITING_WORK + 4 * each) {
+      writers.add(new RawClient(realm.old));
+      for (int i = 0; i < each; i++) {
+        writers.getLast().send(produce(0, batch(1)), BY_NAME);
+      }
+    }
+    realm.await(() -> realm.old.calls >= Limits.WRITING_WORK);
+
+    assertThat(client.call(Samples.metadata(), 1, MetadataResponseData.class).brokers())
+        .isNotEmpty();
+    assertThat(realm.get(() -> realm.old.calls)).isLessThan(Limits.WRITING_WORK + each);
+
+    realm.run(
+        () -> {
+          realm.old.heldReplies.forEach(Runnable::run);
+          realm.old.heldReplies = null;
+        });
+    for (RawClient writer : writers) {
+      long last = -1;
+      for (int i = 0; i < each; i++) {
+        long offset = only(writer.receive(ProduceResponseData.class)).baseOffset();
+        assertThat(offset).isGreaterThan(last);
+        last = offset;
+      }
+      writer.close();
+    }
+    assertThat(endOffset(0)).isEqualTo(writers.size() * each);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -35,6 +36,9 @@ public final class ApiVersionsApi {
   private final LagMonitors monitors;
   private final ForcedRefresh refresh;
 
+  /** By whether the client skips validation. Read on all client loops, and never changed. */
+  private final Map<Boolean, ApiVersionsResponseData> offers = new HashMap<>();
+
   public ApiVersionsApi(
       Broker broker,
       Directory directory,
@@ -49,14 +53,13 @@ public final class ApiVersionsApi {
   }
 
   public void serve(Exchange exchange, ApiVersionsRequestData request) {
-    var response = new ApiVersionsResponseData();
     if (!new ApiVersionsRequest(request, exchange.version()).isValid()) {
-      exchange.answer(response.setErrorCode(Errors.INVALID_REQUEST.code()));
+      exchange.answer(refusal(Errors.INVALID_REQUEST));
       return;
     }
     Client client = exchange.client();
     if (request.clusterId() != null && !request.clusterId().equals(directory.clusterId())) {
-      exchange.answer(response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
+      exchange.answer(refusal(Errors.REBOOTSTRAP_REQUIRED));
       // Java closes only its connections to listed nodes, and would keep one to a coordinator.
       client.closeAfterAnswers();
       return;
@@ -79,13 +82,22 @@ public final class ApiVersionsApi {
     if (request.nodeId() < 0) {
       refresh.mayBeBootstrap(exchange);
     }
+    exchange.answer(offers.computeIfAbsent(profile.has(Trait.SKIPS_VALIDATION), this::offer));
+  }
+
+  private static ApiVersionsResponseData refusal(Errors error) {
+    return new ApiVersionsResponseData().setErrorCode(error.code());
+  }
+
+  private ApiVersionsResponseData offer(boolean skipsValidation) {
+    var response = new ApiVersionsResponseData();
     apis.forEach(
         (key, api) -> {
-          if (key != ApiKeys.OFFSET_FOR_LEADER_EPOCH || !profile.has(Trait.SKIPS_VALIDATION)) {
+          if (key != ApiKeys.OFFSET_FOR_LEADER_EPOCH || !skipsValidation) {
             response.apiKeys().add(advertise(key, api));
           }
         });
-    exchange.answer(response);
+    return response;
   }
 
   /**

@@ -1,33 +1,38 @@
 package dev.baton.kafka.metadata;
 
 import dev.baton.kafka.routing.Endpoint;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 
-/** The brokers of a Metadata answer. Most answers have the same, and share one list. */
+/** The brokers of Metadata answers. Most answers have the same, and share one list. */
 final class BrokerLists {
-  private Map<Integer, Endpoint> sharedServing = Map.of();
+  private static final int MAX_LISTS = 64;
 
-  /** Read on all client loops, and never changed. */
-  private MetadataResponseBrokerCollection shared = new MetadataResponseBrokerCollection();
+  /** By the nodes that they have beside the serving ones. */
+  private final Map<Set<Endpoint>, BrokerList> lists = new HashMap<>();
 
+  private Map<Integer, Endpoint> serving = Map.of();
+
+  /** It may keep {@code others}, which must no longer change. */
   @SuppressWarnings("ReferenceEquality") // The directory makes a new map at each change.
-  MetadataResponseBrokerCollection of(Map<Integer, Endpoint> serving, Collection<Endpoint> others) {
-    if (serving != sharedServing) {
-      sharedServing = serving;
-      shared = new MetadataResponseBrokerCollection(serving.size());
-      serving.values().forEach(node -> shared.add(node.toBroker()));
+  BrokerList of(Map<Integer, Endpoint> nowServing, Set<Endpoint> others) {
+    if (nowServing != serving || lists.size() >= MAX_LISTS) {
+      serving = nowServing;
+      lists.clear();
     }
-    if (others.isEmpty()) {
-      return shared;
-    }
-    MetadataResponseBrokerCollection all = shared.duplicate();
+    return lists.computeIfAbsent(others, this::servingAnd);
+  }
+
+  private BrokerList servingAnd(Set<Endpoint> others) {
+    var all = new MetadataResponseBrokerCollection(serving.size() + others.size());
+    serving.values().forEach(node -> all.add(node.toBroker()));
     for (Endpoint node : others) {
       if (all.find(node.id()) == null) {
         all.add(node.toBroker());
       }
     }
-    return all;
+    return new BrokerList(all);
   }
 }

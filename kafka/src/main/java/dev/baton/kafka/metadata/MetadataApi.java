@@ -99,9 +99,15 @@ public final class MetadataApi {
         addTopic(response, topic, serving, alsoListed);
       }
     }
-    response.setBrokers(brokerLists.of(serving, alsoListed));
-    exchange.answer(
-        Operations.allowAll(request, refresh.answerMetadata(exchange.client(), response)));
+    BrokerList list = brokerLists.of(serving, alsoListed);
+    MetadataResponseData told =
+        refresh.answerMetadata(exchange.client(), response.setBrokers(list.brokers()));
+    Operations.allowAll(request, told);
+    if (list.isListedIn(told)) {
+      exchange.answer(told, () -> list.layOut(told, exchange.version()));
+    } else {
+      exchange.answer(told);
+    }
   }
 
   public void describeCluster(Exchange exchange, DescribeClusterRequestData request) {

@@ -38,6 +38,9 @@ final class Admission {
   /** A producer's five pipelined requests share one turn, and so one write of their answers. */
   private static final int TURN_WORK = Integer.getInteger("x.turn", 5);
 
+  /** What a connection can save up by being quiet, and so how far ahead of the others it starts. */
+  private static final int CREDIT_WORK = 2 * TURN_WORK;
+
   private static final Comparator<Flow> ORDER =
       Comparator.<Flow>comparingDouble(flow -> flow.due).thenComparingLong(flow -> flow.arrival);
 
@@ -102,7 +105,7 @@ final class Admission {
     }
     if (!flow.queued) {
       flow.queued = true;
-      flow.due = Math.max(flow.due, virtualTime);
+      flow.due = Math.max(flow.due, virtualTime - CREDIT_WORK);
       flow.arrival = arrivals++;
       (write ? writers : others).add(flow);
     }
@@ -121,7 +124,8 @@ final class Admission {
     if (turn != null) {
       turn.due += work;
       turnWorkLeft -= work;
-      virtualTime += work / (1.0 + writers.size() + others.size());
+      // Time must pass even if every turn goes to a newcomer, but not outrun those that wait.
+      virtualTime += 0.5 * work / (1 + writers.size() + others.size());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.baton.kafka.wire;
 
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -12,14 +11,16 @@ final class Allowance {
   private static final int FREE_FIELDS = 1_000;
 
   private final NodeRoom room;
-  private final AtomicLong nodeBytes;
+  private final ClientLoop loop;
+  private final Runnable resume;
   private double owedRestMs;
   private int requests;
   private long bytes;
 
-  Allowance(NodeRoom room) {
+  Allowance(NodeRoom room, ClientLoop loop, Runnable resume) {
     this.room = room;
-    this.nodeBytes = room.requestBytes;
+    this.loop = loop;
+    this.resume = resume;
   }
 
   boolean isConnectionFull() {
@@ -27,30 +28,37 @@ final class Allowance {
         || bytes >= Limits.CONNECTION_BYTES_IN_FLIGHT;
   }
 
-  /** False while the node as a whole has no room for the request. */
+  /** False while the node has no room for the request. The connection is resumed when it has. */
   boolean reserve(int requestBytes, short apiKey) {
-    if (apiKey == ApiKeys.FETCH.id && room.isFullOfAnswers()) {
+    if (apiKey == ApiKeys.FETCH.id && room.unsent.isFull()) {
+      loop.forAnswerRoom().join(resume);
       return false;
     }
-    boolean exempt = requests == 0 && requestBytes <= Limits.SMALL_REQUEST_BYTES;
-    if (nodeBytes.addAndGet(requestBytes) > Limits.NODE_BYTES_IN_FLIGHT && !exempt) {
-      nodeBytes.addAndGet(-requestBytes);
-      room.requestsDelayed.incrementAndGet();
+    if (requests == 0 && requestBytes <= Limits.SMALL_REQUEST_BYTES) {
+      room.requests.add(requestBytes);
+    } else if (!loop.forRequestRoom().claimFront() || !room.requests.take(requestBytes)) {
+      loop.forRequestRoom().join(resume);
       return false;
     }
+    stopWaiting();
     requests++;
     bytes += requestBytes;
     return true;
   }
 
+  void stopWaiting() {
+    loop.forRequestRoom().leave(resume);
+    loop.forAnswerRoom().leave(resume);
+  }
+
   /** A request has grown since it was granted, which holds later ones back. */
   void overdraw(int moreBytes) {
-    nodeBytes.addAndGet(moreBytes);
+    room.requests.add(moreBytes);
     bytes += moreBytes;
   }
 
   void release(int requestBytes) {
-    nodeBytes.addAndGet(-requestBytes);
+    room.requests.add(-requestBytes);
     requests--;
     bytes -= requestBytes;
   }

@@ -18,8 +18,9 @@ import java.util.Queue;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
- * A client's socket, on its client loop. Requests start as they arrive and are answered in that
- * order. Reading stops while the client is past a limit, or does not read its answers.
+ * A client's socket, on its client loop. Requests start as {@link Admission} lets them, and are
+ * answered in that order. Reading stops while the client is past a limit, or does not read its
+ * answers.
  *
  * <pre>
  * OPEN      -> FINISHING  asked to close once the started requests are answered
@@ -42,7 +43,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private static final RefusalLog LOG = new RefusalLog(Connection.class);
-  private static final int NODE_FULL_RETRY_MS = 5;
 
   /** While it waits for its turn it reads this far, as pausing a socket costs two system calls. */
   private static final int READ_AHEAD_BYTES = 8 << 10;
@@ -58,14 +58,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Clients clients;
   private final Lane toProtocol;
   private final Admission admission;
-  private final Admission.Flow flow = new Admission.Flow(this::startRequests);
+  private final Runnable resume = this::startRequests;
+  private final Admission.Flow flow = new Admission.Flow(resume);
   private final Client client;
   private final Queue<Exchange> inFlight = new ArrayDeque<>(4);
   private State state = State.OPEN;
   private ByteBuf unread = Unpooled.EMPTY_BUFFER;
   private String clientId = "";
   private long requestsStarted;
-  private boolean awaitingNodeRoom;
   private boolean resting;
 
   /** The size of the first request in {@code unread}, once the allowance has granted it. */
@@ -77,16 +77,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Map<ApiKeys, Api> apis,
       NodeRoom room,
       Clients clients,
-      Acceptor.Lanes lanes) {
+      ClientLoop loop) {
     this.socket = socket;
     this.apis = apis;
     this.room = room;
-    this.allowance = new Allowance(room);
+    this.allowance = new Allowance(room, loop, resume);
     this.slowTransfers = new SlowTransfers(socket, room, this::drop);
     this.clients = clients;
-    this.toProtocol = lanes.toProtocol();
-    this.admission = lanes.admission();
-    this.client = new Client(clients, this, lanes.toSocket(), toProtocol, address);
+    this.toProtocol = loop.toProtocol();
+    this.admission = loop.admission();
+    this.client = new Client(clients, this, loop.toSocket(), toProtocol, address);
   }
 
   @Override
@@ -108,7 +108,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     if (socket.isWritable()) {
       slowTransfers.countUnsent();
-      socket.eventLoop().execute(this::startRequests);
+      socket.eventLoop().execute(resume);
     }
   }
 
@@ -181,6 +181,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     state = State.GONE;
+    allowance.stopWaiting();
     if (reservedBytes > 0) {
       allowance.release(takeReservation());
     }
@@ -243,16 +244,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       reservedBytes = size;
       return true;
     }
-    if (!awaitingNodeRoom) {
-      awaitingNodeRoom = true;
-      socket.eventLoop().schedule(this::retryForNodeRoom, NODE_FULL_RETRY_MS, MILLISECONDS);
-    }
     return false;
-  }
-
-  private void retryForNodeRoom() {
-    awaitingNodeRoom = false;
-    startRequests();
   }
 
   private void awaitRemainder() {
@@ -264,12 +256,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void rest(int restMs) {
     resting = true;
-    Runnable resume =
+    Runnable endRest =
         () -> {
           resting = false;
           startRequests();
         };
-    socket.eventLoop().schedule(resume, restMs, MILLISECONDS);
+    socket.eventLoop().schedule(endRest, restMs, MILLISECONDS);
   }
 
   private int takeReservation() {
@@ -322,7 +314,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     try {
-      ByteBuf frame = Frames.encode(exchange.header(), response, socket.alloc());
+      ByteBuf frame = Frames.encode(exchange.header(), exchange.layOut(response), socket.alloc());
       socket.write(frame, socket.voidPromise());
     } catch (RuntimeException | Error e) {
       drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);

@@ -33,6 +33,8 @@ public final class Exchange {
   /** An {@link ApiMessage} or a {@link Response}. */
   private @Nullable Object response;
 
+  private @Nullable Supplier<Response> layout;
+
   /** Publishes the response to the client's loop. */
   private volatile boolean finished;
 
@@ -86,6 +88,12 @@ public final class Exchange {
     send(response);
   }
 
+  /** The same, with a layout that is made on the client's loop, once the censor has had its say. */
+  public void answer(ApiMessage response, Supplier<Response> layout) {
+    this.layout = layout;
+    send(response);
+  }
+
   public void answer(Response response) {
     send(response);
   }
@@ -132,6 +140,11 @@ public final class Exchange {
 
   boolean isFinished() {
     return finished;
+  }
+
+  /** What to encode. For the client's loop, and only once. */
+  Object layOut(Object response) {
+    return layout == null ? response : layout.get();
   }
 
   @Nullable Object response() {

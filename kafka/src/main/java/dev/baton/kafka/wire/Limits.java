@@ -2,12 +2,17 @@ package dev.baton.kafka.wire;
 
 /** What clients may cost a node. docs/limits.md says what happens at each limit. */
 public final class Limits {
-  public static final int CONNECTIONS = 16_000;
+  /** The most connections, however many open files and however much heap the process has. */
+  public static final int CONNECTIONS = 100_000;
 
-  /**
-   * The last connections go only to addresses with fewer than {@link #CROWDED_ADDRESS_CONNECTIONS}.
-   */
-  public static final int RESERVED_CONNECTIONS = 2_000;
+  /** Kept for peers, the store and the admin API, unless that is over a quarter of all. */
+  public static final int OTHER_OPEN_FILES = 4_000;
+
+  /** An idle one takes an eighth of this. */
+  public static final int HEAP_BYTES_PER_CONNECTION = 16 << 10;
+
+  /** The last eighth go only to addresses with under {@link #CROWDED_ADDRESS_CONNECTIONS}. */
+  public static final int RESERVED_CONNECTIONS_DIVISOR = 8;
 
   public static final int CROWDED_ADDRESS_CONNECTIONS = 200;
 
@@ -44,15 +49,14 @@ public final class Limits {
 
   public static final int FIELDS_PER_WORK = 64;
 
-  /** The work that waits for the protocol loop. Client loops share it, but each has a minimum. */
+  /** The work that waits for the protocol loop. */
   public static final int QUEUED_WORK = Integer.getInteger("x.queued", 1_024);
 
-  public static final int MIN_LOOP_QUEUED_WORK = QUEUED_WORK / 4;
-
-  /** Writes and commits that await their answers, shared out likewise. */
+  /** Writes and commits that await their answers. */
   public static final int WRITING_WORK = Integer.getInteger("x.writing", 16_384);
 
-  public static final int MIN_LOOP_WRITING_WORK = WRITING_WORK / 4;
+  /** Client loops split those two evenly. Beyond this many loops, each still gets such a share. */
+  public static final int WORK_SHARES = 4;
 
   /** Answers that clients have yet to read. Past it, fetches wait. */
   public static final int NODE_UNSENT_BYTES = 256 << 20;

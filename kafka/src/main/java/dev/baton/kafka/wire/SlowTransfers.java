@@ -37,15 +37,13 @@ final class SlowTransfers {
         repeat(
             new Runnable() {
               long missingBefore = missingBytes.getAsLong();
-              long delayedBefore = room.requestsDelayed.get();
               int waitedMs;
 
               @Override
               public void run() {
                 long missing = missingBytes.getAsLong();
-                long delayed = room.requestsDelayed.get();
                 boolean inTheWay =
-                    delayed > delayedBefore && requestBytes > Limits.SMALL_REQUEST_BYTES;
+                    room.requests.isAwaited() && requestBytes > Limits.SMALL_REQUEST_BYTES;
                 waitedMs += CHECK_MS;
                 if (waitedMs >= Limits.REQUEST_ARRIVAL_MS) {
                   drop.accept("a request took over " + Limits.REQUEST_ARRIVAL_MS + " ms");
@@ -53,7 +51,6 @@ final class SlowTransfers {
                   drop.accept("its request arrives too slowly, and others wait for its room");
                 }
                 missingBefore = missing;
-                delayedBefore = delayed;
               }
             });
   }
@@ -71,7 +68,7 @@ final class SlowTransfers {
       return;
     }
     long unsent = unsentBytes();
-    room.unsentBytes.addAndGet(unsent - countedUnsentBytes);
+    room.unsent.add(unsent - countedUnsentBytes);
     countedUnsentBytes = unsent;
     if (unsent > 0 && unsentCheck == null) {
       unsentCheck = repeat(this::checkUnsent);

@@ -5,20 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetAddress;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HeadcountTest {
-  private final Headcount headcount = new Headcount();
+  private final Headcount headcount = new Headcount(20_000, 2L << 30);
+
+  @ParameterizedTest
+  @CsvSource({
+    "1024, 2048, 768",
+    "65536, 2048, 61536",
+    "1048576, 512, 32768",
+    "1048576, 2048, 100000"
+  })
+  void theLimitFollowsOpenFilesAndHeap(long openFiles, long heapMib, int limit) {
+    assertThat(new Headcount(openFiles, heapMib << 20).limit()).isEqualTo(limit);
+  }
 
   @Test
   void oneAddressCannotTakeTheLastConnections() {
-    assertThat(connectUntilRefused(0)).isEqualTo(Limits.CONNECTIONS - Limits.RESERVED_CONNECTIONS);
+    assertThat(connectUntilRefused(0)).isEqualTo(14_000);
     assertThat(connectUntilRefused(1)).isEqualTo(Limits.CROWDED_ADDRESS_CONNECTIONS);
   }
 
   @Test
   void takesConnectionsUpToTheLimitAndAgainBelowIt() {
     assertThat(IntStream.range(0, 100).mapToLong(this::connectUntilRefused).sum())
-        .isEqualTo(Limits.CONNECTIONS);
+        .isEqualTo(16_000);
 
     headcount.leave(address(0));
 

@@ -1,0 +1,117 @@
+package dev.baton.kafka.wire;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Memory that all of a node's connections share. Any loop may use it. Those that find it full wait
+ * in their loop's {@link Line}, which is woken when bytes come back.
+ */
+final class SharedBytes {
+  private final long limit;
+  private final AtomicLong used = new AtomicLong();
+  private final AtomicInteger waiters = new AtomicInteger();
+  private final List<Line> lines = new CopyOnWriteArrayList<>();
+
+  SharedBytes(long limit) {
+    this.limit = limit;
+  }
+
+  long used() {
+    return used.get();
+  }
+
+  boolean isFull() {
+    return used.get() >= limit;
+  }
+
+  boolean isAwaited() {
+    return waiters.get() > 0;
+  }
+
+  /** Any room will do, so that small requests cannot keep a large one out for ever. */
+  boolean take(int bytes) {
+    if (used.getAndAdd(bytes) < limit) {
+      return true;
+    }
+    add(-bytes);
+    return false;
+  }
+
+  /** Takes bytes whatever the limit, or gives them back. */
+  void add(long bytes) {
+    if (used.addAndGet(bytes) < limit && bytes < 0 && isAwaited()) {
+      lines.forEach(Line::wake);
+    }
+  }
+
+  Line newLine(Executor loop) {
+    var line = new Line(loop);
+    lines.add(line);
+    return line;
+  }
+
+  /** One loop's waiters, each known by what resumes it. For that loop only. */
+  final class Line {
+    private final Executor loop;
+    private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private boolean headMayPass;
+
+    private Line(Executor loop) {
+      this.loop = loop;
+    }
+
+    /** Whether the caller would pass nobody. It is true once for a waiter that is being resumed. */
+    boolean claimFront() {
+      boolean atFront = headMayPass || waiting.isEmpty();
+      headMayPass = false;
+      return atFront;
+    }
+
+    /** One that is already waiting keeps its place. */
+    void join(Runnable resume) {
+      if (waiting.add(resume)) {
+        waiters.incrementAndGet();
+        // The last bytes may have come back just before the count rose.
+        if (!isFull()) {
+          wake();
+        }
+      }
+    }
+
+    void leave(Runnable resume) {
+      if (!waiting.isEmpty() && waiting.remove(resume)) {
+        waiters.decrementAndGet();
+      }
+    }
+
+    private void wake() {
+      if (woken.compareAndSet(false, true)) {
+        try {
+          loop.execute(this::resumeWaiters);
+        } catch (RejectedExecutionException stopping) {
+          // Only a loop that has shut down refuses work, and then no client is left to serve.
+        }
+      }
+    }
+
+    private void resumeWaiters() {
+      woken.set(false);
+      for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && !isFull(); left--) {
+        Runnable head = waiting.getFirst();
+        leave(head);
+        headMayPass = true;
+        head.run();
+        headMayPass = false;
+      }
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.baton.kafka.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private static final int QUEUED = 64;
+  private static final int WRITING = 1_000;
+  private static final int ENDLESS = 1_000_000;
+
+  private final Queue<Runnable> clientLoop = new ArrayDeque<>();
+  private final Queue<Runnable> protocolLoop = new ArrayDeque<>();
+  private final Admission admission =
+      new Admission(clientLoop::add, protocolLoop::add, clientLoop::add, QUEUED, WRITING);
+  private int started;
+
+  @Test
+  void nobodyWaitsWhileTheProtocolLoopKeepsUp() {
+    var sender = new Sender(false, 1);
+    for (int round = 1; round <= 100; round++) {
+      sender.send(QUEUED / 2);
+      assertThat(sender.served).isEqualTo(round * QUEUED / 2);
+      turn();
+    }
+  }
+
+  @Test
+  void aTurnOfTheProtocolLoopGetsBoundedWorkAndNeverRunsDry() {
+    flood(500, 1);
+    assertThat(started).isEqualTo(QUEUED);
+
+    for (int i = 0; i < 100; i++) {
+      int before = started;
+      turn();
+      assertThat(started - before).isBetween(QUEUED / 2, QUEUED + 5);
+    }
+  }
+
+  @Test
+  void floodingConnectionsGetEqualWorkWhateverTheirRequestsCost() {
+    List<Sender> light = flood(50, 1);
+    List<Sender> heavy = flood(50, 20);
+    while (started < 100 * 1_000) {
+      turn();
+    }
+
+    assertThat(light).allSatisfy(each -> assertThat(each.served).isBetween(920, 1_080));
+    assertThat(heavy).allSatisfy(each -> assertThat(each.served).isBetween(46, 54));
+  }
+
+  @Test
+  void aQuietConnectionPassesThoseThatFlood() {
+    flood(3_000, 1);
+    var quiet = new Sender(false, 1);
+    for (int sent = 1; sent <= 10; sent++) {
+      // Each of the others gets two turns meanwhile.
+      for (int until = started + 30_000; started < until; ) {
+        turn();
+      }
+      int before = started;
+      quiet.send(1);
+      while (quiet.served < sent) {
+        turn();
+      }
+      assertThat(started - before).isLessThan(1_500);
+    }
+  }
+
+  @Test
+  void anEndlessStormOfNewConnectionsDoesNotStarveTheOldOnes() {
+    Sender old = flood(1, 1).getFirst();
+    int newcomers = 0;
+    while (started < 40_000) {
+      for (; newcomers - (started - old.served) < 200; newcomers++) {
+        new Sender(false, 1).send(1);
+      }
+      turn();
+    }
+
+    // An equal share would be 200 more than it began with.
+    assertThat(old.served).isGreaterThan(QUEUED + 80);
+  }
+
+  @Test
+  void unansweredWritesHoldBackWritesAndNothingElse() {
+    var writer = new Sender(true, 1);
+    var reader = new Sender(false, 1);
+    writer.send(ENDLESS);
+    for (int i = 0; i < 100; i++) {
+      reader.send(1);
+      turn();
+    }
+    assertThat(writer.served).isBetween(WRITING, WRITING + 5);
+    assertThat(reader.served).isEqualTo(100);
+
+    admission.writeAnswered(20);
+    turn();
+
+    assertThat(writer.served).isBetween(WRITING + 20, WRITING + 25);
+  }
+
+  private List<Sender> flood(int connections, int work) {
+    var senders = Stream.generate(() -> new Sender(false, work)).limit(connections).toList();
+    senders.forEach(each -> each.send(ENDLESS));
+    return senders;
+  }
+
+  private void turn() {
+    for (Queue<Runnable> loop : List.of(protocolLoop, clientLoop)) {
+      while (!loop.isEmpty()) {
+        loop.remove().run();
+      }
+    }
+  }
+
+  private final class Sender {
+    final Admission.Flow flow = new Admission.Flow(() -> send(0));
+    final boolean writes;
+    final int work;
+    int unstarted;
+    int served;
+
+    Sender(boolean writes, int work) {
+      this.writes = writes;
+      this.work = work;
+    }
+
+    void send(int requests) {
+      for (unstarted += requests; unstarted > 0 && admission.admits(flow, writes); unstarted--) {
+        admission.started(work, writes);
+        served++;
+        started += work;
+      }
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.baton.kafka.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class SharedBytesTest {
+  private final Queue<Runnable> loop = new ArrayDeque<>();
+  private final SharedBytes room = new SharedBytes(100);
+  private final SharedBytes.Line line = room.newLine(loop::add);
+  private final List<Integer> granted = new ArrayList<>();
+
+  @Test
+  void waitersGetRoomInTheirOrderWhateverTheirSizes() {
+    List.of(100, 90, 1, 2).forEach(this::ask);
+    assertThat(loop).isEmpty();
+
+    room.add(-10);
+    ask(3);
+    loop.remove().run();
+    assertThat(granted).containsExactly(100, 90);
+
+    room.add(-180);
+    loop.remove().run();
+    assertThat(granted).containsExactly(100, 90, 1, 2, 3);
+    assertThat(room.isAwaited()).isFalse();
+  }
+
+  @Test
+  void oneThatJoinsJustAfterTheLastReleaseIsStillWoken() {
+    line.join(() -> granted.add(1));
+
+    loop.remove().run();
+
+    assertThat(granted).containsExactly(1);
+  }
+
+  private void ask(int bytes) {
+    new Runnable() {
+      @Override
+      public void run() {
+        if (line.claimFront() && room.take(bytes)) {
+          granted.add(bytes);
+        } else {
+          line.join(this);
+        }
+      }
+    }.run();
+  }
+}
