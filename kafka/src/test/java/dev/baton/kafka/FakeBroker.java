@@ -56,6 +56,9 @@ final class FakeBroker implements Broker, Broker.Topics {
   int endOffsetLookups;
   int reads;
 
+  /** Unless null, reads from the disk end only when a test runs them. */
+  List<Runnable> heldReads;
+
   /** Answers every call, unless it is OK. */
   Status callStatus = Status.OK;
 
@@ -226,6 +229,8 @@ final class FakeBroker implements Broker, Broker.Topics {
     var reading = new Reading(status, batches, log.startOffset, log.endOffset);
     if (partition.index() % 2 == 0) {
       done.accept(reading);
+    } else if (heldReads != null) {
+      heldReads.add(() -> done.accept(reading));
     } else {
       realm.soon(() -> done.accept(reading));
     }

@@ -11,6 +11,7 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -77,6 +78,25 @@ class FetchTest extends OnFakeRealm {
 
     assertThat(records(client.receive(FetchResponseData.class)))
         .containsExactly("0@0", "0@1", "1@0");
+  }
+
+  @Test
+  void aBatchThatArrivesDuringAReadDoesNotEndTheWait() throws Exception {
+    List<Runnable> held = new ArrayList<>();
+    write(producer, 1, batch(1_000));
+    realm.run(() -> realm.old.heldReads = held);
+    client.send(fetch(0, 0).setMinBytes(2_500), BY_NAME);
+    realm.await(() -> !held.isEmpty());
+    write(producer, 1, batch(1_000));
+    realm.run(
+        () -> {
+          realm.old.heldReads = null;
+          held.forEach(Runnable::run);
+        });
+    write(producer, 0, batch(1_000));
+
+    assertThat(records(client.receive(FetchResponseData.class)))
+        .containsExactly("0@0", "1@0", "1@1");
   }
 
   @Test

@@ -330,9 +330,14 @@ final class LongPoll {
       answer.add(share, batch);
     }
     exchange.setGatheredBytes(answer.bytes());
-    if (share.nextOffset < Math.max(cursor.endOffset, broker.endOffset(partition))) {
+    boolean cutShort = share.nextOffset < cursor.endOffset;
+    boolean hasMore = share.nextOffset < broker.endOffset(partition);
+    if (cutShort || (hasMore && mayAnswer())) {
       share.complete = true;
       due = true;
+    } else if (hasMore) {
+      // They arrived during the read, which is no reason to stop waiting for the minimum.
+      session.queue(cursor);
     }
   }
 
