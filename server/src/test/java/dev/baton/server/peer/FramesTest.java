@@ -64,6 +64,7 @@ class FramesTest {
     channel.pipeline().fireChannelRead(stream);
 
     assertThat(channel.inboundMessages()).isEmpty();
+    close(channel);
   }
 
   @Property(tries = 200)
@@ -79,6 +80,7 @@ class FramesTest {
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16 << 20);
     assertThat(channel.inboundMessages()).isEmpty();
+    close(channel);
   }
 
   @Test
@@ -102,6 +104,11 @@ class FramesTest {
     assertThatThrownBy(() -> channel.writeInbound(header))
         .isInstanceOf(PeerException.class)
         .hasMessageContaining("larger than");
+  }
+
+  /** Frees the unfinished frame, as the end of a real connection does. */
+  private static void close(EmbeddedChannel channel) {
+    channel.pipeline().remove(FrameDecoder.class);
   }
 
   private ByteBuf encode(List<Envelope> envelopes) {
