@@ -42,6 +42,10 @@ connection takes over. A connection that carries on costs one comparison.
 - *The fence ends the 10 s guard.* It cannot: librdkafka repeats old commits after newer ones, and by its source Java can send one that awaited a
   coordinator after newer ones. Those really are sent later. But Java never repeats an asynchronous commit, so it gets a retriable code instead of 28.
   Dropping all connections of 24 such consumers 14 times showed 28 on neither build.
+- *A living client's connection is always the newer.* kafka-python, and Java under KIP-848, keep their connection to a former coordinator and use it again
+  after a move back, so each member's first commit was refused. So was one that reconnected to a node which only forwards. Closing the kept
+  connection would mend only the first. Now these two kinds may raise the member's own offset. The price is that a late commit on one of them can undo that
+  member's own seek back, unless the term has seen a higher offset from it. A deposed coordinator's connections, and all that are no members, stay fenced.
 
 **Other requests.** Deleting offsets or groups goes through the same fence. A static member's first join, a removal by instance id and a KIP-848
 report must have been sent in the term. `DeleteRecords` up to the end is not forwarded. A late batch with a sequence number is judged by the fold.

@@ -39,6 +39,25 @@ final class CommitTest extends RealmFixture {
   }
 
   @Test
+  void aCoordinatorThatMissedATopicsReturnNeitherCallsItUnknownNorUsesTheOldOne() {
+    client.commit(Member.NONE, 1);
+    realm.one.lagging = true;
+    realm.deleteTopic(TOPIC);
+    realm.topic(TOPIC, 1);
+
+    realm.catalogDown = true;
+    assertThat(client.commit(Member.NONE, 2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    realm.catalogDown = false;
+    assertThat(client.commit(Member.NONE, 2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(client.committed()).isEqualTo(-1);
+    assertThat(client.commit(Member.NONE, 2)).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(2);
+
+    realm.deleteTopic(TOPIC);
+    assertThat(client.commit(Member.NONE, 3)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+  }
+
+  @Test
   void refusesStrangersOldGenerationsAndHugeMetadata() {
     Member member = client.join();
     assertThat(client.commit(new Member("x", 1), 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);

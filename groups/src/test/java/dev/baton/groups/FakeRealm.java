@@ -66,6 +66,9 @@ final class FakeRealm {
   }
 
   Reply apply(PartitionId partition, Request request) {
+    if (topics.values().stream().noneMatch(topic -> topic.getNumber() == partition.topic())) {
+      return Replies.of(Status.NOT_FOUND);
+    }
     if (partitionsFull && request.hasWrite()) {
       return Replies.refused("full");
     }

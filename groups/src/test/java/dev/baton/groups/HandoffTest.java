@@ -15,6 +15,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -32,6 +34,63 @@ final class HandoffTest extends RealmFixture {
     assertThat(client.committed()).isEqualTo(5);
     assertThat(client.heartbeat(member)).isEqualTo(Errors.NOT_COORDINATOR);
     assertThat(new Connection(realm.three).heartbeat(member)).isEqualTo(Errors.NONE);
+  }
+
+  /** kafka-python, and Java under KIP-848, keep their connection to a former coordinator. */
+  @Test
+  void aMemberThatGoesBackToItsOldConnectionCommitsWithNoError() {
+    Member member = client.join();
+    client.commit(member, 1);
+    shard.handOff(realm.three);
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(new Connection(realm.three).commit(member, 2)).isEqualTo(Errors.NONE);
+    shard.handOff(realm.one);
+
+    assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
+    assertThat(client.commit(member, 3)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void aMemberThatReconnectsToANodeThatOnlyForwardsCommitsWithNoError() {
+    Member member = client.join();
+    shard.handOff(realm.three);
+    client.commit(member, 1);
+    realm.serving.remove(realm.three);
+
+    assertThat(Connection.ofJava(realm.two).commit(member, 2)).isEqualTo(Errors.NONE);
+    assertThat(client.commit(member, 1)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(2);
+  }
+
+  @Test
+  void aStaticKip848MemberThatRepeatsItsJoinIsNotShutOutByItself() {
+    var join =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId("m")
+            .setInstanceId("static")
+            .setRebalanceTimeoutMs(60_000)
+            .setSubscribedTopicNames(List.of(TOPIC))
+            .setTopicPartitions(List.of());
+    var unheard = client.ask(join, ConsumerGroupHeartbeatResponseData.class);
+    shard.handOff(realm.three);
+    var moved = new Connection(realm.three);
+
+    var joined = moved.ask(join, ConsumerGroupHeartbeatResponseData.class);
+    var rival = moved.ask(join.setMemberId("n"), ConsumerGroupHeartbeatResponseData.class);
+
+    assertThat(Errors.forCode(joined.errorCode())).isEqualTo(Errors.NONE);
+    assertThat(joined.assignment()).isEqualTo(unheard.assignment());
+    var beat =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GROUP)
+            .setMemberId("m")
+            .setInstanceId("static")
+            .setMemberEpoch(joined.memberEpoch());
+    assertThat(moved.ask(beat, ConsumerGroupHeartbeatResponseData.class).errorCode()).isZero();
+    shard.handOff(realm.three);
+    assertThat(moved.ask(beat, ConsumerGroupHeartbeatResponseData.class).errorCode()).isZero();
+    assertThat(Errors.forCode(rival.errorCode())).isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
   }
 
   @Test

@@ -71,6 +71,30 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
+  void aMembersCommitDoesNotUndoItsSeekBack() {
+    Member member = client.join();
+    client.commit(member, 50);
+    shard.handOff(realm.two);
+    new Connection(realm.two).commit(member, 60);
+
+    assertThat(client.commit(member, 100)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(60);
+  }
+
+  @Test
+  void aMembersCommitDoesNotRewindWhenItsNodeCoordinatesAgain() {
+    Member member = client.join();
+    client.commit(member, 50);
+    shard.handOff(realm.two);
+    new Connection(realm.two).commit(member, 500);
+    shard.handOff(realm.one);
+    realm.clock.advance(11_000);
+
+    assertThat(client.commit(member, 100)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(client.committed()).isEqualTo(500);
+  }
+
+  @Test
   void aCommitDoesNotBringADeletedGroupBack() {
     client.commit(Member.NONE, 50);
     shard.handOff(realm.two);

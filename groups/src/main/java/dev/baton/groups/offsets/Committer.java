@@ -26,6 +26,9 @@ public final class Committer {
   /** Tells members and generations apart, and the others by client id and host. */
   long identity;
 
+  /** The highest that this identity is known to have committed. */
+  long highestOffset;
+
   int epoch;
   long counter;
 
@@ -39,6 +42,7 @@ public final class Committer {
     connection = stored.getConnection();
     generation = stored.getGeneration();
     identity = stored.getCommitter();
+    highestOffset = stored.getOffset();
     epoch = stored.getToken().getShardEpoch();
     counter = stored.getToken().getCounter();
   }
@@ -74,6 +78,10 @@ public final class Committer {
     if (moved) {
       sinceMs = Math.max(sinceMs, local ? origin.getOpenedAtMs() : nowMs);
     }
+    highestOffset =
+        identity == commit.getCommitter()
+            ? Math.max(highestOffset, commit.getOffset())
+            : commit.getOffset();
     connection = origin.getConnection();
     generation = commit.getGeneration();
     identity = commit.getCommitter();

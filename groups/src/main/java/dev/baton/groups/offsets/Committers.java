@@ -41,8 +41,9 @@ import org.jspecify.annotations.Nullable;
  *       So clients that share an offset take turns at it, as in Kafka.
  * </ul>
  *
- * Any other is refused with an error that makes a living client try again. Memory holds only what
- * the partitions say and what this term has sent them since, and the read shuts earlier terms out.
+ * Any other, unless it {@linkplain #advancesOwnOffset advances its member's own offset}, is refused
+ * with an error that makes a living client try again. Memory holds only what the partitions say and
+ * what this term has sent them since, and the read shuts earlier terms out.
  */
 public final class Committers {
   /** The last committers of one group. */
@@ -148,6 +149,19 @@ public final class Committers {
         || Sequencer.wasSentAfter(exchange, last.epoch, last.counter)
         // An upgrade must not refuse everybody whose last commit a coordinator of 0.1.0 stamped.
         || (last.connection == 0 && last.identity == identity && identity != 0);
+  }
+
+  /**
+   * Two connections that a planned move leaves a member with can show nothing of their age: one
+   * that it kept to a node which is its coordinator again, and one that it opened to a node which
+   * only forwards. These may carry the member's own offset on, which rewinds nothing however late
+   * it is. A deposed coordinator's connections, where late commits lie, may not.
+   */
+  static boolean advancesOwnOffset(Committer last, Exchange exchange, long identity, long offset) {
+    return last.generation > 0
+        && last.identity == identity
+        && offset >= last.highestOffset
+        && (exchange.isLocal() || exchange.origin().getForwardedFromStart());
   }
 
   /**

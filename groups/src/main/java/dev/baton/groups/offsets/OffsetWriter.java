@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -175,6 +176,7 @@ public final class OffsetWriter {
     private List<OffsetCommitResponsePartition> tooLarge = List.of();
     private boolean superseded;
     private boolean fenced;
+    private boolean metDeletedTopic;
 
     Batch(
         Exchange exchange,
@@ -224,7 +226,9 @@ public final class OffsetWriter {
         write.last = known.last(write.partition);
         if (write.last == null) {
           write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-        } else if (!committers.mayReplace(write.last, exchange, generation(), identity)) {
+        } else if (!committers.mayReplace(write.last, exchange, generation(), identity)
+            && !Committers.advancesOwnOffset(
+                write.last, exchange, identity, write.commit.getOffset())) {
           write.refuse(sequencer.refuseAsLate(exchange));
         }
       }
@@ -291,7 +295,33 @@ public final class OffsetWriter {
                     nowMs,
                     sequencer.term().openedAtMs()));
       }
-      store.write(exchange, group, writes, this::answer);
+      store.write(exchange, group, writes, this::written);
+    }
+
+    /** A deleted topic's name may belong to a new one, of which this node has yet to hear. */
+    private void written() {
+      if (!metDeletedTopic) {
+        answer();
+        return;
+      }
+      broker
+          .topics()
+          .confirm(
+              reply -> {
+                for (Write write : writes) {
+                  if (write.isDeleted && Replies.isOk(reply) && !isReplaced(write.topic)) {
+                    write.refuse(unknown(exchange, null));
+                  }
+                }
+                answer();
+              });
+    }
+
+    private boolean isReplaced(Topic deleted) {
+      Topic named = broker.catalog().topic(deleted.getName());
+      return exchange.version() < TOPIC_IDS_VERSION
+          && named != null
+          && named.getNumber() != deleted.getNumber();
     }
 
     /** Returns the group's creation id. */
@@ -351,6 +381,7 @@ public final class OffsetWriter {
       final Commit.Builder commit = Commit.newBuilder();
 
       boolean isFirst;
+      boolean isDeleted;
 
       /** Null once the write is refused. */
       @Nullable Committer last;
@@ -387,7 +418,11 @@ public final class OffsetWriter {
           case REWIND ->
               refuse(exchange.origin().getJava() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : REFUSED);
           case REFUSED -> refuse(REFUSED);
-          case NOT_FOUND -> refuse(unknown(exchange, null));
+          case NOT_FOUND -> {
+            isDeleted = true;
+            metDeletedTopic = true;
+            refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+          }
           default -> {
             requireNonNull(last).failed(broker.scheduler().nowMs());
             refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);

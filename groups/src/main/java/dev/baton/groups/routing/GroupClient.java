@@ -41,6 +41,7 @@ public final class GroupClient {
       }
     }
     var own = origin.toBuilder().setNode(broker.self().getId());
+    own.setForwardedFromStart(directory.localCoordinator(shard) == null);
     Term term = directory.lastLocalTerm(shard);
     if (term != null && term.openedAtMs() <= own.getOpenedAtMs()) {
       own.setAfterEpoch(term.epoch()).setAfterCounter(term.counterAt(own.getOpenedAtMs()));

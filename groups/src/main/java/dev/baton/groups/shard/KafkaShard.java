@@ -180,12 +180,23 @@ public final class KafkaShard {
 
   /** The KIP-848 member that sent the heartbeat, if the group has it at that epoch. */
   @Nullable ConsumerGroupMember memberOf(ConsumerGroupHeartbeatRequestData beat) {
+    ConsumerGroupMember member = senderOf(beat);
+    return member != null && member.memberEpoch() == beat.memberEpoch() ? member : null;
+  }
+
+  /** Whether the heartbeat's instance id is in use, by the member that sent it. */
+  boolean holdsInstanceId(ConsumerGroupHeartbeatRequestData beat) {
+    ConsumerGroupMember member = beat.instanceId() == null ? null : senderOf(beat);
+    return member != null
+        && member.memberEpoch() >= 0
+        && beat.instanceId().equals(member.instanceId());
+  }
+
+  private @Nullable ConsumerGroupMember senderOf(ConsumerGroupHeartbeatRequestData beat) {
     try {
-      var member =
-          members.group(beat.groupId()) instanceof ConsumerGroup group
-              ? group.members().get(beat.memberId())
-              : null;
-      return member != null && member.memberEpoch() == beat.memberEpoch() ? member : null;
+      return members.group(beat.groupId()) instanceof ConsumerGroup group
+          ? group.members().get(beat.memberId())
+          : null;
     } catch (GroupIdNotFoundException missing) {
       return null;
     }

@@ -150,10 +150,30 @@ public final class Membership {
         sequencer.requireSentInThisTerm(exchange);
       }
       farewells.makeWayFor(request);
+      releaseOwnInstanceId(exchange, request);
       distrustEarlyReport(exchange, request);
       apply(exchange, request);
       farewells.onHeard(exchange.origin(), request);
     }
+  }
+
+  /**
+   * A static member repeats its join if a change of coordinator took the answer. Kafka would find
+   * the instance id taken, by that very member, and clients take this for fatal. So the member
+   * first leaves for a while, which keeps its partitions for it.
+   */
+  private void releaseOwnInstanceId(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
+    if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH
+        || !kafka.holdsInstanceId(request)) {
+      return;
+    }
+    var leave =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(request.groupId())
+            .setMemberId(request.memberId())
+            .setInstanceId(request.instanceId())
+            .setMemberEpoch(ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH);
+    kafka.write(groups -> groups.consumerGroupHeartbeat(exchange.context(), leave));
   }
 
   /**
