@@ -248,6 +248,17 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
+  void closesTheConnectionThatKafkaPythonKeepsToAFormerCoordinator() throws Exception {
+    realm.moveGroups();
+    try (var python = new RawClient(realm.old, "kafka-python-2.3.0")) {
+      var beat = python.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
+
+      assertThat(beat.errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+      assertThat(python.isClosedByBroker()).isTrue();
+    }
+  }
+
+  @Test
   void passesOnALeaveThatCrossesTheCloseButNoCommit() throws Exception {
     realm.run(() -> realm.old.callStatus = Status.REFUSED);
     client.call(new SaslHandshakeRequestData(), 1, SaslHandshakeResponseData.class);

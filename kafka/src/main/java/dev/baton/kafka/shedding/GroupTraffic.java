@@ -9,8 +9,11 @@ import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Hands group requests to {@link GroupApi}, and picks the moment to shed a classic Java member.
@@ -58,6 +61,10 @@ public final class GroupTraffic {
           } else if (response instanceof FindCoordinatorResponseData found
               && namesSuccessor(found)) {
             profile.toldOfSuccessor();
+          } else if (request instanceof HeartbeatRequestData beat
+              && ((HeartbeatResponseData) response).errorCode() == Errors.NOT_COORDINATOR.code()
+              && profile.has(Trait.REUSES_COORDINATOR_CONNECTION)) {
+            closeOnceAbandoned(client, beat.groupId());
           }
         });
   }
@@ -75,6 +82,16 @@ public final class GroupTraffic {
   private void closeBetweenCommits(Client client) {
     if (client.profile().commits().isClearFor(NOTICE_MS, scheduler.nowMs())) {
       client.closeIfQuiet();
+    }
+  }
+
+  /** Were the group to come back, a commit by so old a connection would be refused as late. */
+  private void closeOnceAbandoned(Client client, String group) {
+    long leftMs = SheddingPolicy.LONG_QUIET_MS - client.quietMs();
+    if (leftMs <= 0) {
+      client.closeIfQuiet();
+    } else if (!client.isClosed() && groups.isServedElsewhere(group)) {
+      scheduler.after(leftMs, () -> closeOnceAbandoned(client, group));
     }
   }
 

@@ -45,7 +45,7 @@ final class SheddingPolicy {
   private static final int THROTTLE_MS = 100;
 
   /** The silence after which even a busy kafka-python has read its last answer. */
-  private static final long LONG_QUIET_MS = 1_000;
+  static final long LONG_QUIET_MS = 1_000;
 
   /** That silence, and time to notice it. */
   private static final int LONG_THROTTLE_MS = 1_400;

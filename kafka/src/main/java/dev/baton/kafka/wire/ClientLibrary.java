@@ -7,6 +7,7 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
 
@@ -33,7 +34,11 @@ public enum ClientLibrary {
       KEEPS_COORDINATOR,
       FETCHES_PAST_SILENT_BROKER,
       DROPS_UNLISTED_BROKERS),
-  KAFKA_PYTHON(Redirection.LONG_THROTTLE, "its writes pause for up to 1.4 s", SKIPS_VALIDATION),
+  KAFKA_PYTHON(
+      Redirection.LONG_THROTTLE,
+      "its writes pause for up to 1.4 s",
+      SKIPS_VALIDATION,
+      REUSES_COORDINATOR_CONNECTION),
   KAFKAJS(
       Redirection.NONE,
       "it rejoins its group, and a busy producer holds up retire until its own metadata refresh"),
@@ -97,6 +102,9 @@ public enum ClientLibrary {
 
     /** Its admin client looks a coordinator up again only when it fails to connect to it. */
     KEEPS_COORDINATOR,
+
+    /** It keeps its connection to a former coordinator, and uses it if its group comes back. */
+    REUSES_COORDINATOR_CONNECTION,
 
     /** A classic member whose heartbeat is refused fails the commits that it has sent since. */
     FRAGILE_COMMITS,
