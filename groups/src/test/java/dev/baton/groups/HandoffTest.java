@@ -24,6 +24,8 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class HandoffTest extends RealmFixture {
   @Test
@@ -48,6 +50,26 @@ final class HandoffTest extends RealmFixture {
 
     assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
     assertThat(client.commit(member, 3)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseCoordinatorMovesOnBeforeItsFirstCommitThere(boolean keptConnection) {
+    Member member = client.join();
+    shard.handOff(realm.three);
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.NOT_COORDINATOR);
+    new Connection(realm.three).commit(member, 1);
+    var back = keptConnection ? client : new Connection(realm.one);
+    realm.clock.advance(1);
+    shard.handOff(realm.one);
+    assertThat(back.heartbeat(member)).isEqualTo(Errors.NONE);
+    shard.handOff(realm.two);
+
+    assertThat(back.commit(member, 2)).isEqualTo(Errors.NONE);
+
+    // Having committed, it is an ordinary connection, whose late commit undoes no seek back.
+    new Connection(realm.two).commit(member, 3);
+    assertThat(back.commit(member, 9)).isEqualTo(Errors.NOT_COORDINATOR);
   }
 
   @Test

@@ -155,13 +155,14 @@ public final class Committers {
    * Two connections that a planned move leaves a member with can show nothing of their age: one
    * that it kept to a node which is its coordinator again, and one that it opened to a node which
    * only forwards. These may carry the member's own offset on, which rewinds nothing however late
-   * it is. A deposed coordinator's connections, where late commits lie, may not.
+   * it is. One that has been committing through a deposed coordinator, where late commits lie, may
+   * not.
    */
   static boolean advancesOwnOffset(Committer last, Exchange exchange, long identity, long offset) {
     return last.generation > 0
         && last.identity == identity
         && offset >= last.highestOffset
-        && (exchange.isLocal() || exchange.origin().getForwardedFromStart());
+        && (exchange.isLocal() || exchange.origin().getJustArrived());
   }
 
   /**

@@ -41,11 +41,11 @@ public final class GroupClient {
       }
     }
     var own = origin.toBuilder().setNode(broker.self().getId());
-    own.setForwardedFromStart(directory.localCoordinator(shard) == null);
     Term term = directory.lastLocalTerm(shard);
     if (term != null && term.openedAtMs() <= own.getOpenedAtMs()) {
       own.setAfterEpoch(term.epoch()).setAfterCounter(term.counterAt(own.getOpenedAtMs()));
     }
+    own.setJustArrived(own.getAfterCounter() == 0 || directory.localCoordinator(shard) == null);
     var lane = new Lane(broker, directory, shard, own.build());
     lanes.add(lane);
     return lane;

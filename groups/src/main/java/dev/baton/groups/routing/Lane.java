@@ -66,6 +66,7 @@ public final class Lane implements Exchange.Caller {
   private @Nullable Job current;
 
   private boolean merged;
+  private boolean shed;
   private long giveUpMs;
 
   Lane(Broker broker, Directory directory, PartitionId shard, Origin origin) {
@@ -85,6 +86,10 @@ public final class Lane implements Exchange.Caller {
     String clientId = Objects.requireNonNullElse(header.clientId(), "");
     if (!clientId.equals(origin.getClientId())) {
       origin = origin.toBuilder().setClientId(clientId).build();
+    }
+    if (shed && directory.localCoordinator(shard) != null) {
+      shed = false;
+      origin = origin.toBuilder().setJustArrived(true).build();
     }
     var call = new ClientCall(origin, header.apiVersion(), request, broker.scheduler().nowMs());
     var job = new Job(call, spared, done);
@@ -107,6 +112,9 @@ public final class Lane implements Exchange.Caller {
     FencedCommits fenced = FencedCommits.of(call.request(), response);
     if (refusedAsLate != null && isAlone()) {
       awaitRetry(call, refusedAsLate);
+    }
+    if (origin.getJustArrived() && call.request() instanceof OffsetCommitRequestData) {
+      origin = origin.toBuilder().setJustArrived(false).build();
     }
     if (fenced == null) {
       finish(shedsByCommit(call) ? call.failure(Errors.NOT_COORDINATOR) : response);
@@ -132,6 +140,7 @@ public final class Lane implements Exchange.Caller {
     giveUpMs = Long.MAX_VALUE;
     boolean inUse = job.spared() || !waiting.isEmpty();
     if (isPlainHeartbeat(job.call()) && directory.shouldShed(shard, inUse)) {
+      shed = true;
       finish(job.call().failure(Errors.NOT_COORDINATOR));
     } else {
       attempt();
