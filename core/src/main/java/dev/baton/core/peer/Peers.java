@@ -56,6 +56,7 @@ public final class Peers {
   private final Scheduler scheduler;
   private final Directory directory;
   private final Introductions introductions;
+  private final BusyShare busyShare = new BusyShare();
   private final Lateness lateness = new Lateness();
   private final MessageReader reader;
   private final Pieces.Parser piecesParser;
@@ -273,7 +274,10 @@ public final class Peers {
 
   private void beat() {
     int missedBeats = Math.min(lateness.onBeat(scheduler.nowMs()), MAX_REST_BEATS);
-    directory.setStanding(directory.standing().toBuilder().setLagMs(lateness.lagMs()));
+    directory.setStanding(
+        directory.standing().toBuilder()
+            .setLagMs(lateness.lagMs())
+            .setBusyPercent(busyShare.percent(scheduler.nowMs(), scheduler.cpuMs())));
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     // A node that has lost all its neighbours must find out quickly whether it is cut off.
     var sentinels = new IntHashSet();

@@ -108,7 +108,7 @@ public final class Probes {
     }
     peer.trips.onReply(reply, scheduler.nowMs());
     long roundTripMs = scheduler.nowMs() - reply.getSentAtMs();
-    if (peer.suspicion.isSuspected()) {
+    if (peer.suspicion.hasDoubts()) {
       peer.link.throttle.grant(reply.getSentAtMs(), scheduler.nowMs());
     } else if (roundTripMs < MIN_LATE_MS) {
       peer.link.throttle.open();
@@ -156,10 +156,13 @@ public final class Probes {
     for (Peer peer : probed.values()) {
       long limitMs = Math.max(MIN_LATE_MS, TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
       Throttle throttle = peer.link.throttle;
-      if (peer.trips.waitMs() > limitMs) {
+      Evidence evidence =
+          Evidence.against(peer.link.standing, directory.standing(), mayHaveInherited(peer));
+      if (peer.trips.waitMs() > Math.max(limitMs, evidence.allowedMs)) {
+        // While the others are late too there is less to gain.
         peer.suspicion.onLate(
             peer.heardSequence != peer.link.receivedSequence,
-            usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS,
+            usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS ? evidence.points : 1,
             nowMs);
         charge(peer);
       } else if (!isFlapping(peer)) {
@@ -171,13 +174,23 @@ public final class Probes {
       }
       if (peer.trips.overdueMs(nowMs) > limitMs) {
         throttle.close();
-      } else if (!peer.suspicion.isSuspected()) {
+      } else if (!peer.suspicion.hasDoubts()) {
         throttle.open();
       }
       if (peer.suspicion.hasDoubts() || throttle.isOn() || directory.starvation().isOn()) {
         activeUntilMs = nowMs + ACTIVE_FOR_MS;
       }
     }
+  }
+
+  private boolean mayHaveInherited(Peer heir) {
+    for (Peer peer : probed.values()) {
+      int node = peer.link.node();
+      if (peer != heir && (!peer.link.up || directory.isSlow(node) || directory.isDraining(node))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether this node is behind all of its peers, and far shorter of CPU than most of them. */

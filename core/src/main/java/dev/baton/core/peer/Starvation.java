@@ -12,6 +12,9 @@ import dev.baton.core.proto.Suspect;
 public final class Starvation {
   private static final int LAG_MS = 30;
 
+  /** A late loop that gets more than this is busy, and still serves its clients. */
+  private static final int CPU_PERCENT = 20;
+
   /** Long enough for its peers to depose it, and for its clients to hear of that. */
   private static final long AFTER_A_CHARGE_MS = 3_000;
 
@@ -35,9 +38,13 @@ public final class Starvation {
     this.listener = listener;
   }
 
+  static boolean isShortOfCpu(Standing node) {
+    return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT;
+  }
+
   /** If a peer is as short of CPU, clients have nowhere better to go. */
   static boolean isFarShorterOfCpu(Standing own, Standing peer) {
-    return own.getLagMs() >= LAG_MS && own.getLagMs() > 2 * peer.getLagMs();
+    return isShortOfCpu(own) && own.getLagMs() > 2 * peer.getLagMs();
   }
 
   void onCharges(Standing own, Standing before, Standing after) {

@@ -4,20 +4,19 @@ package dev.baton.core.peer;
  * One node's opinion of whether a peer is slow, from whether it was late in each interval.
  *
  * <pre>
- * trusted    --late 5 times running, or in over a fifth of intervals-->  suspected
- * suspected  --prompt for 3 s, and then through its probation-->         trusted
+ * trusted    --late for 0.4 to 2 s, by the {@link Evidence}, or often-->  suspected
+ * suspected  --prompt for 3 s, and then through its probation-->          trusted
  * </pre>
  *
  * A node that is slow only under load looks well once it leads nothing. So each relapse makes the
  * probation four times as long.
  */
 final class Suspicion {
-  private static final int POINTS_FOR_LATENESS = 4;
-  private static final int POINTS_TO_SUSPECT = 5 * POINTS_FOR_LATENESS;
+  private static final int POINTS_TO_SUSPECT = 20;
   private static final int MAX_POINTS = 30;
 
   /** One pause, however long, is not slowness. If it lasts, the link goes down. */
-  private static final int MAX_POINTS_FOR_A_PAUSE = 3 * POINTS_FOR_LATENESS;
+  private static final int MAX_POINTS_FOR_A_PAUSE = 10;
 
   private static final long FIRST_PROBATION_MS = 2_000;
   private static final long LAST_PROBATION_MS = 600_000;
@@ -43,12 +42,11 @@ final class Suspicion {
 
   /**
    * @param heard whether anything at all has come from the peer in the interval
-   * @param othersArePrompt if not, there is less to gain, and it takes far more evidence
+   * @param added the points that it counts for, where a prompt interval takes one away
    */
-  void onLate(boolean heard, boolean othersArePrompt, long nowMs) {
+  void onLate(boolean heard, int added, long nowMs) {
     inFirstSilence = points == 0 || (inFirstSilence && !heard);
     if (!inFirstSilence || points < MAX_POINTS_FOR_A_PAUSE) {
-      int added = othersArePrompt ? POINTS_FOR_LATENESS : 1;
       points = Math.min(points + added, MAX_POINTS);
     }
     if (points >= POINTS_TO_SUSPECT && !suspected) {

@@ -8,8 +8,8 @@ import java.util.List;
  *
  * <p>A link keeps its order. A slow node that was sent everything would find the news of its own
  * deposal behind seconds of entries, and its clients would wait for it to read them all. So the
- * throttle closes when a probe is overdue. If the peer was only paused, the next prompt answer
- * opens it. If it is slow, each answer lets through an allowance, which grows while the peer keeps
+ * throttle closes when a probe is overdue. If the peer was only busy, the next prompt answer opens
+ * it. While it may be slow, each answer lets through an allowance, which grows while the peer keeps
  * up and halves when it does not.
  */
 public final class Throttle {

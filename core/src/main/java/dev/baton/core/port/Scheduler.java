@@ -13,6 +13,11 @@ public interface Scheduler {
   /** Epoch time. It may jump, so it is only for timestamps and retention. */
   long wallClockMs();
 
+  /** The CPU time that the loop has used. Where nothing measures that, the loop seems idle. */
+  default long cpuMs() {
+    return 0;
+  }
+
   Timer after(long delayMs, Runnable action);
 
   /** Runs the action after the events that are ready now, so that their output is batched. */

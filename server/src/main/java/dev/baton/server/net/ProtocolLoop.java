@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.baton.core.port.Scheduler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -18,6 +20,7 @@ import java.util.function.Consumer;
  */
 public final class ProtocolLoop extends PacedLoop implements Scheduler {
   private final long originNanos = System.nanoTime();
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Queue<Runnable> afterTurn = new ArrayDeque<>();
 
   private final Consumer<Throwable> fatal;
@@ -63,6 +66,11 @@ public final class ProtocolLoop extends PacedLoop implements Scheduler {
   @Override
   public long wallClockMs() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long cpuMs() {
+    return threads.getCurrentThreadCpuTime() / 1_000_000;
   }
 
   @Override

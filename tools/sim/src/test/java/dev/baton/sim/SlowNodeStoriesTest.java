@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -202,6 +203,45 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aColdTargetIsNotJudgedForWaitsOfAFewHundredMilliseconds() {
+    startBusy(3, 3, 200);
+    Machine cold = realm.cluster(NEW).getFirst();
+    var dropsClients = new AtomicBoolean();
+    cold.process().broker().onStarved(() -> dropsClients.set(true));
+    keepWorking(cold, () -> 280, 70);
+
+    scenario.startMove(OLD, NEW);
+
+    assertThat(realm.timeline().runUntil(this::isAnySlow, 30_000)).isFalse();
+    assertThat(dropsClients).isFalse();
+    awaitOpenOn(NEW);
+  }
+
+  @Test
+  void heirsAreNotJudgedForTheLoadThatTheyInherit() {
+    startBusy(6, 0, 240);
+    Machine starved = leader();
+    List<Machine> heirs = realm.allBut(List.of(starved));
+    // At 80% with their own leaders, and with long turns as soon as they have more.
+    for (Machine heir : heirs) {
+      long own = leads(heir);
+      boolean weak = heir == follower(0);
+      keepWorking(heir, () -> weak && leads(heir) > own ? 400 : 20, 5);
+    }
+    scenario.runFor(2_000);
+
+    afflict(starved, Ailment.CPU);
+    scenario.runFor(2_000);
+
+    assertThat(leads(starved)).isZero();
+    assertThat(
+            realm
+                .timeline()
+                .runUntil(() -> heirs.stream().anyMatch(SlowNodeStoriesTest::isSlow), 20_000))
+        .isFalse();
+  }
+
+  @Test
   void onePauseIsNotSlowness() {
     startBusy(3, 0, PARTITIONS);
     Machine node = leader();
@@ -268,6 +308,28 @@ class SlowNodeStoriesTest extends MaintenanceStories {
         .limit(PARTITIONS)
         .forEach(each -> keepWriting(new Producer(scenario.clients(), each)));
     scenario.runFor(1_000);
+  }
+
+  private void keepWorking(Machine machine, LongSupplier turnMs, long restMs) {
+    machine.work(
+        turnMs.getAsLong(),
+        () -> realm.timeline().afterMs(restMs, () -> keepWorking(machine, turnMs, restMs)));
+  }
+
+  private boolean isAnySlow() {
+    return realm.machines().stream().anyMatch(SlowNodeStoriesTest::isSlow);
+  }
+
+  private static boolean isSlow(Machine machine) {
+    return machine.process().broker().isSlow();
+  }
+
+  private long leads(Machine machine) {
+    Broker witness = realm.allBut(List.of(machine)).getLast().process().broker();
+    return scenario.clients().partitions().stream()
+        .map(witness::route)
+        .filter(route -> route != null && route.getLeader() == machine.id())
+        .count();
   }
 
   /** The reader gets to what it is sent only after over half a second. */

@@ -41,6 +41,8 @@ final class Loop implements Scheduler {
   private boolean paused;
   private boolean descheduled;
   private boolean stopped;
+  private boolean working;
+  private long cpuMs;
 
   Loop(int node, Timeline timeline, Dice dice, LongSupplier wallClockMs) {
     this.node = node;
@@ -61,6 +63,11 @@ final class Loop implements Scheduler {
   }
 
   @Override
+  public long cpuMs() {
+    return cpuMs;
+  }
+
+  @Override
   public Timer after(long delayMs, Runnable action) {
     var task = new Task(action);
     long delayMicros = Math.clamp(delayMs, 0, Integer.MAX_VALUE) * 1000L;
@@ -78,7 +85,7 @@ final class Loop implements Scheduler {
     if (stopped) {
       return;
     }
-    if (paused || descheduled) {
+    if (paused || descheduled || working) {
       backlog.add(action);
       return;
     }
@@ -112,6 +119,19 @@ final class Loop implements Scheduler {
     if (!descheduled && !backlog.isEmpty()) {
       catchUp();
     }
+  }
+
+  /** Spends that long on the CPU, in which all else waits. Tasks themselves take no time. */
+  void work(long ms, Runnable done) {
+    working = true;
+    timeline.afterMs(
+        ms,
+        () -> {
+          working = false;
+          cpuMs += ms;
+          catchUp();
+          done.run();
+        });
   }
 
   /** A woken loop may see its timers before its sockets, or after them. */

@@ -142,6 +142,11 @@ public final class Machine {
     starve(++starvations, runMs, periodMs);
   }
 
+  /** Keeps this process's loop at work for that long, and then calls back. */
+  public void work(long ms, Runnable done) {
+    process().loop().work(ms, done);
+  }
+
   public void feed() {
     starvations++;
     setDescheduled(false);

@@ -1,0 +1,51 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.proto.Standing;
+
+/**
+ * How much a wait says against a peer. The same 200 ms come from a node that gets no CPU, whose
+ * clients wait for seconds, and from one that is hard at work, whose load would only slow its heirs
+ * in turn. What its loop gets done tells them apart.
+ */
+enum Evidence {
+  /** Its loop is late, yet hardly runs. Any heir does better. */
+  STARVED(80, 5),
+
+  /** It has little to do, so its disk or its link is to blame. */
+  IDLE(120, 2),
+
+  /** It works, as a busy or a cold node does. Only a long and lasting wait is worth a handoff. */
+  WORKING(1_000, 1),
+
+  /** Its load explains any wait, and is too much to hand over whole. The balancer sheds a part. */
+  LOADED(Long.MAX_VALUE, 0);
+
+  private static final int WORKING_PERCENT = 25;
+  private static final int LOADED_PERCENT = 50;
+  private static final int FULL_PERCENT = 90;
+
+  /** A wait up to this long is not late. */
+  final long allowedMs;
+
+  /** What each late interval adds to a {@link Suspicion}. */
+  final int points;
+
+  Evidence(long allowedMs, int points) {
+    this.allowedMs = allowedMs;
+    this.points = points;
+  }
+
+  /**
+   * The judge shares partitions with the peer, so it may inherit up to half of the peer's work.
+   *
+   * @param inherited whether the peer may be carrying another node's leaders
+   */
+  static Evidence against(Standing peer, Standing judge, boolean inherited) {
+    int busy = peer.getBusyPercent();
+    if (busy < WORKING_PERCENT) {
+      return Starvation.isShortOfCpu(peer) ? STARVED : IDLE;
+    }
+    boolean hasRoom = judge.getBusyPercent() + busy / 2 <= FULL_PERCENT;
+    return busy < LOADED_PERCENT || (hasRoom && !inherited) ? WORKING : LOADED;
+  }
+}
