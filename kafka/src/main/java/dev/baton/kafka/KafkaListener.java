@@ -29,13 +29,19 @@ import java.util.stream.StreamSupport;
 public final class KafkaListener implements AutoCloseable {
   private final EventLoop protocolLoop;
   private final Services services;
+  private final Acceptor acceptor;
   private final Channel port;
   private final ChannelGroup sockets;
 
   private KafkaListener(
-      EventLoop protocolLoop, Services services, Channel port, ChannelGroup sockets) {
+      EventLoop protocolLoop,
+      Services services,
+      Acceptor acceptor,
+      Channel port,
+      ChannelGroup sockets) {
     this.protocolLoop = protocolLoop;
     this.services = services;
+    this.acceptor = acceptor;
     this.port = port;
     this.sockets = sockets;
   }
@@ -64,18 +70,10 @@ public final class KafkaListener implements AutoCloseable {
     var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
     int clientLoops =
         (int) StreamSupport.stream(server.config().childGroup().spliterator(), false).count();
-    ChannelFuture bound =
-        server
-            .childHandler(
-                new Acceptor(
-                    services.apis(),
-                    services.clients(),
-                    protocolLoop,
-                    clientLoops,
-                    sockets,
-                    encrypt))
-            .bind(bind)
-            .awaitUninterruptibly();
+    var acceptor =
+        new Acceptor(
+            services.apis(), services.clients(), protocolLoop, clientLoops, sockets, encrypt);
+    ChannelFuture bound = server.childHandler(acceptor).bind(bind).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       protocolLoop.execute(services::close);
       String cause = bound.cause().getMessage();
@@ -83,7 +81,7 @@ public final class KafkaListener implements AutoCloseable {
           "cannot listen for Kafka clients on " + bind + ": " + cause,
           new IOException(bound.cause()));
     }
-    return new KafkaListener(protocolLoop, services, bound.channel(), sockets);
+    return new KafkaListener(protocolLoop, services, acceptor, bound.channel(), sockets);
   }
 
   public InetSocketAddress address() {
@@ -93,6 +91,7 @@ public final class KafkaListener implements AutoCloseable {
   /** Call it on the protocol loop. */
   public void addVitals(Vitals.Builder vitals) {
     services.addVitals(vitals);
+    vitals.setDeferredRequests(acceptor.deferredRequests());
   }
 
   /** Call it on the protocol loop. */

@@ -39,6 +39,10 @@ public final class Acceptor extends ChannelInitializer<Channel> {
     this.encrypt = encrypt;
   }
 
+  public long deferredRequests() {
+    return loops.values().stream().mapToLong(loop -> loop.admission().deferrals()).sum();
+  }
+
   @Override
   protected void initChannel(Channel socket) {
     if (!(socket.remoteAddress() instanceof InetSocketAddress remote)) {

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +67,7 @@ final class Admission {
   /** The work that a connection would have been given by now, had it always been waiting. */
   private double virtualTime;
 
-  private long arrivals;
+  private final AtomicLong deferrals = new AtomicLong();
   private boolean turnsDue;
   private @Nullable Flow turn;
   private boolean turnMayWrite;
@@ -91,6 +92,11 @@ final class Admission {
     this.sendReceipt = () -> fromProtocol.execute(onReceipt);
   }
 
+  /** How often a connection has had to wait. Any loop may ask. */
+  long deferrals() {
+    return deferrals.get();
+  }
+
   static int workOf(int requestBytes, int fields) {
     return 1 + requestBytes / Limits.BYTES_PER_WORK + fields / Limits.FIELDS_PER_WORK;
   }
@@ -106,7 +112,7 @@ final class Admission {
     if (!flow.queued) {
       flow.queued = true;
       flow.due = Math.max(flow.due, virtualTime - CREDIT_WORK);
-      flow.arrival = arrivals++;
+      flow.arrival = deferrals.getAndIncrement();
       (write ? writers : others).add(flow);
     }
     return false;

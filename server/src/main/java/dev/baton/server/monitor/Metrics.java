@@ -115,6 +115,12 @@ final class Metrics {
     FunctionCounter.builder("baton.history.copied.bytes", meters, Meters::copiedBytes)
         .description("History copied to this node")
         .register(registry);
+    FunctionCounter.builder(
+            "baton.requests.deferred",
+            meters,
+            _ -> reading == null ? 0 : reading.vitals().getDeferredRequests())
+        .description("Times that a connection had to wait for its turn")
+        .register(registry);
   }
 
   private static double cpuSeconds() {

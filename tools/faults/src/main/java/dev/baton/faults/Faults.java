@@ -1,6 +1,7 @@
 package dev.baton.faults;
 
 import dev.baton.bench.load.Preset;
+import dev.baton.faults.suite.Overload;
 import dev.baton.faults.suite.RandomFaults;
 import dev.baton.faults.suite.Scenario;
 import dev.baton.faults.suite.Scenarios;
@@ -61,9 +62,11 @@ public final class Faults implements Callable<Integer> {
     Scenarios.all().forEach(each -> System.out.printf("%-17s%s%n", each.name(), each.summary()));
   }
 
-  @Command(name = "short", description = "What CI runs: the scenarios `sampler` and `slow-nodes`.")
+  @Command(
+      name = "short",
+      description = "What CI runs: the scenarios `sampler`, `slow-nodes` and `overload`.")
   int brief() throws IOException, InterruptedException {
-    return run(List.of(Scenarios.sampler(), Scenarios.slowNodes()));
+    return run(List.of(Scenarios.sampler(), Scenarios.slowNodes(), Overload.scenario()));
   }
 
   @Command(description = "Every scenario.")

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.server.AdminClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +29,7 @@ public final class Realm {
   public static final String NEW = "new";
 
   private static final Path BATON = Path.of(System.getProperty("baton.home", ""), "bin", "baton");
+  private static final int METRICS_TIMEOUT_MS = 60_000;
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path folder;
@@ -76,6 +79,21 @@ public final class Realm {
 
   public AdminClient admin(List<Node> toAsk) {
     return new AdminClient(toAsk.stream().map(Node::admin).toList(), secret, ADMIN_TIMEOUT);
+  }
+
+  /** The value of one of a node's metrics that has no labels. */
+  public double metric(Node node, String name) throws IOException {
+    var request = URI.create("http://" + node.admin() + "/metrics").toURL().openConnection();
+    request.setRequestProperty("Authorization", "Bearer " + secret.strip());
+    request.setReadTimeout(METRICS_TIMEOUT_MS);
+    try (var answer = request.getInputStream()) {
+      return new String(answer.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith(name + " "))
+          .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+          .findAny()
+          .orElseThrow(() -> new Broken("node " + node + " has no metric " + name));
+    }
   }
 
   /** Kills the nodes at one instant, and waits until they have let go of their files. */

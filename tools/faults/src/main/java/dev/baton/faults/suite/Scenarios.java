@@ -84,6 +84,7 @@ public final class Scenarios {
             Scenarios::rottenLeader));
     all.add(Flood.scenario());
     all.add(slowNodes());
+    all.add(Overload.scenario());
     all.add(UpgradeFaults.scenario());
     return all;
   }
