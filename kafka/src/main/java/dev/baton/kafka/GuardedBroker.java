@@ -223,6 +223,11 @@ record GuardedBroker(Broker core) implements Broker, Broker.Topics {
   }
 
   @Override
+  public long prefetch(PartitionId partition, Request request) {
+    return core.prefetch(partition, request);
+  }
+
+  @Override
   public long endOffset(PartitionId partition) {
     return core.endOffset(partition);
   }

@@ -343,6 +343,11 @@ public final class Node {
     }
 
     @Override
+    public void prefetch(long[] partitions, int count) {
+      replicas.prefetch(partitions, count);
+    }
+
+    @Override
     public void onAck(Member from, AckMessage ack) {
       replicas.onAck(from, ack);
     }

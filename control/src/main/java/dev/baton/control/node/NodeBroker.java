@@ -158,6 +158,11 @@ record NodeBroker(
   }
 
   @Override
+  public long prefetch(PartitionId partition, Request request) {
+    return calls.prefetch(partition, request);
+  }
+
+  @Override
   public long endOffset(PartitionId partition) {
     Replica replica = replicas.get(partition);
     return replica == null ? -1 : replica.state().data().endOffset();

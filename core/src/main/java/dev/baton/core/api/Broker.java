@@ -1,6 +1,7 @@
 package dev.baton.core.api;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
@@ -131,6 +132,11 @@ public interface Broker {
   /** The group shard's coordinator, if it runs on this node and takes requests. */
   default GroupShard.@Nullable Coordinator coordinator(PartitionId shard) {
     return null;
+  }
+
+  /** Prepares for that {@link #call}. See {@link Prefetcher}. */
+  default long prefetch(PartitionId partition, Request request) {
+    return 0;
   }
 
   /** The end of the committed records in this node's replica, or -1 if it has no replica. */

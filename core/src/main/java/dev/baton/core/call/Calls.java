@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
@@ -94,6 +95,14 @@ public final class Calls {
     long ms = longestWriteMs;
     longestWriteMs = 0;
     return ms;
+  }
+
+  /** See {@link Prefetcher}. */
+  public long prefetch(PartitionId partition, Request request) {
+    Served local = served.get(partition);
+    Route route = host.routes().get(partition);
+    return (local == null ? 0 : local.service().prefetch(request))
+        + (route == null ? 0 : route.getLeader());
   }
 
   public int heldCalls() {

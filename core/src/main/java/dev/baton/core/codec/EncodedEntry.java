@@ -2,7 +2,9 @@ package dev.baton.core.codec;
 
 import static dev.baton.core.model.Invariants.check;
 
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ public final class EncodedEntry {
   private int featureLevel;
   private int bodyOffset;
   private int bodyLength;
+  private long producerId;
   private Entry.BodyCase body = Entry.BodyCase.BODY_NOT_SET;
 
   /** What holds the bytes, if they are the pool's. */
@@ -50,6 +53,11 @@ public final class EncodedEntry {
 
   public Entry.BodyCase body() {
     return body;
+  }
+
+  /** Only a hint of whose state folding it will need. */
+  public long producerId() {
+    return producerId;
   }
 
   public int size() {
@@ -100,6 +108,11 @@ public final class EncodedEntry {
         }
       }
     }
+    producerId = -1;
+    if (body == Entry.BodyCase.RECORDS) {
+      ProtoReader in = records.in.open(source, bodyOffset, bodyLength);
+      producerId = in.next() && in.field() == Records.PRODUCER_ID_FIELD_NUMBER ? in.number() : -1;
+    }
     return this;
   }
 
@@ -115,6 +128,10 @@ public final class EncodedEntry {
   }
 
   @SuppressWarnings("NullAway") // The check throws.
+  public long prefetch() {
+    return Prefetcher.lines(bytes(), offset, length) + (buffer == null ? 0 : buffer.size());
+  }
+
   private byte[] bytes() {
     check(bytes != null, "an entry is not used once it has been given back");
     return bytes;

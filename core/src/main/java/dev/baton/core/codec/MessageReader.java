@@ -1,6 +1,6 @@
 package dev.baton.core.codec;
 
-import dev.baton.core.proto.Envelope;
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 
@@ -11,6 +11,9 @@ public final class MessageReader {
     void onAppend(Member from, AppendMessage append);
 
     void onAck(Member from, AckMessage ack);
+
+    /** Messages for these packed partitions are coming. See {@link Prefetcher}. */
+    default void prefetch(long[] partitions, int count) {}
 
     /** Any other kind. */
     void onMessage(Member from, PeerMessage message);
@@ -23,14 +26,21 @@ public final class MessageReader {
   private final AckMessage ack = new AckMessage();
   private final Receiver receiver;
 
+  // The next few messages.
+  private final long[] partitions = new long[Math.max(Prefetcher.BATCH, 1)];
+  private final int[] offsets = new int[partitions.length];
+  private final int[] lengths = new int[partitions.length];
+
   public MessageReader(Receiver receiver) {
     this.receiver = receiver;
   }
 
   public void readAll(Member from, EncodedEnvelope envelope) {
-    for (messages.open(envelope.bytes(), envelope.offset(), envelope.length()); messages.next(); ) {
-      if (messages.field() == Envelope.MESSAGES_FIELD_NUMBER) {
-        read(from, envelope.bytes(), messages.offset(), messages.length());
+    messages.open(envelope.bytes(), envelope.offset(), envelope.length());
+    for (int count = findNextFew(); count > 0; count = findNextFew()) {
+      if (Prefetcher.BATCH > 0) receiver.prefetch(partitions, count);
+      for (int i = 0; i < count; i++) {
+        read(from, envelope.bytes(), offsets[i], lengths[i]);
       }
     }
   }
@@ -65,5 +75,17 @@ public final class MessageReader {
       case AppendMessage _ -> receiver.onAppend(from, append);
       case AckMessage _ -> receiver.onAck(from, ack);
     }
+  }
+
+  private int findNextFew() {
+    int count = 0;
+    for (; count < partitions.length && messages.next(); count++) {
+      offsets[count] = messages.offset();
+      lengths[count] = messages.length();
+      boolean named =
+          fields.open(messages).next() && fields.field() == PeerMessage.PARTITION_FIELD_NUMBER;
+      partitions[count] = named ? fields.number() : 0;
+    }
+    return count;
   }
 }

@@ -237,6 +237,14 @@ final class Feeds {
     }
   }
 
+  long prefetch() {
+    long loaded = round;
+    for (int i = 0; i < feeds.size(); i++) {
+      loaded += feeds.get(i).node + feeds.get(i).confirmedRound + feeds.get(i).toldCommit;
+    }
+    return loaded;
+  }
+
   private void assign(Feed feed, List<Integer> relayTo) {
     feed.prompted |= !feed.relayTo.equals(relayTo);
     if (term == 0 && feed.relayTo.isEmpty() && !relayTo.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.port.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ final class Flusher {
   private final Scheduler scheduler;
   private final Queue<Replica> unflushed = new ArrayDeque<>();
   private List<Replica> withNews = new ArrayList<>();
+  private final Prefetcher prefetcher = new Prefetcher();
+  private final Replica[] batch = new Replica[Math.max(Prefetcher.BATCH, 1)];
   private boolean flushDue;
 
   Flusher(Scheduler scheduler) {
@@ -39,8 +42,15 @@ final class Flusher {
   }
 
   private void flush() {
-    for (Replica replica = unflushed.poll(); replica != null; replica = unflushed.poll()) {
-      replica.flush();
+    while (!unflushed.isEmpty()) {
+      int count = Math.min(unflushed.size(), batch.length);
+      for (int i = 0; i < count; i++) {
+        batch[i] = unflushed.remove();
+        if (Prefetcher.BATCH > 0) prefetcher.keep(batch[i].prefetch(-1));
+      }
+      for (int i = 0; i < count; i++) {
+        batch[i].flush();
+      }
     }
     flushDue = false;
   }

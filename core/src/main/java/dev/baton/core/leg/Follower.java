@@ -97,6 +97,10 @@ final class Follower {
     }
   }
 
+  long prefetch() {
+    return settledIndex + relay.charges().size();
+  }
+
   private boolean takeFacts(AppendMessage append) {
     if (append.snapshot != null && append.snapshot.getIndex() > ledger.commitIndex()) {
       replica.install(append.snapshot);

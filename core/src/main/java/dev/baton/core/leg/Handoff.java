@@ -84,6 +84,10 @@ final class Handoff {
     return Optional.of(next.toBuilder().setSealedAtMs(host.scheduler().wallClockMs()).build());
   }
 
+  long prefetch() {
+    return heir;
+  }
+
   private void startLap() {
     lapStartMs = host.scheduler().nowMs();
     lapIndex = replica.state().index();

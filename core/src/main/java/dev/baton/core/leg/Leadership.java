@@ -5,6 +5,7 @@ import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NoOp;
 import dev.baton.core.proto.Open;
@@ -255,6 +256,16 @@ public final class Leadership {
     }
     tooLate.forEach(done -> done.accept(Replies.of(Status.NO_LEADER)));
     atEnd.forEach(Runnable::run);
+  }
+
+  long prefetch() {
+    Leg members = ledger.leg();
+    long loaded =
+        syncedIndex + barriers.size() + (proposals.isEmpty() ? 0 : proposals.getFirst().position());
+    for (int i = 0; i < members.getMembersCount(); i++) {
+      loaded += members.getMembers(i).getIncarnation();
+    }
+    return loaded + handoff.prefetch();
   }
 
   /** If not, the proposal is answered, now or when the term ends. */

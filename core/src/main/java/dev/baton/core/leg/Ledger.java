@@ -57,7 +57,7 @@ final class Ledger {
   private final Host host;
   private final EntryPool pool;
   private final Log log;
-  private final BatchSink toStore;
+  private final OwnStore toStore;
   private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
 
@@ -245,6 +245,18 @@ final class Ledger {
       host.store().remove(history.key(), 0, history.retainedFrom());
       history.gaps().forEach(gap -> host.store().remove(history.key(), gap.getFrom(), gap.getTo()));
     }
+  }
+
+  /** With a negative producer id, it is for folding in the next entry. */
+  long prefetch(long producerId) {
+    if (commitIndex() == log.lastIndex()) {
+      return log.prefetch() + state.prefetch(producerId);
+    }
+    EncodedEntry next = log.entry(commitIndex() + 1);
+    return log.prefetch()
+        + toStore.own().prefetch()
+        + state.prefetch(producerId < 0 ? next.producerId() : producerId)
+        + next.prefetch();
   }
 
   /**

@@ -126,6 +126,11 @@ final class Log {
     baseTerm = ballot.term();
   }
 
+  long prefetch() {
+    return bytesThrough[(int) lastIndex & (entries.length - 1)]
+        + (lastIndex > baseIndex ? entry(lastIndex).size() : 0);
+  }
+
   private void clear(long after, long through) {
 
     for (long index = after + 1; index <= through; index++) {

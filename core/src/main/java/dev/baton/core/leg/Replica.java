@@ -5,6 +5,7 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.codec.ReplicaMessage;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Observer;
@@ -370,6 +371,14 @@ public final class Replica {
 
   boolean isHistoryWhole() {
     return historyWhole;
+  }
+
+  /** See {@link Prefetcher}. The producer is the one whose batch is coming, or else -1. */
+  public long prefetch(long producerId) {
+    return id.packed()
+        + feeds.prefetch()
+        + (leadership == null ? follower.prefetch() + election.prefetch() : leadership.prefetch())
+        + ledger.prefetch(producerId);
   }
 
   private void askForFacts(Member teacher) {

@@ -7,6 +7,7 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Observer;
@@ -40,6 +41,7 @@ public final class Replicas {
   private final Map<PartitionId, Snapshot> adopting = new HashMap<>();
   private final EntryPool pool = new EntryPool();
   private final AppendMessage outgoing = new AppendMessage();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final Flusher flusher;
   private final Neighbours neighbours;
 
@@ -156,6 +158,18 @@ public final class Replicas {
                 adopted.ledger().removeExpired();
               }
             });
+  }
+
+  /** In two passes, as one with a short body has more misses in flight. */
+  public void prefetch(long[] partitions, int count) {
+    for (int i = 0; i < count; i++) {
+      Replica replica = replicas.get(partitions[i]);
+      prefetcher.keep(replica == null ? 0 : replica.state().index());
+    }
+    for (int i = 0; i < count; i++) {
+      Replica replica = replicas.get(partitions[i]);
+      prefetcher.keep(replica == null ? 0 : replica.prefetch(-1));
+    }
   }
 
   public void onAppend(Member from, AppendMessage append) {

@@ -19,6 +19,10 @@ public final class PartitionMap<V> {
     return byPackedId.get(partition.packed());
   }
 
+  public @Nullable V get(long packed) {
+    return byPackedId.get(packed);
+  }
+
   public boolean containsKey(PartitionId partition) {
     return byPackedId.containsKey(partition.packed());
   }

@@ -362,6 +362,11 @@ public final class Peers {
     }
 
     @Override
+    public void prefetch(long[] partitions, int count) {
+      listener.prefetch(partitions, count);
+    }
+
+    @Override
     public void onAck(Member from, AckMessage ack) {
       listener.onAck(from, ack);
     }

@@ -2,6 +2,7 @@ package dev.baton.core.port;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.proto.Batch;
 
 /** Takes the batches that a fold gives their offsets. */
@@ -20,6 +21,11 @@ public interface BatchSink {
         byte[] bytes,
         int from,
         int length);
+
+    /** See {@link Prefetcher}. */
+    default long prefetch() {
+      return 0;
+    }
   }
 
   void add(PartitionId partition, Batch batch);

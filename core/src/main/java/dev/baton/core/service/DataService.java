@@ -83,6 +83,15 @@ final class DataService implements Service {
     }
   }
 
+  @Override
+  public long prefetch(Request request) {
+    return scales.prefetch()
+        + minInSync.prefetch()
+        + admission.prefetch()
+        + retention.prefetch()
+        + replica.prefetch(request.getWrite().getRecords().getProducerId());
+  }
+
   private void produce(Records records, Consumer<Reply> done) {
     scales.onProduced(records.getPayload().size());
     boolean needsMore = minInSync.exceedsMajority() && !records.getAnyQuorum();

@@ -75,6 +75,10 @@ final class Retention {
     }
   }
 
+  long prefetch() {
+    return keepMs;
+  }
+
   private void enforce() {
     cancelExpiry();
     if (trimming || !term.takesWrites()) {

@@ -207,4 +207,8 @@ public final class DataContent implements Content {
     records.dropBefore(startOffset);
     return Reply.newBuilder().setStartOffset(startOffset).build();
   }
+
+  long prefetch(long producerId) {
+    return records.prefetch() + producers.prefetch(producerId);
+  }
 }

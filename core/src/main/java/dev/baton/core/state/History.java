@@ -236,6 +236,10 @@ public final class History {
     return lost;
   }
 
+  long prefetch() {
+    return bytes + closed.size() + (open == null ? 0 : open.getFirstOffset() + open.getDigest());
+  }
+
   /** Its size is an estimate, and its times are those of the whole. */
   private static Chunk partOf(Chunk whole, long from, long to, long digest) {
     return whole.toBuilder()

@@ -74,6 +74,13 @@ public final class PartitionState {
         : fold(encoded.parse(), store);
   }
 
+  public long prefetch(long producerId) {
+    return terms.last().term()
+        + route.getVersion()
+        + route.getLeg().getNumber()
+        + (content instanceof DataContent data ? data.prefetch(producerId) : 0);
+  }
+
   private Reply fold(Entry entry, BatchSink store) {
     return switch (entry.getBodyCase()) {
       case FORGET_PRODUCERS -> data().producers().forget(entry.getForgetProducers());

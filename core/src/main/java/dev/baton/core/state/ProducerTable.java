@@ -217,6 +217,11 @@ public final class ProducerTable {
     }
   }
 
+  long prefetch(long producerId) {
+    byte[] row = rows.get(producerId);
+    return week + (row == null ? 0 : row[0] + row[row.length - 1]);
+  }
+
   private void writeRows(DataState.Builder state) {
     long[] ids = ids();
     byte[][] sorted = new byte[ids.length][];

@@ -1,13 +1,14 @@
 package dev.baton.kafka.access;
 
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Prefetched;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One request's way through the {@link Gate}: in to its handler, and out with its answer. */
-final class Passage implements Runnable, Exchange.Censor {
+final class Passage implements Prefetched, Exchange.Censor {
   private static final Logger LOG = LoggerFactory.getLogger(Passage.class);
 
   private final Gate gate;
@@ -25,6 +26,11 @@ final class Passage implements Runnable, Exchange.Censor {
     this.exchange = exchange;
     this.request = request;
     this.handler = handler;
+  }
+
+  @Override
+  public long prefetch() {
+    return Prefetched.prefetch(handler);
   }
 
   @Override

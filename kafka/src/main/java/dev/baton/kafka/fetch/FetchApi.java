@@ -185,6 +185,11 @@ public final class FetchApi {
     }
 
     @Override
+    public long prefetch() {
+      return polls.size() + (kept == null ? 0 : kept.prefetch());
+    }
+
+    @Override
     public void hurry() {
       polls.forEach(LongPoll::end);
     }

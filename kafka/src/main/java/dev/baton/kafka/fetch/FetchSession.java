@@ -164,6 +164,11 @@ final class FetchSession {
     cursors.clear();
   }
 
+  long prefetch() {
+    Cursor next = changed.peek();
+    return nextAnswerAtMs + cursors.size() + (next == null ? 0 : next.offset + next.key.index());
+  }
+
   private void wake(Cursor cursor) {
     queue(cursor);
     if (poll != null) {

@@ -3,7 +3,9 @@ package dev.baton.kafka.produce;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -23,6 +25,7 @@ import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Prefetched;
 import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
@@ -96,7 +99,7 @@ public final class ProduceApi {
   }
 
   /** One request, from its checked batches to its response. */
-  private final class Production implements Api.TopicStep {
+  private final class Production implements Api.TopicStep, Prefetched {
     final Exchange exchange;
     final ProduceMessage message;
 
@@ -106,6 +109,18 @@ public final class ProduceApi {
     Production(Exchange exchange, ProduceMessage message) {
       this.exchange = exchange;
       this.message = message;
+    }
+
+    @Override
+    public long prefetch() {
+      if (message.writes.isEmpty() || message.writes.getFirst().hasFailed()) {
+        return 0;
+      }
+      PartitionWrite write = message.writes.getFirst();
+      ProtoWriter sent = requireNonNull(write.sent);
+      PartitionId partition = Directory.partition(topicOf(write), write.index);
+      return Prefetcher.lines(sent.array(), 0, sent.size())
+          + (partition == null ? 0 : broker.prefetch(partition, write.request()));
     }
 
     @Override

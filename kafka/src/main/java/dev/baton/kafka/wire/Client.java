@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.core.model.Prefetcher;
 import dev.baton.groups.routing.GroupClient;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -20,6 +21,11 @@ public final class Client {
     void hurry();
 
     void close();
+
+    /** See {@link Prefetcher}. */
+    default long prefetch() {
+      return 0;
+    }
   }
 
   /** Whom a connection has proved to be. */
@@ -195,6 +201,14 @@ public final class Client {
     if (resident != null) {
       resident.close();
     }
+  }
+
+  long prefetch() {
+    return requestsSeen
+        + requestsInFlight
+        + profile.prefetch()
+        + refusedBatches.prefetch()
+        + (resident == null ? 0 : resident.prefetch());
   }
 
   void received(Exchange exchange) {

@@ -222,6 +222,10 @@ public final class ClientProfile {
     return commits;
   }
 
+  long prefetch() {
+    return servedAtMs + produceVersion;
+  }
+
   private void identify(@Nullable String id) {
     clientId = id == null ? "" : ClientKinds.printable(id);
     if (library == ClientLibrary.UNKNOWN && id != null) {

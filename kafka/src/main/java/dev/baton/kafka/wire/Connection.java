@@ -287,7 +287,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     allowance.expectAnswer(exchange.header().apiKey());
     inFlight.add(exchange);
     requestsStarted++;
-    toProtocol.add(() -> client.received(exchange));
+    toProtocol.add(new Arrival(client, exchange));
   }
 
   private void write(Exchange exchange) {

@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.core.model.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -17,6 +18,7 @@ final class Lane {
   private final Executor receiver;
   private final Consumer<Runnable> runner;
   private final Runnable send = this::send;
+  private final Prefetcher prefetcher = new Prefetcher();
   private List<Runnable> waiting = new ArrayList<>();
 
   private Lane(Executor sender, Executor receiver, Consumer<Runnable> runner) {
@@ -55,7 +57,23 @@ final class Lane {
   private void send() {
     List<Runnable> tasks = waiting;
     waiting = new ArrayList<>(tasks.size() + tasks.size() / 2);
-    offer(receiver, () -> tasks.forEach(runner));
+    offer(receiver, () -> run(tasks));
+  }
+
+  private void run(List<Runnable> tasks) {
+    int batch = Math.max(Prefetcher.BATCH, 1);
+    for (int from = 0; from < tasks.size(); from += batch) {
+      int to = Math.min(from + batch, tasks.size());
+      for (int i = from; i < to && Prefetcher.BATCH > 0; i++) {
+        prefetcher.keep(tasks.get(i) instanceof Arrival arrival ? arrival.prefetchClient() : 0);
+      }
+      for (int i = from; i < to && Prefetcher.BATCH > 0; i++) {
+        prefetcher.keep(Prefetched.prefetch(tasks.get(i)));
+      }
+      for (int i = from; i < to; i++) {
+        runner.accept(tasks.get(i));
+      }
+    }
   }
 
   private static void offer(Executor loop, Runnable task) {

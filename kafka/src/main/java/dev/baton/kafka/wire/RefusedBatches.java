@@ -65,4 +65,8 @@ public final class RefusedBatches {
       oldest.remove(partition);
     }
   }
+
+  long prefetch() {
+    return oldest.size();
+  }
 }

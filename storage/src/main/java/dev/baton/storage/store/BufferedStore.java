@@ -91,6 +91,12 @@ public final class BufferedStore implements RecordStore {
       private @Nullable PartitionState state;
 
       @Override
+      public long prefetch() {
+        Stretch tail = state == null ? null : state.tail();
+        return tail == null ? 0 : tail.prefetch();
+      }
+
+      @Override
       public void add(
           long offset,
           int count,

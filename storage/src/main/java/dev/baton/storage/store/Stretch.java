@@ -57,6 +57,10 @@ final class Stretch {
     return new Cursor(indexOf(from), to);
   }
 
+  long prefetch() {
+    return endOffset + entries[Math.max(count - 1, 0)];
+  }
+
   private long offsetAt(int index) {
     return firstOffset + (entries[index] >>> Arena.ADDRESS_BITS);
   }
