@@ -200,10 +200,6 @@ final class Election {
     }
   }
 
-  long prefetch() {
-    return retryMs;
-  }
-
   private boolean preVote(Member from, VoteRequest request, int logOrder) {
     if (leader != null && leader.getNode() == from.getNode()) {
       loseLeader(0);

@@ -11,6 +11,7 @@ import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.Member;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -237,12 +238,9 @@ final class Feeds {
     }
   }
 
-  long prefetch() {
-    long loaded = round;
-    for (int i = 0; i < feeds.size(); i++) {
-      loaded += feeds.get(i).node + feeds.get(i).confirmedRound + feeds.get(i).toldCommit;
-    }
-    return loaded;
+  void addWorkingSet(List<Object> set) {
+    Collections.addAll(set, this, feeds);
+    set.addAll(feeds);
   }
 
   private void assign(Feed feed, List<Integer> relayTo) {

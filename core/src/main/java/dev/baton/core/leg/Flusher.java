@@ -46,7 +46,10 @@ final class Flusher {
       int count = Math.min(unflushed.size(), batch.length);
       for (int i = 0; i < count; i++) {
         batch[i] = unflushed.remove();
-        if (Prefetcher.BATCH > 0) prefetcher.keep(batch[i].prefetch(-1));
+        prefetcher.keep(batch[i].prefetchWorkingSet());
+      }
+      for (int i = 0; i < count && Prefetcher.BATCH > 0; i++) {
+        prefetcher.keep(batch[i].prefetch(-1));
       }
       for (int i = 0; i < count; i++) {
         batch[i].flush();

@@ -9,6 +9,7 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.Member;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -97,8 +98,8 @@ final class Follower {
     }
   }
 
-  long prefetch() {
-    return settledIndex + relay.charges().size();
+  void addWorkingSet(List<Object> set) {
+    Collections.addAll(set, this, relay, relay.charges());
   }
 
   private boolean takeFacts(AppendMessage append) {

@@ -84,10 +84,6 @@ final class Handoff {
     return Optional.of(next.toBuilder().setSealedAtMs(host.scheduler().wallClockMs()).build());
   }
 
-  long prefetch() {
-    return heir;
-  }
-
   private void startLap() {
     lapStartMs = host.scheduler().nowMs();
     lapIndex = replica.state().index();

@@ -2,10 +2,10 @@ package dev.baton.core.leg;
 
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.Stamp;
+import dev.baton.core.model.Prefetcher;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NoOp;
 import dev.baton.core.proto.Open;
@@ -15,6 +15,7 @@ import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +40,7 @@ public final class Leadership {
 
   private final Deque<Waiter> barriers = new ArrayDeque<>(0);
   private final List<Consumer<Reply>> tooLate = new ArrayList<>();
+  private final List<Object> serviceObjects = new ArrayList<>();
   private final List<Runnable> atEnd = new ArrayList<>();
 
   /** Only entries from here on may be committed by counting replicas. */
@@ -153,6 +155,11 @@ public final class Leadership {
     atEnd.add(action);
   }
 
+  /** Names objects that most of the term's requests touch. See {@link Prefetcher}. */
+  public void addToWorkingSet(Object... objects) {
+    Collections.addAll(serviceObjects, objects);
+  }
+
   /** Passes the lead to another member as soon as it is ready. Zero calls that off. */
   public void handOverTo(int member) {
     if (!ended) {
@@ -258,14 +265,10 @@ public final class Leadership {
     atEnd.forEach(Runnable::run);
   }
 
-  long prefetch() {
-    Leg members = ledger.leg();
-    long loaded =
-        syncedIndex + barriers.size() + (proposals.isEmpty() ? 0 : proposals.getFirst().position());
-    for (int i = 0; i < members.getMembersCount(); i++) {
-      loaded += members.getMembers(i).getIncarnation();
-    }
-    return loaded + handoff.prefetch();
+  void addWorkingSet(List<Object> set) {
+    Collections.addAll(set, this, handoff, proposals, barriers, ledger.leg().getMembersList());
+    set.addAll(ledger.leg().getMembersList());
+    set.addAll(serviceObjects);
   }
 
   /** If not, the proposal is answered, now or when the term ends. */

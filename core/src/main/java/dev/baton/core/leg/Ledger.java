@@ -25,6 +25,7 @@ import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import dev.baton.core.state.TermHistory;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -247,14 +248,19 @@ final class Ledger {
     }
   }
 
+  void addWorkingSet(List<Object> set) {
+    Collections.addAll(set, this, id, toStore, toStore.own());
+    log.addWorkingSet(set);
+    state.addWorkingSet(set);
+  }
+
   /** With a negative producer id, it is for folding in the next entry. */
   long prefetch(long producerId) {
     if (commitIndex() == log.lastIndex()) {
-      return log.prefetch() + state.prefetch(producerId);
+      return state.prefetch(producerId);
     }
     EncodedEntry next = log.entry(commitIndex() + 1);
-    return log.prefetch()
-        + toStore.own().prefetch()
+    return toStore.own().prefetch()
         + state.prefetch(producerId < 0 ? next.producerId() : producerId)
         + next.prefetch();
   }

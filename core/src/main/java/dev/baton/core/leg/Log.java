@@ -7,6 +7,7 @@ import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.proto.Entry;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -126,9 +127,8 @@ final class Log {
     baseTerm = ballot.term();
   }
 
-  long prefetch() {
-    return bytesThrough[(int) lastIndex & (entries.length - 1)]
-        + (lastIndex > baseIndex ? entry(lastIndex).size() : 0);
+  void addWorkingSet(List<Object> set) {
+    Collections.addAll(set, this, entries, bytesThrough);
   }
 
   private void clear(long after, long through) {

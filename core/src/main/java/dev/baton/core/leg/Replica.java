@@ -18,6 +18,7 @@ import dev.baton.core.proto.Resign;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.PartitionState;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class Replica {
   private static final long MAX_KEPT_BYTES = 32 << 20;
 
   private static final long MAX_KEPT_BYTES_ON_NODE = 256 << 20;
+
+  private static final int PREFETCHES_PER_WORKING_SET = 1_000;
+  private static final int PREFETCHES_WHILE_SETTLING = 8;
 
   private final Replicas replicas;
   private final Host host;
@@ -54,6 +58,11 @@ public final class Replica {
 
   private boolean newsDue;
   private boolean dropped;
+
+  /** The objects that every entry touches. They seldom change, and a stale one costs only time. */
+  private Object[] workingSet = {};
+
+  private int prefetchesUntilStale;
 
   Replica(Replicas replicas, Snapshot snapshot) {
     this.replicas = replicas;
@@ -232,6 +241,8 @@ public final class Replica {
 
   /** Works out anew whom this replica feeds, and whom a leader should hand over to. */
   void retarget() {
+    workingSet = new Object[0];
+    prefetchesUntilStale = PREFETCHES_WHILE_SETTLING;
     replicas.neighbours().reconsider();
     feeds.retarget(
         leadership == null ? Audience.ofRelay(this, follower.shadows()) : Audience.ofLeader(this));
@@ -375,10 +386,29 @@ public final class Replica {
 
   /** See {@link Prefetcher}. The producer is the one whose batch is coming, or else -1. */
   public long prefetch(long producerId) {
-    return id.packed()
-        + feeds.prefetch()
-        + (leadership == null ? follower.prefetch() + election.prefetch() : leadership.prefetch())
-        + ledger.prefetch(producerId);
+    if (--prefetchesUntilStale < 0) {
+      findWorkingSet();
+    }
+    return Prefetcher.all(workingSet) + ledger.prefetch(producerId);
+  }
+
+  /** The first of two passes over a batch of replicas. */
+  long prefetchWorkingSet() {
+    return workingSet.length + ledger.legNumber();
+  }
+
+  private void findWorkingSet() {
+    var set = new ArrayList<Object>();
+    ledger.addWorkingSet(set);
+    feeds.addWorkingSet(set);
+    if (leadership != null) {
+      leadership.addWorkingSet(set);
+    } else {
+      follower.addWorkingSet(set);
+      set.add(election);
+    }
+    workingSet = set.toArray();
+    prefetchesUntilStale = PREFETCHES_PER_WORKING_SET;
   }
 
   private void askForFacts(Member teacher) {

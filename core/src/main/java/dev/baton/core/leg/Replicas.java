@@ -164,7 +164,7 @@ public final class Replicas {
   public void prefetch(long[] partitions, int count) {
     for (int i = 0; i < count; i++) {
       Replica replica = replicas.get(partitions[i]);
-      prefetcher.keep(replica == null ? 0 : replica.state().index());
+      prefetcher.keep(replica == null ? 0 : replica.prefetchWorkingSet());
     }
     for (int i = 0; i < count; i++) {
       Replica replica = replicas.get(partitions[i]);

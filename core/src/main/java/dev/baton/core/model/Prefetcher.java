@@ -26,6 +26,15 @@ public final class Prefetcher {
     sum += loaded;
   }
 
+  /** Asking an object for its class loads its first line. */
+  public static long all(Object[] objects) {
+    long loaded = 0;
+    for (Object object : objects) {
+      loaded += object.getClass() == Prefetcher.class ? 1 : 0;
+    }
+    return loaded;
+  }
+
   public static long lines(byte[] bytes, int from, int length) {
     long loaded = 0;
     for (int at = from, end = from + Math.min(length, MAX_BYTES);

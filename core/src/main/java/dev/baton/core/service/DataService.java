@@ -62,6 +62,7 @@ final class DataService implements Service {
     this.scales = new Scales(host, replica, term);
     this.outOfOrder = new OutOfOrderBatches(host, replica.id(), this::append);
     term.whenEnded(outOfOrder::unparkAll);
+    term.addToWorkingSet(scales, minInSync, admission, retention, outOfOrder);
   }
 
   void configure(Topic topic) {
@@ -85,11 +86,7 @@ final class DataService implements Service {
 
   @Override
   public long prefetch(Request request) {
-    return scales.prefetch()
-        + minInSync.prefetch()
-        + admission.prefetch()
-        + retention.prefetch()
-        + replica.prefetch(request.getWrite().getRecords().getProducerId());
+    return replica.prefetch(request.getWrite().getRecords().getProducerId());
   }
 
   private void produce(Records records, Consumer<Reply> done) {

@@ -54,10 +54,6 @@ final class MinInSync {
         : shortfall(Status.TOO_FEW_COPIES, term.copiesOf(replica.state().index()));
   }
 
-  long prefetch() {
-    return copies;
-  }
-
   private Reply shortfall(Status status, int inSync) {
     return Replies.of(
         status,

@@ -85,10 +85,6 @@ final class ProducerAdmission {
     }
   }
 
-  long prefetch() {
-    return timedAtMs;
-  }
-
   /** Even an entry that finds nobody is of use: it records time that a new leader cannot know. */
   private void forgetIdle() {
     if (host.scheduler().nowMs() < nextSearchMs) {

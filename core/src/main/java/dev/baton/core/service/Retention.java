@@ -75,10 +75,6 @@ final class Retention {
     }
   }
 
-  long prefetch() {
-    return keepMs;
-  }
-
   private void enforce() {
     cancelExpiry();
     if (trimming || !term.takesWrites()) {

@@ -57,10 +57,6 @@ final class Scales {
     }
   }
 
-  long prefetch() {
-    return cost;
-  }
-
   private void weigh() {
     long elapsedMs = Math.max(WINDOW_MS, host.scheduler().nowMs() - sinceMs);
     int measured = Math.clamp(cost / UNIT_COST * WINDOW_MS / elapsedMs, 1, MAX_WEIGHT);

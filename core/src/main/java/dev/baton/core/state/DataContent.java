@@ -208,7 +208,9 @@ public final class DataContent implements Content {
     return Reply.newBuilder().setStartOffset(startOffset).build();
   }
 
-  long prefetch(long producerId) {
-    return records.prefetch() + producers.prefetch(producerId);
+  void addWorkingSet(List<Object> set) {
+    set.add(this);
+    records.addWorkingSet(set);
+    producers.addWorkingSet(set);
   }
 }

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.WriteOff;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -236,8 +237,11 @@ public final class History {
     return lost;
   }
 
-  long prefetch() {
-    return bytes + closed.size() + (open == null ? 0 : open.getFirstOffset() + open.getDigest());
+  void addWorkingSet(List<Object> set) {
+    Collections.addAll(set, this, closed, key);
+    if (open != null) {
+      set.add(open);
+    }
   }
 
   /** Its size is an estimate, and its times are those of the whole. */

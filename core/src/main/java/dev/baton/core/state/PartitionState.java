@@ -12,6 +12,8 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
+import java.util.Collections;
+import java.util.List;
 
 /** Everything that moves with a partition, as of one committed entry. */
 public final class PartitionState {
@@ -74,11 +76,15 @@ public final class PartitionState {
         : fold(encoded.parse(), store);
   }
 
+  public void addWorkingSet(List<Object> set) {
+    Collections.addAll(set, this, terms, terms.last(), route, route.getLeg());
+    if (content instanceof DataContent data) {
+      data.addWorkingSet(set);
+    }
+  }
+
   public long prefetch(long producerId) {
-    return terms.last().term()
-        + route.getVersion()
-        + route.getLeg().getNumber()
-        + (content instanceof DataContent data ? data.prefetch(producerId) : 0);
+    return content instanceof DataContent data ? data.producers().prefetch(producerId) : 0;
   }
 
   private Reply fold(Entry entry, BatchSink store) {

@@ -13,6 +13,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -217,9 +218,13 @@ public final class ProducerTable {
     }
   }
 
+  void addWorkingSet(List<Object> set) {
+    Collections.addAll(set, this, rows);
+  }
+
   long prefetch(long producerId) {
     byte[] row = rows.get(producerId);
-    return week + (row == null ? 0 : row[0] + row[row.length - 1]);
+    return row == null ? 0 : row[0];
   }
 
   private void writeRows(DataState.Builder state) {
