@@ -39,4 +39,4 @@ Each of these left a Java client at 30 s in a run on real processes.
 A node that returns was given all six partitions of one topic by the balancer. Freezing it again then cost that topic's Java clients 30 s,
 as they used no live node. Nothing in the protocol helps there, but spreading each topic's leaders would.
 
-[Clients](../docs/clients.md#a-frozen-node) has the waits.
+[The waits](figures-of-single-parts.md#stock-clients-and-a-frozen-node) are listed apart.
