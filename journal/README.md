@@ -1,1 +1,77 @@
 # The journal
+
+Each entry is one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. An entry describes the code as it was then.
+[The architecture](../docs/architecture.md) describes it now.
+
+## Replication and state
+
+- [One replication mechanism](legs-not-a-raft-library.md): fixed members and a seal, in place of a Raft library.
+- [A restarted node is a new voter](old-disks.md): why a restored disk cannot undo an acknowledgement.
+- [A first leader beside an elected one](first-leader-beside-an-elected-one.md): two leaders, found by one seed in 100,000.
+- [What control keeps](control-state.md): intent only, and no second copy of anything.
+- [Links that reset](links-and-resets.md): how an idle partition costs no timer.
+- [The peer transport](peer-transport.md): hearing soon, over TCP, that a peer has died or come back.
+- [A thousand nodes](a-thousand-nodes.md): resting links, and what real machines found.
+- [A tree of relays](a-tree-of-relays.md): feeding the catalog to every node.
+- [Scheduled messages in lanes](schedule-lanes.md): pending payloads are stored and copied like records.
+
+## Producers and consumers
+
+- [Deduplicate in the fold](deduplicate-in-the-fold.md): no speculative producer table, and batches that overtake are parked.
+- [Forgetting producers](forgetting-producers.md): bounding the table without storing a retry twice.
+- [Offsets live in the data partition](commits-in-the-partition.md): so that they move at its seal.
+- [Kafka's coordinator classes](group-coordinator.md): running them on one thread and our log.
+- [Late commits](late-commits.md): fencing a commit that is read after its client has left.
+- [Late leaves](late-leaves.md): a KIP-848 leave that arrives after its member is back.
+
+## Moves and upgrades
+
+- [Holding, forwarding and shedding clients](shedding-clients.md): how each library is sent to a new node.
+- [Forwarding or redirecting](forward-or-redirect.md): the same choice, measured on real nodes.
+- [Draining by proxy](proxy-or-source.md): who serves history that the target has yet to copy.
+- [Proof and gates](proof-and-gates.md): a move's report is written at the seal.
+- [Standbys and waves](standbys-and-waves.md): holding a release, and undoing one wave.
+- [The signpost](signpost.md): keeping old addresses alive, and the clients that hold up retirement.
+- [Upgrading in place](upgrade-in-place.md): who drains a node, and where the feature level lives.
+- [Where a move's second went](waits-in-a-move.md): the causes of the worst waits.
+- [Busy loops and cold targets](busy-loops-and-cold-targets.md): waits from loops that wake too often, and from fresh JVMs.
+- [The history copy](copy-rate.md): where its time goes.
+
+## Faults
+
+- [Slow nodes](slow-nodes.md): finding a node that runs but makes others wait, and working round it.
+- [Silent nodes](silent-nodes.md): freeing the clients of a frozen node.
+- [Retry storms](retry-storms.md): waits while thousands of producers reconnect at once.
+- [Full disks](full-disks.md): refusing records while a reserve is left.
+- [Recovering in place](recovery-in-place.md): going on behind a gap after most disks are lost.
+
+## Storage
+
+- [Two store formats](store-formats.md): `segments` and `packs` on one shared logic.
+- [Checkpoints are journal records](checkpoints-in-the-journal.md): no file for each partition.
+- [Torn or damaged](torn-or-damaged.md): telling the two apart in the journal.
+- [Back-pressure from the store](store-back-pressure.md): pacing a copy without holding up live writes.
+- [The store's buffer and syncs](store-buffer-and-syncs.md): native slabs, and far fewer fsyncs.
+
+## Speed
+
+- [The baseline](baseline.md): the first commit that did the whole job.
+- [Libraries on the hot path](libraries-on-the-hot-path.md): Netty, Kafka's classes and one shared journal, from prototypes.
+- [One protocol loop](one-protocol-loop.md): what a second thread would cost.
+- [Cache misses](cache-misses.md): why the protocol loop's profile was flat.
+- [Big batches](big-batches.md): written twice, copied less.
+- [Training and memory](training-and-memory.md): starting a JVM warm, and what a node's heap holds.
+- [Figures of single parts](figures-of-single-parts.md): the runs behind the sizing advice, and timings of storage, admin jobs and clients.
+
+## Security and monitoring
+
+- [TLS and operators](tls-and-operators.md): which TLS engine, and how operators are known.
+- [Revocation](revocation.md): one wrapper for authorization, and the lease.
+- [What monitoring may cost](metrics.md): measuring without slowing the loop.
+
+## Testing
+
+- [The simulator](simulator.md): running the production code under seeded faults.
+- [Light clients](light-clients.md): 40,000 producers without 40,000 stock clients.
+- [What light clients cost](cost-of-light-clients.md): their first profile.
+- [A cheaper light load](a-cheaper-light-load.md): keeping the bench from being the limit.
