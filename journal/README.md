@@ -59,6 +59,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Libraries on the hot path](libraries-on-the-hot-path.md): Netty, Kafka's classes and one shared journal, from prototypes.
 - [One protocol loop](one-protocol-loop.md): what a second thread would cost.
 - [Cache misses](cache-misses.md): why the protocol loop's profile was flat.
+- [A record is encoded once](encode-once.md): pooled bytes through the log, the journal and the links.
+- [What did not make the protocol loop faster](waiting-for-memory.md): what was tried after that, and dropped.
 - [Big batches](big-batches.md): written twice, copied less.
 - [Training and memory](training-and-memory.md): starting a JVM warm, and what a node's heap holds.
 - [Figures of single parts](figures-of-single-parts.md): the runs behind the sizing advice, and timings of storage, admin jobs and clients.
