@@ -154,6 +154,23 @@ class DiskStoriesTest extends Stories {
     assertThat(readFrom(full)).hasSize(201);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aWriteWaitsForTheDiskOfEachMemberThatItsQuorumNeeds(boolean leaderIsSlow) {
+    int delayMs = 300;
+    start(3, 0);
+    var producer = new ScriptedProducer(scenario, partition);
+    producer.store(0);
+    Machine slow = leaderIsSlow ? leader() : follower(0);
+    follower(1).kill();
+    slow.drive().slowDownEvenly(delayMs);
+    long sentAtMs = realm.timeline().nowMs();
+
+    producer.store(1);
+
+    assertThat(realm.timeline().nowMs() - sentAtMs).isGreaterThanOrEqualTo(delayMs);
+  }
+
   @Test
   void theScrubberFindsARecordThatWasStoredWrongAndCopiesItAgain() {
     start(3, 0);
