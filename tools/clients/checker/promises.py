@@ -20,6 +20,8 @@ from clients.checker.record import (
 )
 
 MAX_STALL_MS = 3_000
+# After a kill, kafka-go looks for a new leader only at its own refresh.
+KAFKA_GO_REFRESH_MS = 6_000
 
 # For each of two members, at each of the four changes of coordinator that a step can bring.
 MAX_BURSTS_OF_DROPPED_COMMITS = 8
@@ -194,14 +196,13 @@ def every_send_ends(record: Record) -> Iterator[str]:
 def stalls_are_short(record: Record) -> Iterator[str]:
     """One kill leaves a quorum. More may not, and a client waits out any node that is silent."""
     began_with_a_kill = record.faults and record.faults[0].kind == "kill"
-    # kafka-go looks for a new leader only at its own refresh, every 6 s at most.
-    follows = record.library != "kafka-go"
-    excuses = record.faults[1:] if began_with_a_kill and follows else record.faults
+    excuses = record.faults[1:] if began_with_a_kill else record.faults
     excused_from = excuses[0].at if excuses else math.inf
     for message in record.messages.values():
         step = next((each for each in record.steps if each.holds(message.intended)), None)
         stall_ms = min(message.settled, excused_from) - message.intended
-        if step and stall_ms > MAX_STALL_MS:
+        refreshing = record.library == "kafka-go" and not record.is_calm(message.settled)
+        if step and stall_ms > MAX_STALL_MS + (KAFKA_GO_REFRESH_MS if refreshing else 0):
             yield f"{message.value} waited {stall_ms} ms during '{step.name}'"
 
 

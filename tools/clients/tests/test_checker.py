@@ -165,6 +165,7 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
     ("stalls_are_short", [SLOW_ACK, KILL]),
     ("never_early", [change("delivered", "later", at=899)]),
     ("stalls_are_short", [SLOW_ACK, KAFKA_GO]),
+    ("stalls_are_short", [change("acked", "c", at=9_401), KILL, KAFKA_GO]),
     ("no_errors", [ERROR]),
     ("no_errors", [DEAD_CONNECTION, SARAMA]),
     ("no_errors", [DEAD_CONNECTION, UPGRADE]),

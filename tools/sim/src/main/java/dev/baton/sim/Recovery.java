@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The liveness half of a run: what a healed realm must achieve, each part in bounded time. */
 final class Recovery {
-  private static final int MOST_REPLICAS = 5;
-
   private final Scenario scenario;
   private final Realm realm;
   private final Clients clients;
@@ -204,17 +202,25 @@ final class Recovery {
     return null;
   }
 
-  /** The partitions that are rightly called degraded, as their cluster has too few nodes. */
+  /**
+   * The partitions that are rightly called degraded, as they are on every node of a small cluster.
+   */
   private static long onSmallClusters(RealmStatus status) {
-    List<String> remedies =
-        status.clusters().stream()
-            .filter(
-                cluster ->
-                    cluster.nodes().stream().filter(it -> it.duty().isEmpty()).count()
-                        < MOST_REPLICAS)
-            .map(cluster -> "add nodes to " + cluster.name())
-            .toList();
-    return status.problems().stream().filter(it -> remedies.contains(it.remedy())).count();
+    long count = 0;
+    for (var cluster : status.clusters()) {
+      long nodes = cluster.nodes().stream().filter(it -> it.duty().isEmpty()).count();
+      count +=
+          status.problems().stream()
+              .filter(it -> it.remedy().equals("add nodes to " + cluster.name()))
+              .filter(it -> replicasIn(it) >= nodes)
+              .count();
+    }
+    return count;
+  }
+
+  /** As in "it has 2 of the 3 replicas that its topic needs". */
+  private static int replicasIn(RealmStatus.Problem problem) {
+    return Integer.parseInt(problem.cause().replaceFirst("it has (\\d+) of .*", "$1"));
   }
 
   private List<PartitionId> realmPartitions() {

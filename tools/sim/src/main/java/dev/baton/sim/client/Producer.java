@@ -186,14 +186,18 @@ public final class Producer {
           checks.errors.sequenceError(flight.batch, status, followsAnAck && current);
       case OUT_OF_SEQUENCE -> checks.errors.sequenceError(flight.batch, status, true);
       case STALE_PRODUCER_EPOCH -> checks.errors.sequenceError(flight.batch, status, current);
-      case PRODUCER_FORGOTTEN -> {
-        if (lastStored != null && lastStored.epoch == flight.epoch) {
-          long keptMs = clients.realm().producerLimits().keptMs();
-          checks.errors.forgotten(flight.batch, nowMs() - lastStored.madeAtMs, keptMs);
-        }
-      }
+      case PRODUCER_FORGOTTEN ->
+          checks.errors.forgotten(
+              flight.batch, longestIdleMs(flight), clients.realm().producerLimits().keptMs());
       default -> checks.errors.refused(partition, status, flight.batch);
     }
+  }
+
+  /** With nothing stored in its epoch, it may share the fate of any producer of this run. */
+  private long longestIdleMs(Flight flight) {
+    return lastStored != null && lastStored.epoch == flight.epoch
+        ? nowMs() - lastStored.madeAtMs
+        : nowMs();
   }
 
   private void settle(Connection through, Flight flight, Optional<Reply> reply) {
