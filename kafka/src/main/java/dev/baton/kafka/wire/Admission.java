@@ -37,7 +37,7 @@ final class Admission {
   private static final int RECEIPT_WORK = 32;
 
   /** A producer's five pipelined requests share one turn, and so one write of their answers. */
-  private static final int TURN_WORK = Integer.getInteger("x.turn", 5);
+  private static final int TURN_WORK = 5;
 
   /** What a connection can save up by being quiet, and so how far ahead of the others it starts. */
   private static final int CREDIT_WORK = 2 * TURN_WORK;

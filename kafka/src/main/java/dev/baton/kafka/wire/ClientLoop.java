@@ -21,7 +21,9 @@ record ClientLoop(
             loop,
             toProtocol::add,
             toSocket::add,
-            Limits.QUEUED_WORK / shares,
+            loop.equals(protocolLoop)
+                ? Limits.SHARED_LOOP_QUEUED_WORK
+                : Limits.QUEUED_WORK / shares,
             Limits.WRITING_WORK / shares);
     return new ClientLoop(
         toProtocol, toSocket, admission, room.requests.newLine(loop), room.unsent.newLine(loop));

@@ -50,12 +50,15 @@ public final class Limits {
   public static final int FIELDS_PER_WORK = 64;
 
   /** The work that waits for the protocol loop. */
-  public static final int QUEUED_WORK = Integer.getInteger("x.queued", 1_024);
+  public static final int QUEUED_WORK = 1_024;
+
+  /** The same where the protocol loop serves the sockets, and takes this four times in a turn. */
+  public static final int SHARED_LOOP_QUEUED_WORK = 128;
 
   /** Writes and commits that await their answers. */
-  public static final int WRITING_WORK = Integer.getInteger("x.writing", 16_384);
+  public static final int WRITING_WORK = 16_384;
 
-  /** Client loops split those two evenly. Beyond this many loops, each still gets such a share. */
+  /** Client loops split each limit evenly. Beyond this many loops, each still gets such a share. */
   public static final int WORK_SHARES = 4;
 
   /** Answers that clients have yet to read. Past it, fetches wait. */
