@@ -49,7 +49,7 @@ final class BrokerList {
         return bytes;
       }
 
-      /** The head overwrites the beginning of an answer that has no brokers. */
+      // The head overwrites the beginning of an answer that has no brokers.
       @Override
       public void writeTo(ResponseWriter out, short version) {
         int start = out.buffer().position();
