@@ -82,6 +82,17 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
+  void norDoesItWhileItsCoordinatorStays() {
+    Member member = client.join();
+    client.commit(member, 50);
+    realm.clock.advance(1);
+    assertThat(new Connection(realm.one).commit(member, 60)).isEqualTo(Errors.NONE);
+
+    assertThat(client.commit(member, 100)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(client.committed()).isEqualTo(60);
+  }
+
+  @Test
   void aMembersCommitDoesNotRewindWhenItsNodeCoordinatesAgain() {
     Member member = client.join();
     client.commit(member, 50);

@@ -156,13 +156,15 @@ public final class Committers {
    * that it kept to a node which is its coordinator again, and one that it opened to a node which
    * only forwards. These may carry the member's own offset on, which rewinds nothing however late
    * it is. One that has been committing through a deposed coordinator, where late commits lie, may
-   * not.
+   * not, and nor may one that opened in this term, whose age is known.
    */
-  static boolean advancesOwnOffset(Committer last, Exchange exchange, long identity, long offset) {
+  boolean advancesOwnOffset(Committer last, Exchange exchange, long identity, long offset) {
+    Origin origin = exchange.origin();
+    boolean kept = exchange.isLocal() && origin.getAfterEpoch() != sequencer.term().epoch();
     return last.generation > 0
         && last.identity == identity
         && offset >= last.highestOffset
-        && (exchange.isLocal() || exchange.origin().getJustArrived());
+        && (kept || origin.getJustArrived());
   }
 
   /**

@@ -227,7 +227,7 @@ public final class OffsetWriter {
         if (write.last == null) {
           write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
         } else if (!committers.mayReplace(write.last, exchange, generation(), identity)
-            && !Committers.advancesOwnOffset(
+            && !committers.advancesOwnOffset(
                 write.last, exchange, identity, write.commit.getOffset())) {
           write.refuse(sequencer.refuseAsLate(exchange));
         }
