@@ -8,12 +8,14 @@ import dev.baton.core.proto.Route;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evens out a cluster's seats by count and its leaders by weight, a few handoffs at a time. So a
  * node that was away gets its share back, first of all the partitions whose history it still holds.
  *
- * <p>Each step narrows the gap between two nodes, so balancing always comes to an end.
+ * <p>Each step narrows the gap between two nodes, so balancing always comes to an end. Steps that
+ * also spread a topic come first, or a node would get its share as the whole of a few topics.
  */
 final class Balancer {
   /** A node that has just come up may be about to fail again. */
@@ -35,15 +37,26 @@ final class Balancer {
   /** Gaps within this share of the larger load are left alone. */
   private static final int TOLERANCE_PERCENT = 10;
 
+  /**
+   * For each pass of a round, how many more of the topic's partitions the giver must have than the
+   * taker: the step spreads the topic, leaves it as it was, or is needed all the same.
+   */
+  private static final int[] TOPIC_GAPS = {2, 1, Integer.MIN_VALUE};
+
   private final Host host;
   private final Steering steering;
   private List<Integer> lightestNodes = List.of();
+  private final Relief relief;
+  private @Nullable TopicShares shares;
+  private int pass;
+  private boolean putOff;
   private int copies;
   private long stepsLeft;
 
   Balancer(Host host, Steering steering) {
     this.host = host;
     this.steering = steering;
+    this.relief = new Relief(host);
   }
 
   static boolean isSettled(Host host, int node) {
@@ -67,11 +80,27 @@ final class Balancer {
 
   /** Begins a round, of which there is one in each such interval. */
   void begin(int copiesUnderWay, long intervalMs, Placer placer) {
+    relief.beginRound();
+    shares = null;
+    pass = 0;
+    putOff = false;
     lightestNodes = placer.lightestOfEachZone(this::mayTakeSeats);
     copies = copiesUnderWay;
     stepsLeft =
         Math.max(
             STEPS_PER_SECOND * intervalMs / 1000, host.directory().nodesOf(host.cluster()).size());
+  }
+
+  /** Returns whether all partitions should be considered once more, with less regard for topics. */
+  boolean beginNextPass() {
+    boolean worthwhile = putOff && stepsLeft > 0;
+    putOff = false;
+    pass += worthwhile ? 1 : 0;
+    return worthwhile;
+  }
+
+  boolean isRelieving() {
+    return relief.isUnderWay();
   }
 
   /** Takes each of this cluster's partitions that may be steered now. */
@@ -87,7 +116,9 @@ final class Balancer {
     if (!members.stream().allMatch(this::isUp)) {
       return;
     }
-    if (route.getUnreleased()) {
+    if (relief.isOverloaded(route.getLeader())) {
+      stepsLeft -= relieve(item, members, placer) ? 1 : 0;
+    } else if (route.getUnreleased()) {
       stepsLeft -= swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
     } else if (copies < MAX_COPIES
         && swapSeat(item, members, lightestNodes, TOLERANCE_PERCENT, placer)) {
@@ -103,13 +134,14 @@ final class Balancer {
     for (int taker : takers) {
       for (int giver : members) {
         if (isGap(placer.seats(giver), placer.seats(taker), tolerance)
-            && placer.spread().mayReplace(members, giver, taker)) {
+            && placer.spread().mayReplace(members, giver, taker)
+            && isDue(sharesOf(item).seats(giver) - sharesOf(item).seats(taker))) {
           List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
           int leader = item.route().getLeader();
           replan(
               item,
               nodes,
-              leader == giver ? lightestLeader(nodes, placer).orElse(taker) : leader,
+              leader == giver ? heir(item, nodes, placer).orElse(taker) : leader,
               placer);
           return true;
         }
@@ -124,11 +156,50 @@ final class Balancer {
     // A busy partition must narrow the gap, and not just turn it round.
     int extraWeight = Routes.weight(item.route()) - 1;
     boolean swap =
-        isGap(placer.leads(leader), placer.leads(lightest) + extraWeight, TOLERANCE_PERCENT);
+        isGap(placer.leads(leader), placer.leads(lightest) + extraWeight, TOLERANCE_PERCENT)
+            && isDue(sharesOf(item).leads(leader) - sharesOf(item).leads(lightest));
     if (swap) {
       replan(item, members, lightest, placer);
     }
     return swap;
+  }
+
+  /** Group shards stay, since their members would have to find them again. */
+  private boolean relieve(Survey.Item item, List<Integer> members, Placer placer) {
+    int leader = item.route().getLeader();
+    int weight = Routes.weight(item.route());
+    Optional<Integer> heir =
+        lightestLeader(
+            members.stream().filter(node -> relief.allows(leader, node, weight, placer)).toList(),
+            placer);
+    if (!item.id().isData()
+        || heir.isEmpty()
+        || !isDue(sharesOf(item).leads(leader) - sharesOf(item).leads(heir.get()))) {
+      return false;
+    }
+    relief.count(leader, heir.get(), weight);
+    replan(item, members, heir.get(), placer);
+    return true;
+  }
+
+  private boolean isDue(int topicGap) {
+    boolean due = topicGap >= TOPIC_GAPS[pass];
+    putOff |= !due;
+    return due;
+  }
+
+  /** A topic's partitions come one after another, so it is counted at most once in a pass. */
+  private TopicShares sharesOf(Survey.Item item) {
+    if (shares == null || !shares.covers(item.id())) {
+      shares = new TopicShares(host, steering, item);
+    }
+    return shares;
+  }
+
+  private Optional<Integer> heir(Survey.Item item, List<Integer> members, Placer placer) {
+    return members.stream()
+        .filter(node -> isFit(node) && mayLeadMore(node, placer))
+        .min(Comparator.comparingInt(sharesOf(item)::leads).thenComparingInt(placer::leads));
   }
 
   private Optional<Integer> lightestLeader(List<Integer> members, Placer placer) {
@@ -144,6 +215,7 @@ final class Balancer {
 
   private void replan(Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
     host.observer().on(Observer.Event.REBALANCED, item.id());
+    sharesOf(item).reseat(item.route(), nodes, leader);
     steering.plan(item, item.route().getMoveId(), placer.reseat(item.route(), nodes, leader));
   }
 
@@ -159,7 +231,8 @@ final class Balancer {
     return isUp(node)
         && isSettled(host, node)
         && !host.directory().isDraining(node)
-        && !host.directory().isSlow(node);
+        && !host.directory().isSlow(node)
+        && !relief.spares(node);
   }
 
   private boolean mayTakeSeats(int node) {

@@ -170,7 +170,19 @@ public final class Controller {
         end();
       } else {
         balancer.begin(copies, intervalMs(), placer);
-        forOurs(item -> balancer.consider(item, placer), this::end);
+        balance();
+      }
+    }
+
+    private void balance() {
+      forOurs(item -> balancer.consider(item, placer), this::balanceOrEnd);
+    }
+
+    private void balanceOrEnd() {
+      if (balancer.beginNextPass()) {
+        balance();
+      } else {
+        end();
       }
     }
 
@@ -195,7 +207,7 @@ public final class Controller {
       if (anotherIsDue) {
         lookAgain();
       }
-      wakeLaterIf(restsForUpgrade || isAnyNodeUnsettled());
+      wakeLaterIf(restsForUpgrade || balancer.isRelieving() || isAnyNodeUnsettled());
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -65,7 +66,7 @@ final class StopSurvey {
   List<String> reasonsNotToStop(List<Integer> nodes) {
     var reasons = new ArrayList<String>();
     unknownControl(nodes).ifPresent(reasons::add);
-    quorumAtRisk(nodes).ifPresent(reasons::add);
+    quorumAtRisk(nodes).or(() -> slowQuorum(nodes)).ifPresent(reasons::add);
     some(route -> holdAllHistory(nodes, route), "still copy their history from nodes " + nodes)
         .ifPresent(reasons::add);
     nodes.forEach(node -> workOf(node).ifPresent(reasons::add));
@@ -73,15 +74,7 @@ final class StopSurvey {
   }
 
   Optional<String> quorumAtRisk(List<Integer> nodes) {
-    Predicate<Route> atRisk =
-        route ->
-            !Collections.disjoint(nodes, Routes.nodes(route.getLeg()))
-                && !Quorum.isReached(
-                    route.getLeg(),
-                    node ->
-                        mayStop(node, nodes)
-                            ? null
-                            : directory.participant(node, Routes.partition(route)));
+    Predicate<Route> atRisk = lacksQuorum(nodes, node -> mayStop(node, nodes));
     List<String> causes =
         routes()
             .filter(atRisk)
@@ -96,6 +89,27 @@ final class StopSurvey {
         "would have no quorum without nodes "
             + nodes
             + (causes.isEmpty() ? "" : ", as " + String.join(" and ", causes)));
+  }
+
+  /** Every write would wait for a slow member, once the quorum needs it. */
+  private Optional<String> slowQuorum(List<Integer> nodes) {
+    return some(
+        lacksQuorum(nodes, node -> mayStop(node, nodes) || directory.isSlow(node)),
+        "would wait for one of the slow nodes "
+            + directory.slowNodes().all()
+            + " without nodes "
+            + nodes);
+  }
+
+  private Predicate<Route> lacksQuorum(List<Integer> nodes, IntPredicate absent) {
+    return route ->
+        !Collections.disjoint(nodes, Routes.nodes(route.getLeg()))
+            && !Quorum.isReached(
+                route.getLeg(),
+                node ->
+                    absent.test(node)
+                        ? null
+                        : directory.participant(node, Routes.partition(route)));
   }
 
   /** What keeps a running node from stopping unnoticed. */

@@ -66,7 +66,9 @@ class BalancerTest {
       Placer placer = placer();
       balancer.begin(
           (int) routes.values().stream().filter(Balancer::isCopying).count(), 50, placer);
-      items.forEach(item -> balancer.consider(item, placer));
+      do {
+        items.forEach(item -> balancer.consider(item, placer));
+      } while (balancer.beginNextPass());
       realm.scheduler.runFor(10);
       List<PeerMessage> plans = nodes.stream().flatMap(node -> node.received.stream()).toList();
       nodes.forEach(node -> node.received.clear());

@@ -364,7 +364,8 @@ public final class Directory {
   }
 
   private void compare(Standing before, Standing after) {
-    if (before.getStopping() != after.getStopping()) {
+    if (before.getStopping() != after.getStopping()
+        || before.getOverloaded() != after.getOverloaded()) {
       scheduler.soon(fitnessListener);
     }
     if (before.getSuspectsCount() + after.getSuspectsCount() > 0
