@@ -130,7 +130,8 @@ record NodeBroker(
 
   @Override
   public boolean isSilent(int node) {
-    return host.peers().isSilent(node);
+    return host.peers().isSilent(node)
+        || (node != host.node() && host.directory().slowNodes().isStarved(node));
   }
 
   @Override

@@ -113,8 +113,9 @@ public interface Broker {
   void onStarved(Runnable listener);
 
   /**
-   * Whether the node's heartbeats have stopped with its connection still open. Asking makes this
-   * node watch it for a while, so that a resting link gives the answer within 0.7 s too.
+   * Whether the node's heartbeats have stopped with its connection still open, or it is too starved
+   * of CPU to answer. Asking makes this node watch it for a while, so that a resting link gives the
+   * answer within 0.7 s too.
    */
   boolean isSilent(int node);
 

@@ -7,6 +7,7 @@ import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
@@ -75,10 +76,19 @@ public final class Calls {
   private long longestWriteMs;
   private int heldCalls;
   private boolean expiryDue;
+  private boolean recallDue;
 
   public Calls(Host host) {
     this.host = host;
-    host.routes().onChange(route -> releaseSoon(Routes.partition(route)));
+    host.routes()
+        .onChange(
+            route -> {
+              releaseSoon(Routes.partition(route));
+              if (!recallDue && !host.directory().slowNodes().all().isEmpty()) {
+                recallDue = true;
+                host.scheduler().soon(this::recallFromStarved);
+              }
+            });
   }
 
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
@@ -139,6 +149,29 @@ public final class Calls {
       lost.values().forEach(pending -> retry(pending, Replies.of(Status.OUTCOME_UNKNOWN)));
     }
     List.copyOf(held.keySet()).forEach(this::releaseSoon);
+  }
+
+  /**
+   * A starved node keeps its links up, yet takes seconds to read a call and pass it on. So calls to
+   * it count as lost once their partition has another leader.
+   */
+  private void recallFromStarved() {
+    recallDue = false;
+    SlowNodes slow = host.directory().slowNodes();
+    for (int node : slow.all()) {
+      Map<Long, Pending> calls = forwarded.get(node);
+      if (calls != null && slow.isStarved(node)) {
+        List<Pending> lost =
+            calls.values().stream().filter(call -> hasLeft(call.partition, node)).toList();
+        lost.forEach(pending -> calls.remove(pending.id));
+        lost.forEach(pending -> retry(pending, Replies.of(Status.OUTCOME_UNKNOWN)));
+      }
+    }
+  }
+
+  private boolean hasLeft(PartitionId partition, int node) {
+    Route route = host.routes().get(partition);
+    return route != null && route.getLeader() != node;
   }
 
   private void admit(Pending pending) {

@@ -11,10 +11,10 @@ enum Evidence {
   /** Its loop is late, yet hardly runs. Any heir does better. */
   STARVED(80, 5),
 
-  /** It has little to do, so its disk or its link is to blame. */
-  IDLE(120, 2),
+  /** It has little to do, and so has its heir. Its disk or its link is to blame. */
+  IDLE(120, 3),
 
-  /** It works, as a busy or a cold node does. Only a long and lasting wait is worth a handoff. */
+  /** It or its heir is busy, or cold. Only a long and lasting wait is worth a handoff. */
   WORKING(1_000, 1),
 
   /** Its load explains any wait, and is too much to hand over whole. The balancer sheds a part. */
@@ -23,16 +23,21 @@ enum Evidence {
   private static final int WORKING_PERCENT = 25;
   private static final int LOADED_PERCENT = 50;
   private static final int FULL_PERCENT = 90;
+  private static final long FALLING_BEHIND_MS = 400;
 
   /** A wait up to this long is not late. */
   final long allowedMs;
 
-  /** What each late interval adds to a {@link Suspicion}. */
-  final int points;
+  private final int points;
 
   Evidence(long allowedMs, int points) {
     this.allowedMs = allowedMs;
     this.points = points;
+  }
+
+  /** What a late interval adds to a {@link Suspicion}. */
+  int points(long waitMs) {
+    return this == STARVED && waitMs >= FALLING_BEHIND_MS ? 2 * points : points;
   }
 
   /**
@@ -42,8 +47,11 @@ enum Evidence {
    */
   static Evidence against(Standing peer, Standing judge, boolean inherited) {
     int busy = peer.getBusyPercent();
-    if (busy < WORKING_PERCENT) {
-      return Starvation.isShortOfCpu(peer) ? STARVED : IDLE;
+    if (Starvation.isShortOfCpu(peer)) {
+      return STARVED;
+    }
+    if (Math.max(busy, judge.getBusyPercent()) < WORKING_PERCENT) {
+      return IDLE;
     }
     boolean hasRoom = judge.getBusyPercent() + busy / 2 <= FULL_PERCENT;
     return busy < LOADED_PERCENT || (hasRoom && !inherited) ? WORKING : LOADED;

@@ -9,9 +9,12 @@ final class Lateness {
   private long beatDueMs;
   private long behindMs;
   private double lagMs;
+  private long sampledAtMs;
+  private boolean sampledBetweenBeats;
 
   void start(long nowMs) {
     beatDueMs = nowMs;
+    sampledAtMs = nowMs;
   }
 
   /**
@@ -20,11 +23,35 @@ final class Lateness {
   int onBeat(long nowMs) {
     long lateMs = Math.max(0, nowMs - beatDueMs);
     beatDueMs = nowMs + HEARTBEAT_MS;
-    lagMs += (Math.min(lateMs, HEARTBEAT_MS) - lagMs) / BEATS_IN_LAG;
+    // A pause that has been counted already must not count twice.
+    if (!sampledBetweenBeats || nowMs - sampledAtMs >= HEARTBEAT_MS) {
+      sample(nowMs);
+    }
+    sampledAtMs = nowMs;
+    sampledBetweenBeats = false;
     behindMs += lateMs;
     int missed = (int) (behindMs / HEARTBEAT_MS);
     behindMs %= HEARTBEAT_MS;
     return missed;
+  }
+
+  /**
+   * A starved loop can take seconds for one turn, and reaches no beat in it. So the lag is also
+   * taken in passing, if a beat is well overdue. Returns whether it was.
+   */
+  boolean sampleIfOverdue(long nowMs) {
+    if (nowMs - sampledAtMs < 2 * HEARTBEAT_MS - HEARTBEAT_MS / 4) {
+      return false;
+    }
+    sample(nowMs);
+    sampledAtMs = nowMs;
+    sampledBetweenBeats = true;
+    return true;
+  }
+
+  private void sample(long nowMs) {
+    lagMs +=
+        (Math.clamp(nowMs - sampledAtMs - HEARTBEAT_MS, 0, HEARTBEAT_MS) - lagMs) / BEATS_IN_LAG;
   }
 
   /** A moving average, in which one pause of the collector or the process counts for little. */

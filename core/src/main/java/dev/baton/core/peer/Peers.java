@@ -14,6 +14,7 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -188,6 +189,7 @@ public final class Peers {
     directory.setStanding(link, envelope.getStanding());
     update(link, lost, resetByPeer);
     link.outbox.confirm(envelope.getConfirmsSequence());
+    publishLoadIfOverdue();
     deliver(link, encoded);
     if (link.outbox.isReady() || link.unconfirmedBytes >= Outbox.MAX_ENVELOPE_BYTES) {
       flushSoon(link);
@@ -274,10 +276,7 @@ public final class Peers {
 
   private void beat() {
     int missedBeats = Math.min(lateness.onBeat(scheduler.nowMs()), MAX_REST_BEATS);
-    directory.setStanding(
-        directory.standing().toBuilder()
-            .setLagMs(lateness.lagMs())
-            .setBusyPercent(busyShare.percent(scheduler.nowMs(), scheduler.cpuMs())));
+    publishLoad();
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     // A node that has lost all its neighbours must find out quickly whether it is cut off.
     var sentinels = new IntHashSet();
@@ -309,6 +308,43 @@ public final class Peers {
     scheduler.after(HEARTBEAT_MS, this::beat);
   }
 
+  private void publishLoad() {
+    Standing before = directory.standing();
+    directory.setStanding(
+        before.toBuilder()
+            .setLagMs(lateness.lagMs())
+            .setBusyPercent(busyShare.percent(scheduler.nowMs(), scheduler.cpuMs())));
+    if (Starvation.isDire(directory.standing())
+        && !Starvation.isDire(before)
+        && !directory.isSlow(self.getNode())
+        && areNeighboursBetterOff()) {
+      directory.starvation().begin();
+    }
+  }
+
+  private void publishLoadIfOverdue() {
+    if (lateness.sampleIfOverdue(scheduler.nowMs())) {
+      publishLoad();
+    }
+  }
+
+  /** It takes two of them to find this node slow, and so to lead in its place. */
+  private boolean areNeighboursBetterOff() {
+    List<Link> peers =
+        directory.links().stream()
+            .filter(
+                link ->
+                    link.up
+                        && directory.isInOwnCluster(link)
+                        && directory.neighbours().contains(link.node()))
+            .toList();
+    return peers.size() > 1
+        && peers.stream()
+                .filter(link -> Starvation.isFarShorterOfCpu(directory.standing(), link.standing))
+                .count()
+            > peers.size() / 2;
+  }
+
   private boolean isNeeded(Link link, IntHashSet sentinels) {
     return needed.test(link.node()) || sentinels.contains(link.node());
   }
@@ -324,6 +360,7 @@ public final class Peers {
   }
 
   private void flush() {
+    publishLoadIfOverdue();
     List<Link> links = List.copyOf(unflushed);
     unflushed.clear();
     for (Link link : links) {

@@ -162,7 +162,9 @@ public final class Probes {
         // While the others are late too there is less to gain.
         peer.suspicion.onLate(
             peer.heardSequence != peer.link.receivedSequence,
-            usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS ? evidence.points : 1,
+            usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS
+                ? evidence.points(peer.trips.waitMs())
+                : 1,
             nowMs);
         charge(peer);
       } else if (!isFlapping(peer)) {

@@ -44,6 +44,13 @@ public final class SlowNodes {
     return !slow.isEmpty() && slow.containsKey(node);
   }
 
+  /**
+   * Whether the node is slow, and gets so little CPU that it may take seconds to tell its clients.
+   */
+  public boolean isStarved(int node) {
+    return contains(node) && Starvation.isShortOfCpu(directory.lastStanding(node));
+  }
+
   public Set<Integer> all() {
     return slow.keySet();
   }

@@ -15,6 +15,11 @@ public final class Starvation {
   /** A late loop that gets more than this is busy, and still serves its clients. */
   private static final int CPU_PERCENT = 20;
 
+  /** Takes about four long pauses running, where a collector or a busy host makes one or two. */
+  private static final int DIRE_LAG_MS = 65;
+
+  private static final int DIRE_CPU_PERCENT = 10;
+
   /** Long enough for its peers to depose it, and for its clients to hear of that. */
   private static final long AFTER_A_CHARGE_MS = 3_000;
 
@@ -42,6 +47,11 @@ public final class Starvation {
     return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT;
   }
 
+  /** Such a node does not wait for its peers' charges, which lie behind all that it has to read. */
+  static boolean isDire(Standing node) {
+    return node.getLagMs() >= DIRE_LAG_MS && node.getBusyPercent() < DIRE_CPU_PERCENT;
+  }
+
   /** If a peer is as short of CPU, clients have nowhere better to go. */
   static boolean isFarShorterOfCpu(Standing own, Standing peer) {
     return isShortOfCpu(own) && own.getLagMs() > 2 * peer.getLagMs();
@@ -49,10 +59,14 @@ public final class Starvation {
 
   void onCharges(Standing own, Standing before, Standing after) {
     if (isFarShorterOfCpu(own, after) && names(after) && !names(before)) {
-      boolean wasOn = isOn();
-      untilMs = scheduler.nowMs() + AFTER_A_CHARGE_MS;
-      tellUnless(wasOn);
+      begin();
     }
+  }
+
+  void begin() {
+    boolean wasOn = isOn();
+    untilMs = scheduler.nowMs() + AFTER_A_CHARGE_MS;
+    tellUnless(wasOn);
   }
 
   /** A node that is far behind all its peers may take many seconds to read their charges. */

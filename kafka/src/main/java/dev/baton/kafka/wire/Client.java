@@ -173,6 +173,11 @@ public final class Client {
     toSocket.add(connection::closeNow);
   }
 
+  /** Does not leave what is due for the socket until the end of this turn of the loop. */
+  void flush() {
+    toSocket.send();
+  }
+
   /** Closes the connection. From this instant none of its requests starts, and none is answered. */
   public void bar() {
     barred = true;

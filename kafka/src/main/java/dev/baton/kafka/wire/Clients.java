@@ -33,6 +33,10 @@ public final class Clients {
       for (Client client : connected) {
         client.closeNow();
       }
+      // A starved loop's turn can last for seconds.
+      for (Client client : connected) {
+        client.flush();
+      }
     }
   }
 

@@ -52,7 +52,11 @@ final class Lane {
     waiting.add(task);
   }
 
-  private void send() {
+  /** For the sending loop only. It calls this itself at the end of a turn. */
+  void send() {
+    if (waiting.isEmpty()) {
+      return;
+    }
     List<Runnable> tasks = waiting;
     waiting = new ArrayList<>(tasks.size() + tasks.size() / 2);
     offer(receiver, () -> tasks.forEach(runner));

@@ -2,6 +2,8 @@ package dev.baton.sim;
 
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
@@ -24,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Nodes that run, but make others wait. Times are simulated. */
@@ -199,6 +202,9 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     assertThat(realm.timeline().runUntil(told::get, 1_000)).isTrue();
     assertThat(starved.isCutOff()).isTrue();
     scenario.runFor(5_000);
+    assertThat(leader().process().broker().isSilent(starved.self().getId()))
+        .as("its peers free its clients too")
+        .isTrue();
     assertThat(starved.isCutOff()).isFalse();
   }
 
@@ -239,6 +245,61 @@ class SlowNodeStoriesTest extends MaintenanceStories {
                 .timeline()
                 .runUntil(() -> heirs.stream().anyMatch(SlowNodeStoriesTest::isSlow), 20_000))
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 45, 60", "90, 80, 80"})
+  void anOverloadedNodeShedsOnlyWhatItMustAndItsHeirsHaveRoomFor(
+      int heirsPercent, int leastKept, int mostKept) {
+    startBusy(3, 0, 240);
+    Machine overloaded = leader();
+    for (Machine heir : realm.allBut(List.of(overloaded))) {
+      keepWorking(heir, () -> heirsPercent / 10, 10 - heirsPercent / 10);
+    }
+    keepWorking(overloaded, () -> leads(overloaded) > 60 ? 300 : 20, 10);
+
+    assertThat(realm.timeline().runUntil(this::isAnySlow, 25_000)).isFalse();
+
+    assertThat(leads(overloaded)).isBetween((long) leastKept, (long) mostKept);
+  }
+
+  @Test
+  void aNodeThatComesBackLeadsItsShareOfEachTopic() {
+    start(3, 0, 6);
+    for (int topic = 0; topic < 12; topic++) {
+      scenario.createTopic("topic" + topic, 6);
+    }
+    Machine away = follower(0);
+    away.kill();
+    scenario.runFor(3_000);
+
+    away.start();
+    scenario.runFor(30_000);
+
+    var leadsByTopic =
+        partitions().stream()
+            .filter(each -> each.leader() == away.id() && each.name().startsWith("topic"))
+            .collect(groupingBy(each -> each.name().replaceAll("\\W\\d+$", ""), counting()));
+    assertThat(leadsByTopic.values()).hasSize(12).allMatch(leads -> leads <= 2);
+  }
+
+  @Test
+  void aNodeIsNotSafeToStopWhileTheQuorumWouldNeedASlowOne() {
+    startBusy(3, 0, PARTITIONS);
+    Machine slow = follower(0);
+    Machine drained = follower(1);
+    drain(drained);
+    awaitSafeToStop(drained);
+
+    Wires.Mend cure = afflict(slow, Ailment.DISK);
+    scenario.runFor(3_000);
+
+    assertThat(reasonsNotToStop(drained))
+        .singleElement()
+        .asString()
+        .contains("slow nodes [" + slow.id());
+    cure.mend();
+    awaitSafeToStop(drained);
   }
 
   @Test
