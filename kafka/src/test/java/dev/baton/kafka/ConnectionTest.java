@@ -75,7 +75,7 @@ class ConnectionTest extends OnFakeRealm {
       }
       writer.close();
     }
-    assertThat(endOffset(0)).isEqualTo(writers.size() * each);
+    assertThat(endOffset(0)).isEqualTo((long) writers.size() * each);
   }
 
   @Test

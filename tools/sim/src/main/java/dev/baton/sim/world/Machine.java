@@ -1,5 +1,7 @@
 package dev.baton.sim.world;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
@@ -144,7 +146,7 @@ public final class Machine {
 
   /** Keeps this process's loop at work for that long, and then calls back. */
   public void work(long ms, Runnable done) {
-    process().loop().work(ms, done);
+    requireNonNull(process()).loop().work(ms, done);
   }
 
   public void feed() {
