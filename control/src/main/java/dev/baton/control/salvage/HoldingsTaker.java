@@ -31,8 +31,9 @@ record HoldingsTaker(Host host, Replicas replicas) {
               .setRoute(replica.route())
               .setIndex(replica.state().index())
               .setBelowFloor(isBelowFloor(replica));
+      // A fenced replica may still name a leader, which will never commit its tail.
       PartitionState last =
-          replica.leader() == null
+          replica.leader() == null || copy.getBelowFloor()
               ? RecoveredState.withTail(replica, (_, _) -> {})
               : replica.state();
       copy.setLast(RecoveredState.lastEntryOf(last))

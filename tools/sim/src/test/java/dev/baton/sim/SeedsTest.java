@@ -55,6 +55,12 @@ class SeedsTest {
     assertThat(Simulation.run(1_390_477, null).violation()).isNull();
   }
 
+  /** The best copy follows a leader that has no quorum, so its tail never commits. */
+  @Test
+  void aRecoveryGoesOnFromAFollowerOfAFencedLeg() {
+    assertThat(Simulation.run(3_381_038, null).violation()).isNull();
+  }
+
   @Test
   void aSeedAlwaysGivesTheSameRunWhetherOrNotItIsLogged() {
     for (long seed = 1; seed <= 3; seed++) {
