@@ -58,6 +58,8 @@ final class Soak implements Witness {
 
   void comeBack() {
     var recovery = new Recovery(scenario);
+    // The status may not yet count a copy that is found damaged from here on.
+    realm.addWitness(this);
     scenario.runFor(RECOUNT_MS);
     realm.demand(
         "all is held, and going back is instant",
@@ -69,7 +71,6 @@ final class Soak implements Witness {
               : move;
         });
     returning.addAll(scenario.clients().partitions());
-    realm.addWitness(this);
     scenario.order("move back", MoveAdmin.BACK);
     recovery.demandThatTheMoveEnds();
     realm.removeWitness(this);

@@ -1,8 +1,12 @@
 package dev.baton.sim.check;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.sim.world.Violation;
 import dev.baton.sim.world.Witness;
@@ -14,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * What holds beyond the fault bound, across any number of recoveries: a lost leg is never led
@@ -36,8 +41,14 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** What a node has let go of at a release, and may store again for a moment in a replay. */
   private final Map<Integer, Set<Stored>> letGo = new HashMap<>();
 
+  /** What the nodes had stored when a recovered leg began. No later crash excuses its loss. */
+  private final Set<Stored> recovered = new HashSet<>();
+
   @Override
   public void leading(Member leader, PartitionId partition, long leg, long term) {
+    if (leg - latestLegs.getOrDefault(partition, 0L) >= LEAP) {
+      recovered.addAll(storedOf(partition));
+    }
     long latest = latestLegs.merge(partition, leg, Math::max);
     Violation.unless(
         latest - leg < LEAP,
@@ -69,6 +80,31 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
     }
   }
 
+  /**
+   * A batch can reach a store before it reaches that node's disk, if it is copied as history or
+   * committed by the other members. A crash then leaves it only on their disks.
+   */
+  @Override
+  public void reopened(int node, RecordStore store, List<JournalRecord> journal) {
+    Set<ByteString> journaled =
+        journal.stream()
+            .flatMap(
+                it ->
+                    Stream.concat(
+                        it.getEntries().getEntriesList().stream(),
+                        it.getCheckpoint().getTailList().stream()))
+            .map(entry -> entry.getRecords().getPayload())
+            .collect(toSet());
+    byNode
+        .getOrDefault(node, new HashSet<>())
+        .removeIf(
+            it ->
+                store.firstMissing(it.place().partition(), it.place().offset())
+                        == it.place().offset()
+                    && !journaled.contains(it.payload())
+                    && !recovered.contains(it));
+  }
+
   public void acknowledged(PartitionId partition, long offset, ByteString payload) {
     ByteString earlier = acknowledged.putIfAbsent(new Place(partition, offset), payload);
     Violation.unless(
@@ -76,7 +112,6 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   }
 
   public void diskLost(int node) {
-
     byNode.remove(node);
   }
 
@@ -88,11 +123,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
 
   /** All that the nodes have stored so far must be among a later reading of the partition. */
   public Consumer<List<Batch>> expectation(PartitionId partition) {
-    List<Stored> expected =
-        byNode.values().stream()
-            .flatMap(Set::stream)
-            .filter(it -> it.place().partition().equals(partition))
-            .toList();
+    List<Stored> expected = storedOf(partition);
     return batches -> {
       var read = new HashSet<Stored>();
       batches.forEach(
@@ -104,5 +135,12 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
             () -> stored.place() + " was on a surviving disk, and is gone");
       }
     };
+  }
+
+  private List<Stored> storedOf(PartitionId partition) {
+    return byNode.values().stream()
+        .flatMap(Set::stream)
+        .filter(it -> it.place().partition().equals(partition))
+        .toList();
   }
 }

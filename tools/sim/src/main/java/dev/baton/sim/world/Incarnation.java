@@ -15,6 +15,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Standing.Stage;
 import dev.baton.groups.Coordinators;
@@ -105,7 +106,7 @@ public final class Incarnation {
               host);
       var process = new Incarnation(realm, machine, loop, dice, storage, id);
       try {
-        storage.replay(process.node::recover);
+        process.replay(storage);
       } catch (DamagedJournalException e) {
         if (!drive.isCorrupt()) {
           throw e;
@@ -113,7 +114,7 @@ public final class Incarnation {
         realm.trace().count("disk: damaged journal set aside");
         storage.resetJournal();
         process = new Incarnation(realm, machine, loop, dice, storage, id);
-        storage.replay(process.node::recover);
+        process.replay(storage);
       }
       storage.watchSpace(process::measuredDisk);
       return process;
@@ -121,6 +122,16 @@ public final class Incarnation {
       loop.stop();
       throw e;
     }
+  }
+
+  private void replay(NodeStorage storage) throws IOException {
+    var journal = new ArrayList<JournalRecord>();
+    storage.replay(
+        record -> {
+          journal.add(record);
+          node.recover(record);
+        });
+    realm.witnesses().forEach(witness -> witness.reopened(id(), storage.store(), journal));
   }
 
   public int id() {

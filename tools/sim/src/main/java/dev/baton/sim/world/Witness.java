@@ -2,10 +2,13 @@ package dev.baton.sim.world;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
+import java.util.List;
 
 /** Hears the observers of all nodes. It is called from inside a node, so it must not act on one. */
 public interface Witness {
@@ -20,6 +23,9 @@ public interface Witness {
   default void stored(Member by, PartitionId key, Batch batch, boolean isNew) {}
 
   default void removed(Member by, PartitionId key, long fromOffset, long toOffset) {}
+
+  /** A node has started, and has found this on its disk. */
+  default void reopened(int node, RecordStore store, List<JournalRecord> journal) {}
 
   default void clockSet(long skewMs) {}
 
