@@ -220,6 +220,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     } else if (isRetry(log, request.getWrite().getRecords())) {
       reply
           .setOffset(-1)
+          .setPresumedRetry(true)
           .setStoredBefore(log.endOffset); // As from a partition that has forgotten where.
     } else if (request.hasWrite() && !append(log, request.getWrite().getRecords())) {
       return Replies.of(Status.SEQUENCE_GAP);

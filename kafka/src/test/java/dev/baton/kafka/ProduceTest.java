@@ -108,6 +108,11 @@ class ProduceTest extends OnFakeRealm {
 
     assertThat(answer.errorCode()).isZero();
     assertThat(answer.baseOffset()).isEqualTo(-1);
+    try (var sarama = new RawClient(realm.old, "sarama")) {
+      assertThat(write(sarama, 0, sentAt(1, 7, 0)).errorCode())
+          .as("unless its library reuses sequences")
+          .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+    }
   }
 
   @Test

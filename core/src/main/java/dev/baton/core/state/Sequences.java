@@ -292,6 +292,7 @@ final class Sequences {
     return Reply.newBuilder()
         .setOffset(DataContent.NO_OFFSET)
         .setStoredBefore(storedBefore)
+        .setPresumedRetry(true)
         .build();
   }
 

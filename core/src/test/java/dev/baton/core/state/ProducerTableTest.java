@@ -116,7 +116,9 @@ class ProducerTableTest {
   void aRetryThatIsTooOldIsToldWhereTheNextBatchThatIsRememberedLies() {
     IntStream.range(0, 8).forEach(sequence -> send(0, sequence, 1));
 
-    assertThat(table.acknowledgement(PRODUCER, 0, 1, 1, 0)).returns(3L, Reply::getStoredBefore);
+    assertThat(table.acknowledgement(PRODUCER, 0, 1, 1, 0))
+        .returns(3L, Reply::getStoredBefore)
+        .returns(true, Reply::getPresumedRetry);
   }
 
   @Test

@@ -22,6 +22,7 @@ import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
@@ -229,10 +230,19 @@ public final class ProduceApi {
             partition,
             write.records(),
             reply,
-            better -> answer(write, partition, better));
+            better -> answer(write, partition, unlessInDoubt(better)));
       } else {
-        answer(write, partition, reply);
+        answer(write, partition, unlessInDoubt(reply));
       }
+    }
+
+    /** With no first copy found, only a library that never reuses a sequence is believed. */
+    private Reply unlessInDoubt(Reply reply) {
+      return reply.getPresumedRetry()
+              && reply.getOffset() < 0
+              && exchange.client().profile().has(Trait.REUSES_SEQUENCES)
+          ? Replies.of(Status.OUT_OF_SEQUENCE, "other records may be stored under its sequence")
+          : reply;
     }
 
     private void answer(PartitionWrite write, PartitionId partition, Reply reply) {

@@ -8,6 +8,7 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_SEQUENCES;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
 
@@ -41,15 +42,17 @@ public enum ClientLibrary {
       REUSES_COORDINATOR_CONNECTION),
   KAFKAJS(
       Redirection.NONE,
-      "it rejoins its group, and a busy producer holds up retire until its own metadata refresh"),
+      "it rejoins its group, and a busy producer holds up retire until its own metadata refresh",
+      REUSES_SEQUENCES),
   FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE),
-  SARAMA(Redirection.REFUSE, "it rejoins its group", OVERLOOKS_CLOSE),
+  SARAMA(Redirection.REFUSE, "it rejoins its group", OVERLOOKS_CLOSE, REUSES_SEQUENCES),
 
   /** One so old that it gives no name. Any retry can leave its sequence numbers wrong for good. */
   OLD_IDEMPOTENT_SARAMA(
       Redirection.NONE,
       "it never follows, and a retry can fail all its later sends: restart it before retire",
-      OVERLOOKS_CLOSE),
+      OVERLOOKS_CLOSE,
+      REUSES_SEQUENCES),
   KAFKA_GO(
       Redirection.NONE,
       "it rejoins its group, and needs its configured addresses for as long as it runs"),
@@ -102,6 +105,9 @@ public enum ClientLibrary {
 
     /** Its admin client looks a coordinator up again only when it fails to connect to it. */
     KEEPS_COORDINATOR,
+
+    /** After a failed send, it can give new records the sequences of stored ones. */
+    REUSES_SEQUENCES,
 
     /** It keeps its connection to a former coordinator, and uses it if its group comes back. */
     REUSES_COORDINATOR_CONNECTION,
