@@ -56,3 +56,23 @@ A link keeps its order, and its window is 16 MB. At a twentieth of a core, a sec
 lies behind them. Dropping entries at the receiver would break the links' rule that nothing is lost without a reset, and a node cannot tell by itself whether all are
 overloaded. So the sender holds back what no quorum needs, from the first overdue probe. Its gain was shown only in the simulator, where a follower that reads a third of what there is hears news in under a second, and otherwise not for ten.
 The first version gave an allowance for every reply, however late, and so could keep a queue for ever.
+
+## A verdict that did harm
+
+On 15 real machines at 90,000 messages a second, a healthy loop is 65 to 85% busy and peers wait 100 to 300 ms for it at times. The first rule (80 ms, five times running)
+judged cold targets again and again, and each evacuation made the next node slow: writes waited 6.8 s in a planned move, and 30 s at 150,000 a second.
+
+| Option | Why not, or why |
+|---|---|
+| A higher bar for all, such as 500 ms | A node with 10 ms in every 200 answers probes in 200 ms until its backlog builds, and a slow disk never passes it |
+| A verdict for a share of the leaders | Every user of the verdict would need to know the share, and nobody knows it in advance |
+| **Weigh a wait by the CPU time that the loop got** (`Evidence`), and let the balancer take an eighth at a time from a node that is only overloaded (`Relief`) | Chosen. Three planned moves and moves back then had no verdict and no client error. `Relief` has run only in the simulator |
+
+That made the true verdict late: 2.2 s, with waits of 4 to 6 s. **One turn of a starved loop lasts seconds**, and three things waited for its end. Its standing, which went on
+saying that it was busy, is now taken in passing when a beat is overdue. Its closes, which cross to the client loops with the rest of a turn's output, are sent at once.
+And it no longer waits to read a charge before it closes.
+
+Deliveries waited longer than writes since they were held for a commit. Those commits ended when the starved node's link went down, seconds after its leaders had gone:
+a call that was forwarded to it was tried again only at a reset. Now it follows its partition, and live nodes free the starved node's clients as they do a silent one's.
+
+In one run three nodes of six led 0, 176 and 1,024 partitions. Choosing by load alone seats partitions on fixed sets of three, so a node has only two heirs.

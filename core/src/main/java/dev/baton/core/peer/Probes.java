@@ -151,6 +151,9 @@ public final class Probes {
       if (!answers(peer) && !isFlapping(peer)) {
         peer.trips.forget();
       }
+      if (peer.link.up) {
+        peer.suspicion.onUpSince(peer.link.changedAtMs);
+      }
       peer.trips.sample(nowMs);
     }
     for (Peer peer : probed.values()) {

@@ -60,6 +60,13 @@ final class Suspicion {
     }
   }
 
+  /** Time in which its link was down is no proof that it has recovered. */
+  void onUpSince(long sinceMs) {
+    if (suspected) {
+      lastDoubtMs = Math.max(lastDoubtMs, sinceMs);
+    }
+  }
+
   /** {@code caughtUp} says whether the peer is being sent all that there is for it. */
   void onPrompt(boolean caughtUp, long nowMs) {
     inFirstSilence = false;

@@ -23,12 +23,15 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
+import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Suspect;
 import dev.baton.core.testing.Samples;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +90,24 @@ class CallsTest {
 
     assertThat(answers).containsExactly(Status.OUTCOME_UNKNOWN);
     assertThat(sequencesAt(three)).containsExactly(1, 3, 4);
+  }
+
+  @Test
+  void callsToAStarvedLeaderFollowThePartitionThoughItsLinkStaysUp() {
+    routeTo(2, 1);
+    call(idempotent(1));
+    call(idempotent(2));
+    changeStanding(two, standing -> standing.setLagMs(100));
+    for (TestNode accuser : List.of(caller, three)) {
+      changeStanding(accuser, standing -> standing.addSuspects(Suspect.newBuilder().setNode(2)));
+    }
+    realm.scheduler.runFor(10);
+
+    routeTo(3, 2);
+    realm.scheduler.runFor(10);
+
+    assertThat(caller.host.directory().isUp(2)).isTrue();
+    assertThat(sequencesAt(three)).containsExactly(1, 2);
   }
 
   @Test
@@ -155,6 +176,11 @@ class CallsTest {
     Leadership term = requireNonNull(requireNonNull(replica).leadership());
     caller.calls.serve(PARTITION, term, (_, done) -> done.accept(Replies.OK));
     return term;
+  }
+
+  private static void changeStanding(TestNode node, UnaryOperator<Standing.Builder> change) {
+    node.host.directory().setStanding(change.apply(node.host.directory().standing().toBuilder()));
+    node.host.peers().announceStanding();
   }
 
   private void routeTo(int leader, long version) {
