@@ -67,7 +67,7 @@ final class Relief {
   /** All that the giver leads is taken to fill one loop. */
   boolean allows(int giver, int taker, int weight, Placer placer) {
     Standing heir = host.directory().standing(taker);
-    long load = placer.leads(giver) + given.get(giver);
+    long load = (long) placer.leads(giver) + given.get(giver);
     return heir != null
         && given.get(giver) * (long) PARTS < load
         && (taken.get(taker) + weight) * 100L <= load * (FULL_PERCENT - heir.getBusyPercent());
