@@ -61,6 +61,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Cache misses](cache-misses.md): why the protocol loop's profile was flat.
 - [A record is encoded once](encode-once.md): pooled bytes through the log, the journal and the links.
 - [What did not make the protocol loop faster](waiting-for-memory.md): what was tried after that, and dropped.
+- [The data path, measured](the-data-path-measured.md): its roofline, and what each setting gained.
+- [Figures of the first release](figures-of-the-first-release.md): moves, failures and Kafka, as measured at 0.1.0.
 - [Big batches](big-batches.md): written twice, copied less.
 - [Training and memory](training-and-memory.md): starting a JVM warm, and what a node's heap holds.
 - [Figures of single parts](figures-of-single-parts.md): the runs behind the sizing advice, and timings of storage, admin jobs and clients.
