@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +42,9 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** What a node has let go of at a release, and may store again for a moment in a replay. */
   private final Map<Integer, Set<Stored>> letGo = new HashMap<>();
 
+  /** What each node has stored, and no flush has covered yet. A crash may take nothing else. */
+  private final Map<Integer, Set<Stored>> unflushed = new HashMap<>();
+
   /** What the nodes had stored when a recovered leg began. No later crash excuses its loss. */
   private final Set<Stored> recovered = new HashSet<>();
 
@@ -61,10 +65,19 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   @Override
   public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
     if (key.equals(key.owner()) && !onOldDisks.contains(by.getNode())) {
-      byNode
-          .computeIfAbsent(by.getNode(), _ -> new LinkedHashSet<>())
-          .add(new Stored(new Place(key, batch.getBaseOffset()), batch.getPayload()));
+      var stored = new Stored(new Place(key, batch.getBaseOffset()), batch.getPayload());
+      if (byNode.computeIfAbsent(by.getNode(), _ -> new LinkedHashSet<>()).add(stored)) {
+        unflushedOn(by.getNode()).add(stored);
+      }
     }
+  }
+
+  @Override
+  public Runnable flushing(Member by, Predicate<PartitionId> keys) {
+    Set<Stored> waiting = unflushedOn(by.getNode());
+    List<Stored> covered =
+        waiting.stream().filter(it -> keys.test(it.place().partition())).toList();
+    return () -> covered.forEach(waiting::remove);
   }
 
   /** Until its recovery, a node drops a partition only once that has been released to others. */
@@ -99,7 +112,8 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
         .getOrDefault(node, new HashSet<>())
         .removeIf(
             it ->
-                store.firstMissing(it.place().partition(), it.place().offset())
+                unflushedOn(node).contains(it)
+                    && store.firstMissing(it.place().partition(), it.place().offset())
                         == it.place().offset()
                     && !journaled.contains(it.payload())
                     && !recovered.contains(it));
@@ -135,6 +149,10 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
             () -> stored.place() + " was on a surviving disk, and is gone");
       }
     };
+  }
+
+  private Set<Stored> unflushedOn(int node) {
+    return unflushed.computeIfAbsent(node, _ -> new HashSet<>());
   }
 
   private List<Stored> storedOf(PartitionId partition) {

@@ -5,9 +5,11 @@ import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Member;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** Stands between the core and its store. It tells witnesses what goes in, and may garble it. */
 final class TappedStore implements RecordStore {
@@ -85,16 +87,24 @@ final class TappedStore implements RecordStore {
 
   @Override
   public void flush(Runnable done) {
-    store.flush(done);
+    store.flush(witnessed(_ -> true, done));
   }
 
   @Override
   public void flush(List<PartitionId> keys, Runnable done) {
-    store.flush(keys, done);
+    store.flush(keys, witnessed(Set.copyOf(keys)::contains, done));
   }
 
   @Override
   public void whenRoom(Runnable action) {
     store.whenRoom(action);
+  }
+
+  private Runnable witnessed(Predicate<PartitionId> keys, Runnable done) {
+    List<Runnable> notes = realm.witnesses().stream().map(it -> it.flushing(member, keys)).toList();
+    return () -> {
+      notes.forEach(Runnable::run);
+      done.run();
+    };
   }
 }

@@ -9,6 +9,7 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Hears the observers of all nodes. It is called from inside a node, so it must not act on one. */
 public interface Witness {
@@ -23,6 +24,11 @@ public interface Witness {
   default void stored(Member by, PartitionId key, Batch batch, boolean isNew) {}
 
   default void removed(Member by, PartitionId key, long fromOffset, long toOffset) {}
+
+  /** A store begins to flush these keys. What this returns is run once it has done so. */
+  default Runnable flushing(Member by, Predicate<PartitionId> keys) {
+    return () -> {};
+  }
 
   /** A node has started, and has found this on its disk. */
   default void reopened(int node, RecordStore store, List<JournalRecord> journal) {}
