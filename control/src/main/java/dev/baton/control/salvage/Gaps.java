@@ -8,7 +8,10 @@ import dev.baton.core.proto.Trim;
 import java.util.Comparator;
 import java.util.List;
 
-/** Finds the history that no survivor holds. Offsets are dense, so all before a gap goes too. */
+/**
+ * Finds the history that no survivor holds, in a realm below feature level 4. Offsets must stay
+ * dense there, so all before a gap goes too. From that level on, {@link LostRecords} is used.
+ */
 public final class Gaps {
   private Gaps() {}
 
