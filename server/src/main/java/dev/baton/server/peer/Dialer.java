@@ -25,6 +25,7 @@ import java.nio.channels.ClosedChannelException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,8 +69,12 @@ final class Dialer {
 
   /** Fails with a {@link PeerException} if something is set up wrongly, at either end. */
   Future<Channel> dial(String address) {
+    return dial(address, LOOKUPS);
+  }
+
+  Future<Channel> dial(String address, Executor lookups) {
     Promise<Channel> ready = loop.newPromise();
-    LOOKUPS.execute(
+    lookups.execute(
         () -> {
           try {
             Address name = Address.parse(address);
@@ -77,6 +82,8 @@ final class Dialer {
             loop.execute(() -> connect(name, remote, ready));
           } catch (UnknownHostException | IllegalArgumentException _) {
             ready.tryFailure(new PeerException("no such host is known"));
+          } catch (RejectedExecutionException _) {
+            // The node has stopped during the lookup. Left uncaught, this would halt it.
           }
         });
     return ready;
