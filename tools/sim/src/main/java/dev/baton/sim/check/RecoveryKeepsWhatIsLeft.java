@@ -106,6 +106,8 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
                     Stream.concat(
                         it.getEntries().getEntriesList().stream(),
                         it.getCheckpoint().getTailList().stream()))
+            // A later delivery has the same payload, though its entry may not be on this disk.
+            .filter(entry -> entry.getRecords().getScheduledCount() == 0)
             .map(entry -> entry.getRecords().getPayload())
             .collect(toSet());
     byNode
