@@ -21,7 +21,7 @@ sent a message, which counts in every wait. A cell lists its runs in order.
 | Steady acknowledgement p99 | 15 ms | 21, 19, 18 ms | Missed | The producers' linger is 5 ms, the load's own delay 4 to 6 at p99, and [the loops' beat](busy-loops-and-cold-targets.md) 2 |
 | CPU for a million messages | A quarter of Kafka's | 28%, 27%, 27% | Missed | [Cache misses](cache-misses.md) on the protocol loop, whose profile is flat |
 | Highest rate of one-record requests | 4 times Kafka's | 2.4 times in each round, at p99 100 ms | Missed | [One protocol loop](one-protocol-loop.md) a node. With six nodes the busiest is 70 to 80% busy at that rate, the servers use 14 of 20 cores, and the load 10.5 of 12 |
-| One-record requests led by a 4-core node | 25,000 a second at p99 25 ms | [Carried, but queued](../docs/scale.md#one-nodes-share) | Missed | The same loop |
+| One-record requests led by a 4-core node | 25,000 a second at p99 25 ms | [Carried, but queued](large-runs-of-the-first-release.md#one-nodes-share) | Missed | The same loop |
 | Worst wait: a node killed | 1 s | 0.3 s in a steady load, and 0.3 to 1.5 s in a move | Met in seven kills of eight | Not traced. The miss was [before heaps were touched](#failures) |
 | A silent node's partitions take writes | 1.5 s | 0.9 s | Met | |
 | Seal to open | p99 20 ms | None over 20 ms in two runs; 28 of 222 in a third | Met in two of three | Not traced. The third had a slower machine |

@@ -76,3 +76,10 @@ Deliveries waited longer than writes since they were held for a commit. Those co
 a call that was forwarded to it was tried again only at a reset. Now it follows its partition, and live nodes free the starved node's clients as they do a silent one's.
 
 In one run three nodes of six led 0, 176 and 1,024 partitions. Choosing by load alone seats partitions on fixed sets of three, so a node has only two heirs.
+"Seat partitions on varied sets of nodes" mixes the members of new placements, which gives a node 4 to 6 peers in place of 2. Its cost in CPU was not measured, so it is in the history and not in the code.
+
+## On real machines
+
+The first rules judged a node by waits of 120 ms. On `tenth` at 90,000 a second they took a busy node for a slow one, its heirs became slow in turn, and a planned move waited 7.3 s.
+With a node's share of CPU as evidence, three moves and three moves back waited 1.4 to 1.9 s at most. A starved node then cost 4.1 to 6.3 s, as its last report still said that it was busy.
+Once it reported in mid-turn, it cost 2.5 to 5.0 s. In the traced runs its peers judged it after 1.6 to 2.6 s, and clients spent up to 2 s more connecting to it again.
