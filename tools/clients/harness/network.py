@@ -19,7 +19,9 @@ def unplugged(host: str) -> AbstractContextManager[None]:
 
 def forget_connections(host: str) -> None:
     """On an unplugged host this tells nobody, which leaves their connections half open."""
-    subprocess.run(["ss", "--kill", "--tcp", "--all", "src", host], check=True, capture_output=True)
+    # Not listeners: an upgrade may have started the node again meanwhile.
+    command = ["ss", "--kill", "--tcp", "state", "connected", "src", host]
+    subprocess.run(command, check=True, capture_output=True)
 
 
 @contextmanager
