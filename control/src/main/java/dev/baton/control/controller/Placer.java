@@ -20,9 +20,11 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The nodes stand in a ring in which the zones take turns, and a leg's members are neighbours in
  * it. So a node replicates to a handful of peers however large the cluster is, and one send carries
- * many partitions.
+ * many partitions. Among equals it takes those that share least so far. Fixed sets of three would
+ * leave all of a failed node's work to two others.
  */
 public final class Placer {
   static final int DEFAULT_REPLICAS = 3;
@@ -54,6 +57,9 @@ public final class Placer {
   private final Int2IntHashMap ringPlaces = new Int2IntHashMap(-1);
   private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
+
+  /** How many partitions each two nodes share. */
+  private final Long2LongCounterMap shared = new Long2LongCounterMap(0);
 
   /** What a partition that is seated here adds to a node's counts. */
   private int step = 1;
@@ -229,13 +235,18 @@ public final class Placer {
     holders.addAll(preferred);
     NodeInfo best = null;
     long bestCost = Long.MAX_VALUE;
+    long bestTie = 0;
     for (NodeInfo node : nodes) {
       int id = node.getId();
       long cost =
-          seats.get(id)
+          seats.get(id) / step
               + (isNeighbour(places, id) ? 0 : COST_OF_DISTANCE)
               + (holders.contains(id) ? 0 : COST_OF_COPYING);
-      if (cost >= bestCost) {
+      if (cost > bestCost) {
+        continue;
+      }
+      long tie = sharedWith(ids, id) * step + seats.get(id) % step;
+      if (cost == bestCost && tie >= bestTie) {
         continue;
       }
       int inZone = Spread.sharing(chosen, node, NodeInfo::getZone);
@@ -247,12 +258,26 @@ public final class Placer {
                   : 0)
               + (directory.isSlow(id) ? COST_OF_BEING_SLOW : 0)
               + (directory.isUp(id) && !directory.isStopping(id) ? 0 : COST_OF_BEING_DOWN);
-      if (cost < bestCost && inZone < perZone && !ids.contains(id) && fit.test(id)) {
+      boolean better = cost < bestCost || (cost == bestCost && tie < bestTie);
+      if (better && inZone < perZone && !ids.contains(id) && fit.test(id)) {
         best = node;
         bestCost = cost;
+        bestTie = tie;
       }
     }
     return best;
+  }
+
+  private long sharedWith(List<Integer> others, int node) {
+    long sum = 0;
+    for (int other : others) {
+      sum += shared.get(pair(other, node));
+    }
+    return sum;
+  }
+
+  private static long pair(int a, int b) {
+    return Hashing.compoundKey(Math.min(a, b), Math.max(a, b));
   }
 
   private boolean isNeighbour(int[] places, int node) {
@@ -275,7 +300,14 @@ public final class Placer {
   }
 
   private void count(Collection<Integer> members, int leader, int change, int weight) {
-    members.forEach(node -> seats.addAndGet(node, change));
+    for (int node : members) {
+      seats.addAndGet(node, change);
+      for (int other : members) {
+        if (node < other) {
+          shared.addAndGet(pair(node, other), Integer.signum(change));
+        }
+      }
+    }
     leads.addAndGet(leader, change * weight);
   }
 }

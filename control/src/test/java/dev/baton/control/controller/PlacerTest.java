@@ -67,7 +67,24 @@ class PlacerTest {
     assertThat(Routes.nodes(legs.getFirst())).containsExactlyInAnyOrder(4, 5, 6);
     assertThat(legs.stream().collect(groupingBy(leg -> leg.getMembers(0), counting())).values())
         .hasSize(zones.size())
-        .containsOnly(10L);
+        .allMatch(leads -> Math.abs(leads - 10) <= 1);
+  }
+
+  @Test
+  void aNodeSharesItsPartitionsEvenlyWithAllNodesOfTheOtherZones() {
+    Placer placer = placer(realm, List.of(0, 1, 2, 0, 1, 2));
+    placer.dealEvenly();
+
+    var shared =
+        IntStream.range(0, 120)
+            .mapToObj(_ -> Routes.nodes(requireNonNull(placer.firstLeg(3, Samples::member))))
+            .filter(nodes -> nodes.contains(1))
+            .flatMap(List::stream)
+            .filter(node -> node != 1)
+            .collect(groupingBy(node -> node, counting()));
+
+    assertThat(shared).containsOnlyKeys(2, 3, 5, 6);
+    assertThat(shared.values()).allMatch(count -> Math.abs(count - 30) <= 2);
   }
 
   @Test

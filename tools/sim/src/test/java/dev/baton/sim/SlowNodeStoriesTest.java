@@ -247,6 +247,18 @@ class SlowNodeStoriesTest extends MaintenanceStories {
         .isFalse();
   }
 
+  @Test
+  void aSlowNodesLeadersAreSharedAmongAllNodesOfTheOtherZones() {
+    startBusy(6, 0, 240);
+    Machine starved = leader();
+
+    afflict(starved, Ailment.CPU);
+    scenario.runFor(2_000);
+
+    assertThat(leads(starved)).isZero();
+    assertThat(realm.machines()).allSatisfy(each -> assertThat(leads(each)).isLessThan(56));
+  }
+
   @ParameterizedTest
   @CsvSource({"30, 45, 60", "90, 80, 80"})
   void anOverloadedNodeShedsOnlyWhatItMustAndItsHeirsHaveRoomFor(
