@@ -186,10 +186,10 @@ public record NodeConfig(
   }
 
   /**
-   * Each busy loop costs a wake-up for every beat, and a few keep the protocol loop fully fed. On
-   * two cores the hop costs more than a second loop gives.
+   * Each busy loop costs a wake-up for every beat, but a single one is full before the protocol
+   * loop is. On two cores the hop costs more than a second loop gives.
    */
   private static long clientThreadsFor(long cores) {
-    return Long.getLong("x.threads", cores <= 2 ? 0 : Math.clamp(cores / 4, 1, 4));
+    return cores <= 2 ? 0 : Math.clamp(cores / 4, 2, 4);
   }
 }

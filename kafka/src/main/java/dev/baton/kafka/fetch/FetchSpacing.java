@@ -11,9 +11,9 @@ final class FetchSpacing {
   private static final long SAMPLE_MS = 250;
 
   /** Each millisecond of spacing takes this many delivered batches a second. */
-  private static final int BATCHES_A_SECOND_PER_MS = Integer.getInteger("x.per", 750);
+  private static final int BATCHES_A_SECOND_PER_MS = 750;
 
-  private static final int MAX_SPACING_MS = Integer.getInteger("x.spacing", 8);
+  private static final int MAX_SPACING_MS = 8;
 
   /** A larger answer is worth its fetch, and its consumer may be short of time. */
   private static final int MAX_SPACED_BYTES = 64 << 10;
