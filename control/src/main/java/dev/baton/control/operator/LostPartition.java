@@ -64,12 +64,18 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
     return new LostPartition(item, best, holders, fencedLeg);
   }
 
-  /** It stays on its members. The best copy's node leads first if it is one, and else teaches. */
-  Inquiry.Recover.Builder order(Placer placer, Directory directory) {
+  /**
+   * It stays on its members. The best copy's node leads first if it is one, and else teaches. There
+   * is no order while no node can take it.
+   */
+  Optional<Inquiry.Recover.Builder> order(Placer placer, Directory directory) {
     List<Integer> kept =
         Routes.nodes(item.route().getLeg()).stream().filter(directory::isUp).toList();
     int count = placer.replicas(id(), item.topic().getReplicas());
     List<Integer> nodes = placer.choose(count, kept, holders, directory::isUp);
+    if (nodes.isEmpty()) {
+      return Optional.empty();
+    }
     Seats seats =
         placer.seat(nodes, nodes.contains(best.getNode()) ? best.getNode() : nodes.getFirst());
     var order =
@@ -85,7 +91,7 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
         .filter(node -> !nodes.contains(node.getId()))
         .collect(groupingBy(NodeInfo::getCluster, TreeMap::new, mapping(NodeInfo::getId, toList())))
         .forEach((cluster, ids) -> order.addFormerBuilder().setCluster(cluster).addAllNodes(ids));
-    return order;
+    return Optional.of(order);
   }
 
   RecoveryPlan.Partition describe(boolean recovered) {

@@ -39,6 +39,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -291,10 +292,14 @@ final class Recovery {
       Placer placer =
           placers.computeIfAbsent(
               partition.item().route().getLeg().getCluster(), it -> new Placer(it, directory));
+      Optional<Inquiry.Recover.Builder> order = partition.order(placer, directory);
+      if (order.isEmpty()) {
+        continue;
+      }
       inquiries.poll(
           List.of(partition.best().getNode()),
           partition.id(),
-          Inquiry.newBuilder().setRecover(partition.order(placer, directory).setRound(round)),
+          Inquiry.newBuilder().setRecover(order.get().setRound(round)),
           RollCall.PATIENCE_MS,
           orders.part(
               findings -> {

@@ -62,6 +62,11 @@ class SeedsTest {
   }
 
   @Test
+  void aRecoveryWaitsWhileNoNodeCanTakeAPartition() {
+    assertThat(Simulation.run(4_261_185, null).violation()).isNull();
+  }
+
+  @Test
   void aSeedAlwaysGivesTheSameRunWhetherOrNotItIsLogged() {
     for (long seed = 1; seed <= 3; seed++) {
       List<String> lines = new ArrayList<>();
