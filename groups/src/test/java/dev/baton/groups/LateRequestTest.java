@@ -93,6 +93,17 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
+  void norDoesOneWhoseConnectionOpenedInTheSameMillisecond() {
+    Member member = client.join();
+    realm.clock.advance(1);
+    var abandoned = new Connection(realm.one);
+    assertThat(new Connection(realm.one).commit(member, 60)).isEqualTo(Errors.NONE);
+
+    assertThat(abandoned.commit(member, 100)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(client.committed()).isEqualTo(60);
+  }
+
+  @Test
   void aMembersCommitDoesNotRewindWhenItsNodeCoordinatesAgain() {
     Member member = client.join();
     client.commit(member, 50);
@@ -192,6 +203,7 @@ final class LateRequestTest extends RealmFixture {
   void twoLivingClientsShareAnOffsetAfterOneRetry() {
     var other = new Connection(realm.one);
     other.commit(Member.NONE, 1);
+    realm.clock.advance(1);
     assertThat(client.commit(Member.NONE, 2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
 
     for (int offset = 3; offset < 9; offset++) {

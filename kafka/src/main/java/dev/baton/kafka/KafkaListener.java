@@ -5,6 +5,7 @@ import dev.baton.core.model.Invariants;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.wire.AcceptTime;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.ClientKinds;
 import io.netty.bootstrap.ServerBootstrap;
@@ -73,7 +74,12 @@ public final class KafkaListener implements AutoCloseable {
     var acceptor =
         new Acceptor(
             services.apis(), services.clients(), protocolLoop, clientLoops, sockets, encrypt);
-    ChannelFuture bound = server.childHandler(acceptor).bind(bind).awaitUninterruptibly();
+    ChannelFuture bound =
+        server
+            .handler(new AcceptTime(services.clients()))
+            .childHandler(acceptor)
+            .bind(bind)
+            .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       protocolLoop.execute(services::close);
       String cause = bound.cause().getMessage();

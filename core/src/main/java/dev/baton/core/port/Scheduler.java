@@ -7,7 +7,7 @@ public interface Scheduler {
     void cancel();
   }
 
-  /** Monotonic time, from an arbitrary origin that is not negative. */
+  /** Monotonic time, from an arbitrary origin that is not negative. Any thread may ask. */
   long nowMs();
 
   /** Epoch time. It may jump, so it is only for timestamps and retention. */

@@ -76,7 +76,8 @@ public final class Committer {
       guardedUntilMs = nowMs + GUARD_MS;
     }
     if (moved) {
-      sinceMs = Math.max(sinceMs, local ? origin.getOpenedAtMs() : nowMs);
+      // A connection that opened in the same millisecond may be the older.
+      sinceMs = Math.max(sinceMs, (local ? origin.getOpenedAtMs() : nowMs) + 1);
     }
     highestOffset =
         identity == commit.getCommitter()

@@ -188,9 +188,9 @@ public final class Client {
     return barred;
   }
 
-  void opened(long wallClockMs) {
+  void opened(long acceptedAtMs, long wallClockMs) {
     connectedAtWallMs = wallClockMs;
-    connectedAtMs = clients.nowMs();
+    connectedAtMs = acceptedAtMs;
     lastBusyMs = connectedAtMs;
     profile.commits().connected(connectedAtMs);
   }

@@ -53,8 +53,8 @@ public final class Clients {
     connectListener = listener;
   }
 
-  void add(Client client) {
-    client.opened(scheduler.wallClockMs());
+  void add(Client client, long acceptedAtMs) {
+    client.opened(acceptedAtMs, scheduler.wallClockMs());
     connected.add(client);
     connectListener.accept(client);
     if (broker.isCutOff()) {
