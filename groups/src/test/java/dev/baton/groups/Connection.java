@@ -60,13 +60,27 @@ final class Connection {
     return new Connection(node, true);
   }
 
+  /** One that opens in the same millisecond as the last. */
+  static Connection atOnce(FakeNode node) {
+    return new Connection(node, false, 0, 1 << 15);
+  }
+
   private Connection(FakeNode node, boolean isJava) {
+    this(node, isJava, 1, 0);
+  }
+
+  private Connection(FakeNode node, boolean isJava, long afterMs, long idOffset) {
     this.node = node;
     clock = (FakeClock) node.scheduler();
-    clock.advance(1);
+    clock.advance(afterMs);
     client =
         new GroupClient(
-            clock.nowMs() << 16, "127.0.0.1", "", isJava, clock.nowMs(), clock.wallClockMs());
+            (clock.nowMs() << 16) + idOffset,
+            "127.0.0.1",
+            "",
+            isJava,
+            clock.nowMs(),
+            clock.wallClockMs());
   }
 
   <R extends ApiMessage> CompletableFuture<R> send(ApiMessage request, int version, Class<R> type) {

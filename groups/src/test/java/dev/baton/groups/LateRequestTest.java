@@ -95,9 +95,8 @@ final class LateRequestTest extends RealmFixture {
   @Test
   void norDoesOneWhoseConnectionOpenedInTheSameMillisecond() {
     Member member = client.join();
-    realm.clock.advance(1);
     var abandoned = new Connection(realm.one);
-    assertThat(new Connection(realm.one).commit(member, 60)).isEqualTo(Errors.NONE);
+    assertThat(Connection.atOnce(realm.one).commit(member, 60)).isEqualTo(Errors.NONE);
 
     assertThat(abandoned.commit(member, 100)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(client.committed()).isEqualTo(60);

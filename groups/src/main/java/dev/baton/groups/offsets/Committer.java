@@ -33,7 +33,9 @@ public final class Committer {
   long counter;
 
   /** A client of this node that is not known to have been alive since then may have been left. */
-  long sinceMs = Long.MIN_VALUE;
+  private long sinceMs = Long.MIN_VALUE;
+
+  private long newestConnection;
 
   private long guardedUntilMs = Long.MIN_VALUE;
   private boolean forwarded;
@@ -45,6 +47,11 @@ public final class Committer {
     highestOffset = stored.getOffset();
     epoch = stored.getToken().getShardEpoch();
     counter = stored.getToken().getCounter();
+  }
+
+  /** Another connection that opened in the same millisecond as the newest may be the older. */
+  long mustBeAliveSinceMs(long connection) {
+    return connection == newestConnection ? sinceMs : sinceMs + 1;
   }
 
   static long identity(HashStream64 stream, int generation, String member, Origin origin) {
@@ -75,9 +82,10 @@ public final class Committer {
         && (member || (forwarded && !origin.getJava()))) {
       guardedUntilMs = nowMs + GUARD_MS;
     }
-    if (moved) {
-      // A connection that opened in the same millisecond may be the older.
-      sinceMs = Math.max(sinceMs, (local ? origin.getOpenedAtMs() : nowMs) + 1);
+    long openedAtMs = local ? origin.getOpenedAtMs() : nowMs;
+    if (moved && openedAtMs >= sinceMs) {
+      sinceMs = openedAtMs;
+      newestConnection = origin.getConnection();
     }
     highestOffset =
         identity == commit.getCommitter()
