@@ -48,7 +48,7 @@ connection takes over. A connection that carries on costs one comparison.
   member's own seek back, unless the term has seen a higher offset from it. A deposed coordinator's connections, and all that are no members, stay fenced.
   At first every connection to the coordinator itself was exempt, which let this happen with no change of coordinator. Now it must be older than the term.
 - *Milliseconds on the protocol loop order connections.* A recording client found a commit rewound between two connections that had opened 2 ms apart. Two can reach that
-  loop in one turn, or swapped by their client loops. Now the port stamps each as it accepts it, and a tie counts as late.
+  loop in one turn, or swapped by their client loops. Now the port stamps and numbers each as it accepts it.
 
 **Other requests.** Deleting offsets or groups goes through the same fence. A static member's first join, a removal by instance id and a KIP-848
 report must have been sent in the term. `DeleteRecords` up to the end is not forwarded. A late batch with a sequence number is judged by the fold.

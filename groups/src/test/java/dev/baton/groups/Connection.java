@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.ClientCall;
+import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,24 +63,25 @@ final class Connection {
 
   /** One that opens in the same millisecond as the last. */
   static Connection atOnce(FakeNode node) {
-    return new Connection(node, false, 0, 1 << 15);
+    return new Connection(node, false, 0);
   }
 
   private Connection(FakeNode node, boolean isJava) {
-    this(node, isJava, 1, 0);
+    this(node, isJava, 1);
   }
 
-  private Connection(FakeNode node, boolean isJava, long afterMs, long idOffset) {
+  private Connection(FakeNode node, boolean isJava, long afterMs) {
     this.node = node;
     clock = (FakeClock) node.scheduler();
     clock.advance(afterMs);
+    long number = ++node.accepted;
     client =
         new GroupClient(
-            (clock.nowMs() << 16) + idOffset,
+            ((long) node.self().getId() << 32) + (number << 16),
             "127.0.0.1",
             "",
             isJava,
-            clock.nowMs(),
+            new Moment(clock.nowMs(), number),
             clock.wallClockMs());
   }
 

@@ -49,6 +49,7 @@ final class FakeNode implements Broker {
 
   boolean vacating;
   int dataCalls;
+  int accepted;
 
   private final FakeRealm realm;
   private final NodeInfo self;

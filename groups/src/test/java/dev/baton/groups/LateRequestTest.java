@@ -103,6 +103,16 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
+  void theNewerOfTwoSuchConnectionsTakesOverWithNoError() {
+    Member member = client.join();
+    var older = new Connection(realm.one);
+    var newer = Connection.atOnce(realm.one);
+    assertThat(older.commit(member, 50)).isEqualTo(Errors.NONE);
+
+    assertThat(newer.commit(member, 60)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void aMembersCommitDoesNotRewindWhenItsNodeCoordinatesAgain() {
     Member member = client.join();
     client.commit(member, 50);

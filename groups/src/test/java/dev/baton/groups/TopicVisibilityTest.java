@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Credential;
+import dev.baton.groups.request.Moment;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.routing.GroupClient;
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ class TopicVisibilityTest extends RealmFixture {
   private ConsumerGroupHeartbeatResponseData send(ConsumerGroupHeartbeatRequestData request) {
     var answers = new ArrayList<ConsumerGroupHeartbeatResponseData>();
     realm.one.api.handle(
-        new GroupClient(1, "127.0.0.1", "ann", false, realm.clock.nowMs(), 0),
+        new GroupClient(1, "127.0.0.1", "ann", false, new Moment(realm.clock.nowMs(), 0), 0),
         false,
         new RequestHeader(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1, "app", 0),
         request,

@@ -76,7 +76,7 @@ public final class KafkaListener implements AutoCloseable {
             services.apis(), services.clients(), protocolLoop, clientLoops, sockets, encrypt);
     ChannelFuture bound =
         server
-            .handler(new AcceptTime(services.clients()))
+            .handler(new AcceptTime(services.clients()::nowMs))
             .childHandler(acceptor)
             .bind(bind)
             .awaitUninterruptibly();

@@ -3,6 +3,7 @@ package dev.baton.groups.offsets;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import dev.baton.core.proto.Commit;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.Moment;
 
 /**
  * Who wrote a group's offset on one partition last. It starts as the stored commit says, and
@@ -33,9 +34,7 @@ public final class Committer {
   long counter;
 
   /** A client of this node that is not known to have been alive since then may have been left. */
-  private long sinceMs = Long.MIN_VALUE;
-
-  private long newestConnection;
+  Moment since = Moment.EARLIEST;
 
   private long guardedUntilMs = Long.MIN_VALUE;
   private boolean forwarded;
@@ -47,11 +46,6 @@ public final class Committer {
     highestOffset = stored.getOffset();
     epoch = stored.getToken().getShardEpoch();
     counter = stored.getToken().getCounter();
-  }
-
-  /** Another connection that opened in the same millisecond as the newest may be the older. */
-  long mustBeAliveSinceMs(long connection) {
-    return connection == newestConnection ? sinceMs : sinceMs + 1;
   }
 
   static long identity(HashStream64 stream, int generation, String member, Origin origin) {
@@ -82,10 +76,10 @@ public final class Committer {
         && (member || (forwarded && !origin.getJava()))) {
       guardedUntilMs = nowMs + GUARD_MS;
     }
-    long openedAtMs = local ? origin.getOpenedAtMs() : nowMs;
-    if (moved && openedAtMs >= sinceMs) {
-      sinceMs = openedAtMs;
-      newestConnection = origin.getConnection();
+    if (moved) {
+      Moment opened =
+          local ? new Moment(origin.getOpenedAtMs(), origin.getNumber()) : Moment.endOf(nowMs);
+      since = since.isBefore(opened) ? opened : since;
     }
     highestOffset =
         identity == commit.getCommitter()

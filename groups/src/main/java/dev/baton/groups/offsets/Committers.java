@@ -145,7 +145,7 @@ public final class Committers {
     Origin origin = exchange.origin();
     return last.connection == origin.getConnection()
         || generation > last.generation
-        || sequencer.wasSentHereSince(exchange, last.mustBeAliveSinceMs(origin.getConnection()))
+        || sequencer.wasSentHereSince(exchange, last.since)
         || Sequencer.wasSentAfter(exchange, last.epoch, last.counter)
         // An upgrade must not refuse everybody whose last commit a coordinator of 0.1.0 stamped.
         || (last.connection == 0 && last.identity == identity && identity != 0);

@@ -3,6 +3,7 @@ package dev.baton.groups.routing;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.Moment;
 import dev.baton.groups.request.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,18 +19,19 @@ public final class GroupClient {
    * @param id random, and unique in the realm
    * @param host its IP address
    * @param user whom it has logged in as, or empty
-   * @param openedAtMs by the monotonic clock, before its first answer
+   * @param opened before its first answer
    */
   public GroupClient(
-      long id, String host, String user, boolean isJava, long openedAtMs, long openedAtWallMs) {
+      long id, String host, String user, boolean isJava, Moment opened, long openedAtWallMs) {
     origin =
         Origin.newBuilder()
             .setConnection(id)
             .setClientHost(host)
             .setUser(user)
             .setJava(isJava)
-            .setOpenedAtMs(openedAtMs)
-            .setAliveAtMs(openedAtMs)
+            .setOpenedAtMs(opened.ms())
+            .setNumber(opened.number())
+            .setAliveAtMs(opened.ms())
             .setConnectedAtMs(openedAtWallMs)
             .build();
   }

@@ -4,6 +4,7 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.Moment;
 import dev.baton.groups.request.Term;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -38,9 +39,11 @@ public final class Sequencer {
   }
 
   /** Whether a client of this node sent the request in this term, and no sooner than that. */
-  public boolean wasSentHereSince(Exchange exchange, long sinceMs) {
+  public boolean wasSentHereSince(Exchange exchange, Moment since) {
+    Origin origin = exchange.origin();
     return exchange.isLocal()
-        && exchange.origin().getAliveAtMs() >= Math.max(term.openedAtMs(), sinceMs);
+        && origin.getAliveAtMs() >= term.openedAtMs()
+        && !new Moment(origin.getAliveAtMs(), origin.getNumber()).isBefore(since);
   }
 
   public static boolean wasSentAfter(Exchange exchange, int epoch, long counter) {
@@ -56,7 +59,7 @@ public final class Sequencer {
 
   /** For a request that would undo newer ones if it were old, and that its client repeats. */
   void requireSentInThisTerm(Exchange exchange) {
-    if (!wasSentHereSince(exchange, Long.MIN_VALUE) && !wasSentAfter(exchange, term.epoch(), 0)) {
+    if (!wasSentHereSince(exchange, Moment.EARLIEST) && !wasSentAfter(exchange, term.epoch(), 0)) {
       throw refuseAsLate(exchange).exception();
     }
   }

@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ public final class Client {
   private final ClientProfile profile = new ClientProfile();
   private final RefusedBatches refusedBatches = new RefusedBatches();
   private long connectedAtWallMs;
-  private long connectedAtMs;
+  private Moment accepted = Moment.EARLIEST;
   private long lastBusyMs;
   private long requestsSeen;
   private int requestsInFlight;
@@ -99,12 +100,7 @@ public final class Client {
       String user = login == null ? "" : login.user();
       groupClient =
           new GroupClient(
-              id,
-              host,
-              user,
-              profile.library() == ClientLibrary.JAVA,
-              connectedAtMs,
-              connectedAtWallMs);
+              id, host, user, profile.library() == ClientLibrary.JAVA, accepted, connectedAtWallMs);
     }
     return groupClient;
   }
@@ -133,7 +129,7 @@ public final class Client {
   }
 
   public long ageMs() {
-    return clients.nowMs() - connectedAtMs;
+    return clients.nowMs() - accepted.ms();
   }
 
   /** The time since a request last began or ended, or zero while one is in flight. */
@@ -188,11 +184,11 @@ public final class Client {
     return barred;
   }
 
-  void opened(long acceptedAtMs, long wallClockMs) {
+  void opened(Moment accepted, long wallClockMs) {
     connectedAtWallMs = wallClockMs;
-    connectedAtMs = acceptedAtMs;
-    lastBusyMs = connectedAtMs;
-    profile.commits().connected(connectedAtMs);
+    this.accepted = accepted;
+    lastBusyMs = accepted.ms();
+    profile.commits().connected(accepted.ms());
   }
 
   void closed() {

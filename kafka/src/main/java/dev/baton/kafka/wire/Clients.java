@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.port.Scheduler;
+import dev.baton.groups.request.Moment;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -53,8 +54,8 @@ public final class Clients {
     connectListener = listener;
   }
 
-  void add(Client client, long acceptedAtMs) {
-    client.opened(acceptedAtMs, scheduler.wallClockMs());
+  void add(Client client, Moment accepted) {
+    client.opened(accepted, scheduler.wallClockMs());
     connected.add(client);
     connectListener.accept(client);
     if (broker.isCutOff()) {
@@ -85,7 +86,7 @@ public final class Clients {
     client.closed();
   }
 
-  long nowMs() {
+  public long nowMs() {
     return scheduler.nowMs();
   }
 

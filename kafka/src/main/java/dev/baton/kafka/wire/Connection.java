@@ -91,7 +91,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    toProtocol.add(() -> clients.add(client, AcceptTime.ms(socket)));
+    toProtocol.add(() -> clients.add(client, AcceptTime.of(socket)));
     if (clients.isTurningAway()) {
       closeNow();
     }

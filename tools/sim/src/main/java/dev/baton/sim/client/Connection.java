@@ -8,6 +8,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.sim.check.AnsweredOnce.Ticket;
 import dev.baton.sim.world.Incarnation;
@@ -49,7 +50,7 @@ public final class Connection {
             "sim",
             "",
             /* isJava= */ clients.dice().nextBoolean(),
-            server.nowMs(),
+            new Moment(server.nowMs(), timeline.nowMicros()),
             server.machine().wallClockMs());
   }
 
