@@ -64,7 +64,7 @@ final class KafkaPort {
           KafkaListener.start(
               broker,
               protocolLoop,
-              Sockets.server(clientLoops),
+              Sockets.server(clientLoops, protocolLoop::fail),
               address,
               encryption::accepted,
               sasl);

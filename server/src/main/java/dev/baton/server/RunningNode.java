@@ -202,7 +202,8 @@ final class RunningNode implements AutoCloseable {
             loop, node.operator(), node.maintenance(), monitor, users, () -> whyNotReady(node));
     var gate = new Gate(security::holderOf, api, loop, node.audit());
     var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate);
-    awaitBound("admin.listen", config.admin().listen(), admin.bind(config.admin().listen()));
+    InetSocketAddress adminAddress = config.admin().listen();
+    awaitBound("admin.listen", adminAddress, admin.bind(adminAddress, loop::fail));
     LOG.info(
         "Started node {} of cluster {}: {} in {}, peers at {}, admin at {}, using {}",
         config.nodeId(),

@@ -59,7 +59,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
             () -> whyNotReady);
     var gate = new Gate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
     var listener = new AdminListener(loop.next(), Encryption.NONE, gate);
-    port = Loopback.portOf(listener.bind(Loopback.ANY_PORT));
+    port = Loopback.portOf(listener.bind(Loopback.ANY_PORT, Throwable::printStackTrace));
   }
 
   @Override

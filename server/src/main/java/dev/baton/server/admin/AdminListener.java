@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetSocketAddress;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /** The admin port. It has a loop of its own, so that HTTP and JSON never delay the core. */
@@ -33,8 +34,8 @@ public final class AdminListener {
   }
 
   /** The port stays open until the loop ends. */
-  public ChannelFuture bind(InetSocketAddress address) {
-    return Sockets.listen(loop, address, this::accept);
+  public ChannelFuture bind(InetSocketAddress address, Consumer<Throwable> fatal) {
+    return Sockets.listen(loop, address, this::accept, fatal);
   }
 
   private void accept(SocketChannel channel) {

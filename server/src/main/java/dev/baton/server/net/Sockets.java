@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -13,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -55,22 +57,34 @@ public final class Sockets {
    * Left to itself, Netty accepts one connection in each turn of an epoll loop. A busy loop's turns
    * are long, so clients that reconnect together would time out in the kernel's queue, and come
    * again, for minutes.
+   *
+   * @param fatal hears if the port can never accept again
    */
-  public static ServerBootstrap server(EventLoopGroup loops) {
+  public static ServerBootstrap server(EventLoopGroup loops, Consumer<Throwable> fatal) {
+    ChannelFactory<ServerChannel> ports =
+        () -> {
+          ServerChannel port =
+              EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+          port.pipeline().addLast(new AcceptFailures(fatal));
+          return port;
+        };
     var acceptMany =
         new ServerChannelRecvByteBufAllocator()
             .respectMaybeMoreData(false)
             .maxMessagesPerRead(ACCEPTS_PER_TURN);
     return new ServerBootstrap()
         .group(loops)
-        .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .channelFactory(ports)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.RECVBUF_ALLOCATOR, acceptMany)
         .childOption(ChannelOption.TCP_NODELAY, true);
   }
 
   public static ChannelFuture listen(
-      EventLoopGroup loops, InetSocketAddress address, Consumer<SocketChannel> accept) {
+      EventLoopGroup loops,
+      InetSocketAddress address,
+      Consumer<SocketChannel> accept,
+      Consumer<Throwable> fatal) {
     var initializer =
         new ChannelInitializer<SocketChannel>() {
           @Override
@@ -78,12 +92,12 @@ public final class Sockets {
             accept.accept(channel);
           }
         };
-    return listener(loops).childHandler(initializer).bind(address);
+    return listener(loops, fatal).childHandler(initializer).bind(address);
   }
 
   /** Its connections probe a silent sender, so that those abandoned during a cut are closed. */
-  private static ServerBootstrap listener(EventLoopGroup loops) {
-    var bootstrap = server(loops).childOption(ChannelOption.SO_KEEPALIVE, true);
+  private static ServerBootstrap listener(EventLoopGroup loops, Consumer<Throwable> fatal) {
+    var bootstrap = server(loops, fatal).childOption(ChannelOption.SO_KEEPALIVE, true);
     return EPOLL
         ? bootstrap
             .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)

@@ -54,7 +54,7 @@ public final class PeerListener {
 
   /** The port stays open until the loop ends. */
   public ChannelFuture bind(InetSocketAddress address) {
-    return Sockets.listen(loop, address, this::accept);
+    return Sockets.listen(loop, address, this::accept, loop::fail);
   }
 
   private void accept(SocketChannel channel) {
