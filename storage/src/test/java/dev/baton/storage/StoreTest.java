@@ -39,7 +39,15 @@ class StoreTest {
   @ParameterizedTest
   @EnumSource
   void damageIsDroppedReportedAndRepairedForGood(StoreFormat format) throws IOException {
-    start(format);
+    // What the power cut keeps of an unsynced index depends on the seed.
+    for (long seed = 1; seed <= 20; seed++) {
+      damaged.clear();
+      start(format, seed);
+      damageRepairAndCutThePower();
+    }
+  }
+
+  private void damageRepairAndCutThePower() throws IOException {
     addAndFlush(0, 12);
     try (DiskFile file = folder.open(recordFiles().getFirst())) {
       file.write(file.size() / 2, ByteBuffer.allocate(8).putLong(0, -1));
@@ -261,7 +269,11 @@ class StoreTest {
   }
 
   private void start(StoreFormat format) throws IOException {
-    node = new SimulatedNode(1, format);
+    start(format, 1);
+  }
+
+  private void start(StoreFormat format, long seed) throws IOException {
+    node = new SimulatedNode(seed, format);
     restart();
     folder = node.disk.folder(format.label());
   }

@@ -34,6 +34,7 @@ final class Segment {
   private final StorageSettings settings;
   private Run run;
   private Run recordedAsDurable;
+  private boolean mayHoldDamage;
 
   /** An empty segment, with no file yet. */
   Segment(Disk folder, StorageSettings settings, PartitionId partition, long offset, long number) {
@@ -67,7 +68,15 @@ final class Segment {
   }
 
   boolean mayBeUnsynced() {
-    return !run.equals(recordedAsDurable);
+    return mayHoldDamage || !run.equals(recordedAsDurable);
+  }
+
+  /**
+   * A start that had to check a damaged block would take it for a torn tail, and cut off the good
+   * ones after it. So the next sync makes the index's header durable too.
+   */
+  void noteRepair() {
+    mayHoldDamage = true;
   }
 
   /** Finds the run's end, and cuts off a torn tail. */
@@ -104,7 +113,7 @@ final class Segment {
 
   /** Notes that the segment has been synced since its run was the given one. */
   void recordAsDurable(Run synced) throws IOException {
-    if (synced.indexEntries() > recordedAsDurable.indexEntries() || isFull()) {
+    if (synced.indexEntries() > recordedAsDurable.indexEntries() || isFull() || mayHoldDamage) {
       try (DiskFile index = folder.openOrCreate(run.file().indexName())) {
         Mark end = synced.end();
         index.write(
@@ -115,6 +124,11 @@ final class Segment {
                 end.position(),
                 end.maxTimestampBefore(),
                 synced.indexEntries()));
+        if (mayHoldDamage) {
+          index.sync();
+          folder.syncNames();
+          mayHoldDamage = false;
+        }
       }
       recordedAsDurable = synced;
     }

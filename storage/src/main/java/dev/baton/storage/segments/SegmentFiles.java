@@ -168,12 +168,25 @@ public final class SegmentFiles extends RecordFiles {
 
   private void use(Segment segment) {
     long number = numberOf(segment);
-    byNumber.put(number, segment);
+    if (byNumber.put(number, segment) == null) {
+      noteRepairs(segment.run());
+    }
     segmentsOf(segment.run().partition()).put(number, segment);
     if (segment.mayBeUnsynced()) {
       unsynced.put(number, segment);
     }
     hold(segment.run());
+  }
+
+  /** A new segment that starts inside an older one may stand in for a damaged block of it. */
+  private void noteRepairs(Run added) {
+    for (Segment older : segmentsOf(added.partition()).values()) {
+      Run run = older.run();
+      if (run.firstOffset() <= added.firstOffset() && added.firstOffset() < run.endOffset()) {
+        older.noteRepair();
+        unsynced.put(numberOf(older), older);
+      }
+    }
   }
 
   private synchronized @Nullable DiskFile openUnlessDeleted(RunFile file) throws IOException {
