@@ -16,6 +16,10 @@ off. If it was damaged later, cutting it off silently drops acknowledged entries
 leaves an empty frame, unsynced, which the next frame overwrites. It must be overwritten and not appended to:
 otherwise two unsynced frames would follow one another, and the proof would be lost.
 
+Once frames went [past the page cache](big-batches.md), that empty frame would have cost a second trip to the device. Writing it only after 20 idle ms was
+built and dropped: a process killed in that time left its last frame unproven. So the position now goes to a file of its own, `end`, after every sync and before any
+acknowledgement. It is never synced, and costs one write to the page cache. It also covers a busy writer, which the empty frame did not.
+
 **Missing files** leave no checksum to fail, so a manifest names the first and the last. It is updated in the
 background when a file is prepared, never in a commit.
 

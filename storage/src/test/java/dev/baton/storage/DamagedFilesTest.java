@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -86,7 +87,7 @@ class DamagedFilesTest {
 
   /**
    * A checkpoint is records in the journal, and a manifest that says to start from them. Damage
-   * that takes the closing header along with the last records leaves exactly what an older disk
+   * that takes the mark of its end along with the last records leaves exactly what an older disk
    * would hold, which the replication protocol allows for.
    */
   @Property
@@ -100,9 +101,10 @@ class DamagedFilesTest {
     node.journal().discardBefore(checkpoint, () -> {});
     node.settle();
     MemoryDisk folder = node.disk.folder("journal-" + Long.toHexString(node.storage.diskId()));
-    String closingHeader = closingHeader(contents(folder), node.journal().position());
+    Optional<String> endMark = endMark(folder);
     harm(folder, damage, node.random);
-    boolean endIsMarked = contents(folder).contains(closingHeader);
+    boolean endIsMarked =
+        endMark(folder).filter(it -> it.startsWith(endMark.orElseThrow())).isPresent();
 
     try {
       List<JournalRecord> replayed = node.start();
@@ -141,21 +143,13 @@ class DamagedFilesTest {
     assertThatIOException().isThrownBy(node::start).withMessageContaining("erasures");
   }
 
-  /** The 24 bytes of the empty frame at the journal's end, in which its position comes second. */
-  private static String closingHeader(String journal, long position) {
-    byte[] fields = ByteBuffer.allocate(16).putInt(0xB470F4A3).putLong(position).array();
-    int at = journal.indexOf(new String(fields, ISO_8859_1));
-    return journal.substring(at, at + 24);
-  }
-
-  private static String contents(MemoryDisk folder) throws IOException {
-    var all = new StringBuilder();
-    for (String name : folder.list()) {
-      try (DiskFile file = folder.open(name)) {
-        all.append(ISO_8859_1.decode(file.read(0, (int) file.size())));
-      }
+  private static Optional<String> endMark(MemoryDisk folder) throws IOException {
+    if (!folder.list().contains("end")) {
+      return Optional.empty();
     }
-    return all.toString();
+    try (DiskFile file = folder.open("end")) {
+      return Optional.of(ISO_8859_1.decode(file.read(0, (int) file.size())).toString());
+    }
   }
 
   private static void store(SimulatedNode node, List<Batch> batches) {

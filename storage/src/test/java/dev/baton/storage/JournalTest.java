@@ -8,6 +8,7 @@ import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.MemoryDisk;
 import dev.baton.storage.host.StorageSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -69,10 +70,28 @@ class JournalTest {
   }
 
   @Example
+  void damageToTheLastFrameIsNoticedWhileMoreRecordsWait() throws IOException {
+    var node = started(1);
+    append(node, 40);
+    node.journal().whenDurable(() -> acknowledged++);
+    node.run(1);
+    append(node, 2_000); // Too large to share the first one's frame.
+    while (acknowledged == 0) {
+      node.run(1);
+    }
+    try (var file = journalFolder(node).open("0.log")) {
+      file.write(80, ByteBuffer.allocate((int) file.size() - 80));
+    }
+
+    assertThatThrownBy(node::start).isInstanceOf(DamagedJournalException.class);
+  }
+
+  @Example
   void anyMissingFileIsNoticed() throws IOException {
     var first = started(1);
     appendDurably(first, 40);
-    List<String> names = journalFolder(first).list();
+    List<String> names = new ArrayList<>(journalFolder(first).list());
+    assertThat(names.remove("end")).as("a hint, which holds no record").isTrue();
     assertThat(names).hasSizeGreaterThan(4);
     for (String name : names) {
       var node = started(1);

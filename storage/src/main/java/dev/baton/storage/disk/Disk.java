@@ -24,6 +24,13 @@ public interface Disk {
   /** Like {@link #open}, but creates a file that is missing. */
   DiskFile openOrCreate(String name) throws IOException;
 
+  /**
+   * Like {@link #open}, but past the page cache where the file system allows it. A write's place
+   * and size are multiples of {@link DiskFile#alignment}, and its bytes start a {@link
+   * NativeMemory} buffer. It still needs a sync.
+   */
+  DiskFile openDirect(String name) throws IOException;
+
   /** Replaces any file that has the new name. */
   void rename(String from, String to) throws IOException;
 

@@ -8,6 +8,9 @@ import java.nio.ByteBuffer;
 public interface DiskFile extends Closeable {
   long size() throws IOException;
 
+  /** A power of two, which is 1 unless the file came from {@link Disk#openDirect}. */
+  int alignment();
+
   /** Reads into a new heap buffer, which is shorter than asked only if the file ends first. */
   default ByteBuffer read(long position, int length) throws IOException {
     return read(position, ByteBuffer.allocate(length));

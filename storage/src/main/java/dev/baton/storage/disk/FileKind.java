@@ -18,6 +18,7 @@ public enum FileKind {
   IDENTITY("BTID", 1),
   JOURNAL_MANIFEST("BTJM", 1),
   JOURNAL("BTJL", 1),
+  JOURNAL_END("BTJE", 1),
   SEGMENT("BTSG", 1),
   SEGMENT_INDEX("BTSI", 1),
   PACK("BTPK", 1),

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import dev.baton.core.model.DiskSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,13 +58,28 @@ public final class LocalDisk implements Disk {
   @Override
   public DiskFile open(String name) throws IOException {
     Path file = path.resolve(name);
-    return new LocalFile(file, FileChannel.open(file, READ, WRITE));
+    return new LocalFile(file, FileChannel.open(file, READ, WRITE), 1);
   }
 
   @Override
   public DiskFile openOrCreate(String name) throws IOException {
     Path file = path.resolve(name);
-    return new LocalFile(file, FileChannel.open(file, READ, WRITE, CREATE));
+    return new LocalFile(file, FileChannel.open(file, READ, WRITE, CREATE), 1);
+  }
+
+  @Override
+  public DiskFile openDirect(String name) throws IOException {
+    Path file = path.resolve(name);
+    try {
+      long blockBytes = store.getBlockSize();
+      if (NativeMemory.PAGE_BYTES % blockBytes == 0) {
+        var channel = FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT);
+        return new LocalFile(file, channel, (int) blockBytes);
+      }
+    } catch (IOException | UnsupportedOperationException _) {
+      // The file system refuses. Any other fault comes again below.
+    }
+    return open(name);
   }
 
   @Override
@@ -117,7 +133,7 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private record LocalFile(Path path, FileChannel channel) implements DiskFile {
+  private record LocalFile(Path path, FileChannel channel, int alignment) implements DiskFile {
     @Override
     public long size() throws IOException {
       return channel.size();

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
  * the middle of a task, such as between a write and its sync, call {@link #failAfter} first.
  */
 public final class MemoryDisk implements Disk {
+  private static final int SECTOR_BYTES = 64;
+
   private final Device device;
   private final SortedMap<String, MemoryDisk> folders = new TreeMap<>();
   private final SortedMap<String, MemoryFile> files = new TreeMap<>();
@@ -156,7 +158,12 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public DiskFile open(String name) throws IOException {
-    return new OpenFile(existing(name));
+    return new OpenFile(existing(name), 1);
+  }
+
+  @Override
+  public DiskFile openDirect(String name) throws IOException {
+    return new OpenFile(existing(name), SECTOR_BYTES);
   }
 
   @Override
@@ -239,9 +246,16 @@ public final class MemoryDisk implements Disk {
 
   private final class OpenFile implements DiskFile {
     private final MemoryFile file;
+    private final int alignment;
 
-    OpenFile(MemoryFile file) {
+    OpenFile(MemoryFile file, int alignment) {
       this.file = file;
+      this.alignment = alignment;
+    }
+
+    @Override
+    public int alignment() {
+      return alignment;
     }
 
     @Override
@@ -257,6 +271,9 @@ public final class MemoryDisk implements Disk {
     @Override
     public void write(long position, ByteBuffer bytes) throws IOException {
       device.beforeChange();
+      if (position % alignment != 0 || bytes.remaining() % alignment != 0) {
+        throw new IOException("a direct write is not aligned");
+      }
       long growth = position + bytes.remaining() - file.size();
       if (growth > 0 && growth > device.freeBytes()) {
         throw new IOException("No space left on device");

@@ -15,10 +15,12 @@ public final class Scratch {
   /** An empty buffer with this limit, which is good until the next call. */
   public ByteBuffer take(int bytes) {
     if (bytes > MAX_KEPT_BYTES) {
-      return ByteBuffer.allocateDirect(bytes);
+      return NativeMemory.allocate(bytes);
     }
     if (bytes > kept.capacity()) {
-      kept = ByteBuffer.allocateDirect(Math.clamp(2L * kept.capacity(), bytes, MAX_KEPT_BYTES));
+      kept =
+          NativeMemory.allocate(
+              Math.clamp(Integer.highestOneBit(bytes - 1) * 2L, bytes, MAX_KEPT_BYTES));
     }
     return kept.clear().limit(bytes);
   }

@@ -19,11 +19,16 @@ final class Syscalls {
   static final int WAIT_BEFORE = 1;
   static final int WRITE = 2;
 
+  // The advice of madvise.
+  static final int DROP_PAGES = 4;
+  static final int HUGE_PAGES = 14;
+
   private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
 
   private static final MethodHandle OPEN = link("open", ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = link("close", JAVA_INT);
   private static final MethodHandle SYNCFS = link("syncfs", JAVA_INT);
+  private static final MethodHandle MADVISE = link("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
   private static final MethodHandle SYNC_FILE_RANGE =
       link("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
@@ -58,6 +63,11 @@ final class Syscalls {
         "write",
         file,
         (_, errno) -> (int) SYNC_FILE_RANGE.invokeExact(errno, descriptor, from, bytes, flags));
+  }
+
+  /** A refusal costs only speed. */
+  static void madvise(MemorySegment pages, int advice) {
+    var _ = result((_, errno) -> (int) MADVISE.invokeExact(errno, pages, pages.byteSize(), advice));
   }
 
   private static int checked(String verb, Path file, Call call) throws IOException {

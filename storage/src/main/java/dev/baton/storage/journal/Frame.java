@@ -35,15 +35,14 @@ record Frame(long position, int bodyBytes, int bodyChecksum) {
     return body.size() - start;
   }
 
-  /** Fills an empty buffer with a whole frame, and flips it. */
-  static ByteBuffer encode(ByteBuffer out, long position, List<ProtoWriter> parts, long salt) {
+  /** Fills an empty buffer with a whole frame. */
+  static void encode(ByteBuffer out, long position, List<ProtoWriter> parts, long salt) {
     out.position(HEADER_BYTES);
     parts.forEach(part -> out.put(part.array(), 0, part.size()));
     ByteBuffer body = out.slice(HEADER_BYTES, out.position() - HEADER_BYTES);
     ByteBuffer header = out.slice(0, HEADER_BYTES);
     header.putInt(MAGIC).putLong(position).putInt(body.limit()).putInt(Checksums.of(body));
     Checksums.seal(header, salt);
-    return out.flip();
   }
 
   static @Nullable Frame decode(ByteBuffer header, long salt) {

@@ -58,7 +58,7 @@ final class JournalFolder {
     ByteBuffer fields = FileKind.JOURNAL_MANIFEST.load(folder, MANIFEST);
     manifest = new Manifest(fields.getLong(), fields.getLong(), fields.getLong(), fields.getLong());
     var files = new ArrayList<JournalFile>();
-    var wanted = new HashSet<>(List.of(MANIFEST));
+    var wanted = new HashSet<>(List.of(MANIFEST, EndMark.NAME));
     for (long number = manifest.firstFile(); number <= manifest.lastFile(); number++) {
       files.add(loadFile(number));
       wanted.add(JournalFile.name(number));
@@ -82,6 +82,14 @@ final class JournalFolder {
 
   DiskFile open(JournalFile file) throws IOException {
     return folder.open(file.name());
+  }
+
+  DiskFile openDirect(JournalFile file) throws IOException {
+    return folder.openDirect(file.name());
+  }
+
+  EndMark openEndMark() throws IOException {
+    return new EndMark(folder);
   }
 
   /** Notes the position of a file's first record. */

@@ -2,12 +2,10 @@ package dev.baton.storage.journal;
 
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
-import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Scratch;
 import dev.baton.storage.host.Workers;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,12 +31,11 @@ final class JournalWriter implements Closeable {
   private boolean awaitingFile;
 
   // Used by one task of the journal writer at a time.
-  private JournalFile current;
-  private DiskFile file;
-  private long filePosition;
+  private final Scratch scratch = new Scratch();
+  private final EndMark endMark;
+  private FrameWriter file;
   private long position;
   private boolean nextFileOrdered;
-  private final Scratch frame = new Scratch();
 
   /**
    * @param onDurable told, on the protocol loop, of a position below which all is durable
@@ -49,11 +46,11 @@ final class JournalWriter implements Closeable {
     this.workers = workers;
     this.onDurable = onDurable;
     prepared.addAll(tail.files());
-    current = prepared.remove();
+    file = new FrameWriter(folder, prepared.remove(), tail.filePosition(), scratch);
     nextFileOrdered = !prepared.isEmpty();
-    file = folder.open(current);
-    filePosition = tail.filePosition();
     position = tail.position();
+    endMark = folder.openEndMark();
+    endMark.set(position);
   }
 
   /** Takes whole records to write, and gives an empty buffer for the next. */
@@ -77,6 +74,7 @@ final class JournalWriter implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+    endMark.close();
   }
 
   private void writeFrame() throws IOException {
@@ -84,33 +82,17 @@ final class JournalWriter implements Closeable {
       return;
     }
     List<ProtoWriter> parts = takeParts();
-    int bodyBytes = 0;
-    for (ProtoWriter part : parts) {
-      bodyBytes += part.size();
-    }
     rollIfFull();
-    if (filePosition == JournalFile.HEADER_BYTES) {
-      folder.started(current, position);
+    if (file.filePosition() == JournalFile.HEADER_BYTES) {
+      folder.started(file.target(), position);
     }
-    write(parts, bodyBytes);
-    giveBack(parts);
-    file.sync();
-    filePosition += Frame.HEADER_BYTES + bodyBytes;
-    position += bodyBytes;
+    position += file.append(position, parts);
+    endMark.set(position);
     long durable = position;
     workers.onLoop(() -> onDurable.accept(durable));
+    giveBack(parts);
     prepareNextIfHalfFull();
-    if (isIdle()) {
-      // With no header after it, later damage to the last frame would look like a torn write. This
-      // empty frame needs no sync, and the next one overwrites it.
-      write(List.of(), 0);
-    }
     continueOrRest();
-  }
-
-  private void write(List<ProtoWriter> parts, int bodyBytes) throws IOException {
-    ByteBuffer buffer = frame.take(Frame.HEADER_BYTES + bodyBytes);
-    file.write(filePosition, Frame.encode(buffer, position, parts, current.salt(filePosition)));
   }
 
   /**
@@ -118,17 +100,15 @@ final class JournalWriter implements Closeable {
    * waiting.
    */
   private void rollIfFull() throws IOException {
-    if (filePosition >= current.preparedBytes() && !prepared.isEmpty()) {
+    if (file.filePosition() >= file.target().preparedBytes() && !prepared.isEmpty()) {
       file.close();
-      current = prepared.remove();
+      file = new FrameWriter(folder, prepared.remove(), JournalFile.HEADER_BYTES, scratch);
       nextFileOrdered = !prepared.isEmpty();
-      file = folder.open(current);
-      filePosition = JournalFile.HEADER_BYTES;
     }
   }
 
   private void prepareNextIfHalfFull() {
-    if (!nextFileOrdered && filePosition >= current.preparedBytes() / 2) {
+    if (!nextFileOrdered && file.filePosition() >= file.target().preparedBytes() / 2) {
       nextFileOrdered = true;
       workers.inBackground(() -> onPrepared(folder.prepareNext()));
     }
@@ -139,7 +119,7 @@ final class JournalWriter implements Closeable {
     awaitingFile =
         nextFileOrdered
             && prepared.isEmpty()
-            && filePosition >= current.preparedBytes() + folder.maxFrameBytes();
+            && file.filePosition() >= file.target().preparedBytes() + folder.maxFrameBytes();
     return awaitingFile;
   }
 
@@ -166,10 +146,6 @@ final class JournalWriter implements Closeable {
 
   private synchronized void giveBack(List<ProtoWriter> parts) {
     parts.forEach(buffers::giveBack);
-  }
-
-  private synchronized boolean isIdle() {
-    return queue.isEmpty();
   }
 
   private void continueOrRest() {

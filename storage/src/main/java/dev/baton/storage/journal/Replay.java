@@ -10,8 +10,8 @@ import java.util.List;
 
 /**
  * Reads the journal at a start. It follows frames for as long as each is whole and continues the
- * last. What stops it is a torn tail, unless a header further on has a higher position: then the
- * missing records were durable, and may have been acknowledged.
+ * last. What stops it is a torn tail, unless a header further on, or the {@link EndMark}, has a
+ * higher position: then the missing records were durable, and may have been acknowledged.
  */
 final class Replay {
   private static final int SCAN_BYTES = 1 << 20;
@@ -51,8 +51,10 @@ final class Replay {
       requireNoLaterFrame(file, from);
       from = JournalFile.HEADER_BYTES;
     }
-    if (position < startPosition) {
-      throw lostRecords(tail.files().getFirst());
+    try (EndMark end = folder.openEndMark()) {
+      if (position < Math.max(startPosition, end.get())) {
+        throw lostRecords(tail.files().getFirst());
+      }
     }
     return tail;
   }

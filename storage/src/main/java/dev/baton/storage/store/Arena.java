@@ -1,6 +1,7 @@
 package dev.baton.storage.store;
 
 import dev.baton.core.model.Invariants;
+import dev.baton.storage.disk.NativeMemory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ final class Arena {
       return add(ByteBuffer.allocate(size));
     }
     if (size > bytesLeftInSlab) {
-      nextAddress = add(pool.isEmpty() ? ByteBuffer.allocateDirect(slabBytes) : pool.remove());
+      nextAddress = add(pool.isEmpty() ? NativeMemory.allocate(slabBytes) : pool.remove());
       bytesLeftInSlab = slabBytes;
     }
     bytesLeftInSlab -= size;
