@@ -1,11 +1,11 @@
 package dev.baton.storage.packs;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.DamagedFileException;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.host.StorageSettings;
-import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;

@@ -1,11 +1,11 @@
 package dev.baton.storage.packs;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
-import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.Block;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Run;

@@ -1,5 +1,6 @@
 package dev.baton.storage.run;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Checksums;
 import java.nio.ByteBuffer;
@@ -58,12 +59,7 @@ public record Block(Header header, ByteBuffer body) {
             ? body
             : Compression.ofThisThread().expand(body, header.plainBytes);
     var batches =
-        new BatchCursor(partition, header.firstOffset, Math.min(to, header.endOffset), plain, 0) {
-          @Override
-          protected void moveOn() {
-            position += bytes();
-          }
-        };
+        BatchCursor.over(partition, header.firstOffset, Math.min(to, header.endOffset), plain, 0);
     while (batches.hasBatch() && batches.endOffset() <= from) {
       batches.next();
     }

@@ -1,5 +1,6 @@
 package dev.baton.storage.run;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;

@@ -1,5 +1,6 @@
 package dev.baton.storage.run;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.Invariants;
 import dev.baton.storage.disk.Checksums;
 import dev.baton.storage.disk.DiskFile;

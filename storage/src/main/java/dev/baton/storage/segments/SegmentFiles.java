@@ -1,11 +1,11 @@
 package dev.baton.storage.segments;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
-import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.RangeMap.Range;
 import dev.baton.storage.run.RecordFiles;
 import dev.baton.storage.run.Rest;

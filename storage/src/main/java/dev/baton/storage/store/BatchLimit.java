@@ -1,7 +1,7 @@
 package dev.baton.storage.store;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.proto.Batch;
-import dev.baton.storage.run.BatchCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -1,8 +1,8 @@
 package dev.baton.storage.store;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.storage.host.StorageSettings;
-import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.RangeMap.Range;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

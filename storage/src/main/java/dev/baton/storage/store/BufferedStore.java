@@ -1,5 +1,6 @@
 package dev.baton.storage.store;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
@@ -8,7 +9,6 @@ import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.Backlog;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
-import dev.baton.storage.run.BatchCursor;
 import dev.baton.storage.run.DamagedRecordsException;
 import dev.baton.storage.run.Erasures;
 import dev.baton.storage.run.RangeMap;

@@ -1,6 +1,6 @@
 package dev.baton.storage.store;
 
-import dev.baton.storage.run.BatchCursor;
+import dev.baton.core.codec.BatchCursor;
 import java.util.Arrays;
 
 /** Consecutive batches of a partition in one arena, and where each of them lies. */

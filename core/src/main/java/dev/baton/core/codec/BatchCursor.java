@@ -1,11 +1,11 @@
-package dev.baton.storage.run;
+package dev.baton.core.codec;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
-import dev.baton.storage.disk.Checksums;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /**
  * Walks consecutive batches of a partition where they lie, and makes no object for one. A batch is
@@ -38,6 +38,17 @@ public abstract class BatchCursor {
     this.limitOffset = limitOffset;
     this.buffer = buffer;
     this.position = position;
+  }
+
+  /** Walks batches that lie side by side, from a position on. */
+  public static BatchCursor over(
+      PartitionId partition, long offset, long limitOffset, ByteBuffer buffer, int position) {
+    return new BatchCursor(partition, offset, limitOffset, buffer, position) {
+      @Override
+      protected void moveOn() {
+        position += bytes();
+      }
+    };
   }
 
   public static void putHeader(
@@ -117,10 +128,21 @@ public abstract class BatchCursor {
         buffer.getInt(position),
         buffer.getInt(position + LEADER_EPOCH),
         maxTimestamp(),
-        Checksums.of(buffer.slice(position + HEADER_BYTES, payloadBytes())));
+        payloadChecksum());
   }
 
-  final void copyTo(ByteBuffer out, int at) {
+  /** Whether the payload is what its producer sent. */
+  public final boolean isIntact() {
+    return payloadChecksum() == buffer.getInt(position + CHECKSUM);
+  }
+
+  public final void copyTo(ByteBuffer out, int at) {
     out.put(at, buffer, position, bytes());
+  }
+
+  private int payloadChecksum() {
+    var crc = new CRC32C();
+    crc.update(buffer.slice(position + HEADER_BYTES, payloadBytes()));
+    return (int) crc.getValue();
   }
 }
