@@ -44,9 +44,12 @@ connection takes over. A connection that carries on costs one comparison.
   Dropping all connections of 24 such consumers 14 times showed 28 on neither build.
 - *A living client's connection is always the newer.* kafka-python, and Java under KIP-848, keep their connection to a former coordinator and use it again
   after a move back, so each member's first commit was refused. So was one that reconnected to a node which only forwards. Closing the kept
-  connection would mend only the first. Now these two kinds may raise the member's own offset. The price is that a late commit on one of them can undo that
-  member's own seek back, unless the term has seen a higher offset from it. A deposed coordinator's connections, and all that are no members, stay fenced.
-  At first every connection to the coordinator itself was exempt, which let this happen with no change of coordinator. Now it must be older than the term.
+  connection would mend only the first. So for a while these two kinds could raise the member's own offset, and a late commit on one could undo that
+  member's seek back. Nothing in such a request tells the two apart, so the exemption is gone and a planned move leaves no such connection. The kept one is closed. A node notes the
+  token in each forwarded answer and the epoch of each route, so a connection that opens later is known to be younger. A node with an old route names the drained leader, which has those tokens, and not itself.
+  Comparing the connection's age with the token's would need no history, but a paused machine's clock can stand still.
+- *What follows a refusal is its retry.* Not if the client pipelines, and the node read nothing more from that socket for a round trip. Now only a new connection counts for
+  such libraries. For Sarama, kafkajs and kafka-go, to which a close is an error, a retry still does.
 - *Milliseconds on the protocol loop order connections.* A recording client found a commit rewound between two connections that had opened 2 ms apart. Two can reach that
   loop in one turn, or swapped by their client loops. Now the port stamps and numbers each as it accepts it.
 
@@ -54,8 +57,9 @@ connection takes over. A connection that carries on costs one comparison.
 report must have been sent in the term. `DeleteRecords` up to the end is not forwarded. A late batch with a sequence number is judged by the fold.
 One without may be stored after newer ones, where Kafka's deposed leader would refuse it; order is promised only to idempotent producers.
 
-**Open.** A client other than Java's that is no member, and pipelines commits, could have the first refused and the next pass for its retry, if the
-node read nothing more from that socket for a whole round trip.
+**What no broker can tell.** Let A and B be no members, and B's connection the newer. "B commits, A is refused, A commits again" is byte for byte both two living clients that share an offset, and
+one client that left two commits on A. Asking A for a new connection would make B the older, and so on for ever, failing half of their commits. So within one term, on connections that opened
+in it, the retry passes, as any commit does in Kafka. Likewise librdkafka really sends an old commit after a newer one when it repeats it, which is a seek back to any broker.
 
 ## Two owners in a forming KIP-848 group
 

@@ -92,7 +92,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
     if (call == null) {
       done.accept(Replies.refused("The group request comes from a newer version of Baton."));
     } else {
-      handle(Exchange.forwarded(call, done));
+      handle(Exchange.forwarded(call, sequencer::next, done));
     }
   }
 

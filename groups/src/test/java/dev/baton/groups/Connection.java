@@ -6,6 +6,7 @@ import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
+import dev.baton.groups.routing.GroupClient.Kind;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
@@ -54,23 +55,23 @@ final class Connection {
   private final GroupClient client;
 
   Connection(FakeNode node) {
-    this(node, false);
+    this(node, Kind.AWAITS_ANSWERS, 1);
   }
 
   static Connection ofJava(FakeNode node) {
-    return new Connection(node, true);
+    return new Connection(node, Kind.JAVA, 1);
+  }
+
+  static Connection ofLibrdkafka(FakeNode node) {
+    return new Connection(node, Kind.PIPELINES, 1);
   }
 
   /** One that opens in the same millisecond as the last. */
   static Connection atOnce(FakeNode node) {
-    return new Connection(node, false, 0);
+    return new Connection(node, Kind.AWAITS_ANSWERS, 0);
   }
 
-  private Connection(FakeNode node, boolean isJava) {
-    this(node, isJava, 1);
-  }
-
-  private Connection(FakeNode node, boolean isJava, long afterMs) {
+  private Connection(FakeNode node, Kind kind, long afterMs) {
     this.node = node;
     clock = (FakeClock) node.scheduler();
     clock.advance(afterMs);
@@ -80,7 +81,7 @@ final class Connection {
             ((long) node.self().getId() << 32) + (number << 16),
             "127.0.0.1",
             "",
-            isJava,
+            kind,
             new Moment(clock.nowMs(), number),
             clock.wallClockMs());
   }
@@ -99,6 +100,10 @@ final class Connection {
           assertThat(future.complete(decoded)).as("answered once").isTrue();
         });
     return future;
+  }
+
+  boolean mustReconnect() {
+    return client.mustReconnect();
   }
 
   <R extends ApiMessage> R ask(ApiMessage request, Class<R> type) {

@@ -209,7 +209,7 @@ final class FakeNode implements Broker {
 
   @Override
   public List<NodeInfo> sheddingBrokers() {
-    throw unused();
+    return realm.shedding.stream().map(FakeNode::self).toList();
   }
 
   @Override

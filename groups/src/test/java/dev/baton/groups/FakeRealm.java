@@ -23,6 +23,7 @@ final class FakeRealm {
   final FakeNode two = new FakeNode(this, 2, "old");
   final FakeNode three = new FakeNode(this, 3, "new");
   final List<FakeNode> serving = new ArrayList<>(List.of(one, two, three));
+  final List<FakeNode> shedding = new ArrayList<>();
   long catalogVersion;
   boolean catalogDown;
   boolean partitionsDown;

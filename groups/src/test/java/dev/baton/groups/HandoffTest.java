@@ -5,6 +5,7 @@ import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.model.PartitionId;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.offsets.OffsetWriter;
 import dev.baton.groups.routing.Directory;
@@ -24,8 +25,6 @@ import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class HandoffTest extends RealmFixture {
   @Test
@@ -38,50 +37,37 @@ final class HandoffTest extends RealmFixture {
     assertThat(new Connection(realm.three).heartbeat(member)).isEqualTo(Errors.NONE);
   }
 
-  /** kafka-python, and Java under KIP-848, keep their connection to a former coordinator. */
   @Test
-  void aMemberThatGoesBackToItsOldConnectionCommitsWithNoError() {
-    Member member = client.join();
-    client.commit(member, 1);
-    shard.handOff(realm.three);
-    assertThat(client.heartbeat(member)).isEqualTo(Errors.NOT_COORDINATOR);
-    assertThat(new Connection(realm.three).commit(member, 2)).isEqualTo(Errors.NONE);
-    shard.handOff(realm.one);
-
-    assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
-    assertThat(client.commit(member, 3)).isEqualTo(Errors.NONE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoesOneWhoseCoordinatorMovesOnBeforeItsFirstCommitThere(boolean keptConnection) {
+  void aMemberWhoseCoordinatorMovesOnBeforeItsFirstCommitThereGetsNoError() {
     Member member = client.join();
     shard.handOff(realm.three);
-    assertThat(client.heartbeat(member)).isEqualTo(Errors.NOT_COORDINATOR);
     new Connection(realm.three).commit(member, 1);
-    var back = keptConnection ? client : new Connection(realm.one);
-    realm.clock.advance(1);
     shard.handOff(realm.one);
-    assertThat(back.heartbeat(member)).isEqualTo(Errors.NONE);
+    realm.one.routeListener.accept(PartitionId.shardOf(GROUP));
+    var back = Connection.ofJava(realm.one);
     shard.handOff(realm.two);
 
     assertThat(back.commit(member, 2)).isEqualTo(Errors.NONE);
-
-    // Having committed, it is an ordinary connection, whose late commit undoes no seek back.
-    new Connection(realm.two).commit(member, 3);
-    assertThat(back.commit(member, 9)).isEqualTo(Errors.NOT_COORDINATOR);
   }
 
   @Test
-  void aMemberThatReconnectsToANodeThatOnlyForwardsCommitsWithNoError() {
+  void norDoesOneThatReconnectsToTheNodeThatHasBeenForwardingIt() {
     Member member = client.join();
     shard.handOff(realm.three);
     client.commit(member, 1);
-    realm.serving.remove(realm.three);
 
-    assertThat(Connection.ofJava(realm.two).commit(member, 2)).isEqualTo(Errors.NONE);
+    assertThat(Connection.ofJava(realm.one).commit(member, 2)).isEqualTo(Errors.NONE);
     assertThat(client.commit(member, 1)).isEqualTo(Errors.NOT_COORDINATOR);
     assertThat(client.committed()).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeThatHasYetToHearOfTheHandoffNamesTheDrainedOneAndNotItself() {
+    shard.handOff(realm.two);
+    realm.serving.remove(realm.two);
+    realm.shedding.add(realm.two);
+
+    assertThat(coordinator()).isEqualTo("node2");
   }
 
   @Test

@@ -82,7 +82,63 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
-  void norDoesItWhileItsCoordinatorStays() {
+  void norDoesItWhenItsNodeCoordinatesAgain() {
+    Member member = client.join();
+    client.commit(member, 50);
+    shard.handOff(realm.two);
+    new Connection(realm.two).commit(member, 60);
+    shard.handOff(realm.one);
+
+    assertThat(client.commit(member, 100)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(client.committed()).isEqualTo(60);
+  }
+
+  @Test
+  void norDoesTheFirstOnAConnectionToANodeThatOnlyForwards() {
+    Member member = client.join();
+    client.commit(member, 50);
+    var abandoned = Connection.ofJava(realm.two);
+    Connection.ofJava(realm.one).commit(member, 60);
+
+    assertThat(abandoned.commit(member, 100)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.committed()).isEqualTo(60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPipelinedCommitDoesNotPassForTheRetryOfTheOneBefore(boolean coordinatesAgain) {
+    var abandoned = Connection.ofLibrdkafka(realm.one);
+    abandoned.commit(Member.NONE, 50);
+    shard.handOff(realm.two);
+    Connection.ofLibrdkafka(realm.two).commit(Member.NONE, 500);
+    if (coordinatesAgain) {
+      shard.handOff(realm.one);
+    }
+    realm.clock.advance(11_000);
+
+    assertThat(abandoned.commit(Member.NONE, 100)).isNotEqualTo(Errors.NONE);
+    assertThat(abandoned.commit(Member.NONE, 101)).isNotEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(500);
+
+    // Were the client alive, it would be closed, and succeed at the same node.
+    assertThat(abandoned.mustReconnect()).isTrue();
+    assertThat(Connection.ofLibrdkafka(realm.one).commit(Member.NONE, 501)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void norDoesAMembersWhileItsCoordinatorStays() {
+    var abandoned = Connection.ofJava(realm.one);
+    Member member = abandoned.join();
+    Connection.ofJava(realm.one).commit(member, 500);
+    realm.clock.advance(11_000);
+
+    assertThat(abandoned.commit(member, 600)).isNotEqualTo(Errors.NONE);
+    assertThat(abandoned.commit(member, 601)).isNotEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(500);
+  }
+
+  @Test
+  void aMembersCommitDoesNotUndoItsSeekBackWhileItsCoordinatorStays() {
     Member member = client.join();
     client.commit(member, 50);
     realm.clock.advance(1);
@@ -210,13 +266,15 @@ final class LateRequestTest extends RealmFixture {
 
   @Test
   void twoLivingClientsShareAnOffsetAfterOneRetry() {
-    var other = new Connection(realm.one);
+    var older = Connection.ofJava(realm.one);
+    var other = Connection.ofLibrdkafka(realm.one);
     other.commit(Member.NONE, 1);
     realm.clock.advance(1);
-    assertThat(client.commit(Member.NONE, 2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(older.commit(Member.NONE, 2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(older.mustReconnect()).isFalse();
 
     for (int offset = 3; offset < 9; offset++) {
-      assertThat((offset % 2 == 0 ? client : other).commit(Member.NONE, offset))
+      assertThat((offset % 2 == 0 ? older : other).commit(Member.NONE, offset))
           .isEqualTo(Errors.NONE);
     }
   }

@@ -50,7 +50,13 @@ class TopicVisibilityTest extends RealmFixture {
   private ConsumerGroupHeartbeatResponseData send(ConsumerGroupHeartbeatRequestData request) {
     var answers = new ArrayList<ConsumerGroupHeartbeatResponseData>();
     realm.one.api.handle(
-        new GroupClient(1, "127.0.0.1", "ann", false, new Moment(realm.clock.nowMs(), 0), 0),
+        new GroupClient(
+            1,
+            "127.0.0.1",
+            "ann",
+            GroupClient.Kind.AWAITS_ANSWERS,
+            new Moment(realm.clock.nowMs(), 0),
+            0),
         false,
         new RequestHeader(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1, "app", 0),
         request,

@@ -60,6 +60,8 @@ final class FakeBroker implements Broker, Broker.Topics {
   List<Runnable> heldReads;
 
   /** Answers every call, unless it is OK. */
+  Reply groupReply;
+
   Status callStatus = Status.OK;
 
   /** While it is set, replies to calls wait here. */
@@ -185,6 +187,10 @@ final class FakeBroker implements Broker, Broker.Topics {
     lastRequest = request;
     if (callFailure != null) {
       throw callFailure;
+    }
+    if (request.hasGroup() && groupReply != null) {
+      realm.soon(() -> done.accept(groupReply));
+      return;
     }
     Reply reply =
         callStatus == Status.OK ? realm.apply(partition, request) : Replies.of(callStatus);

@@ -13,6 +13,8 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.groups.request.TopicIds;
 import java.io.EOFException;
@@ -23,6 +25,7 @@ import java.util.Set;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -42,6 +45,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -256,6 +260,34 @@ class SheddingTest extends OnFakeRealm {
       assertThat(beat.errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
       assertThat(python.isClosedByBroker()).isTrue();
     }
+  }
+
+  @Test
+  void closesTheOneThatJavaKeepsUnderKip848() throws Exception {
+    var java = HELLO.duplicate().setClientSoftwareName("apache-kafka-java");
+    client.call(java, 3, ApiVersionsResponseData.class);
+    realm.moveGroups();
+
+    var beat =
+        client.call(
+            new ConsumerGroupHeartbeatRequestData().setMemberEpoch(1),
+            1,
+            ConsumerGroupHeartbeatResponseData.class);
+
+    assertThat(beat.errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void closesAPipeliningClientBehindACommitThatWasRefusedAsLate() throws Exception {
+    client.call(HELLO, 3, ApiVersionsResponseData.class);
+    var answer = MessageUtil.toByteBufferAccessor(new OffsetCommitResponseData(), (short) 8);
+    var refusal = Reply.newBuilder().setGroup(ByteString.copyFrom(answer.buffer()));
+    realm.run(() -> realm.old.groupReply = refusal.setRefusedAsLate(true).build());
+
+    client.call(new OffsetCommitRequestData(), 8, OffsetCommitResponseData.class);
+
+    assertThat(client.isClosedByBroker()).isTrue();
   }
 
   @Test

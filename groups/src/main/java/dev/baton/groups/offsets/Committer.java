@@ -27,9 +27,6 @@ public final class Committer {
   /** Tells members and generations apart, and the others by client id and host. */
   long identity;
 
-  /** The highest that this identity is known to have committed. */
-  long highestOffset;
-
   int epoch;
   long counter;
 
@@ -43,7 +40,6 @@ public final class Committer {
     connection = stored.getConnection();
     generation = stored.getGeneration();
     identity = stored.getCommitter();
-    highestOffset = stored.getOffset();
     epoch = stored.getToken().getShardEpoch();
     counter = stored.getToken().getCounter();
   }
@@ -81,10 +77,6 @@ public final class Committer {
           local ? new Moment(origin.getOpenedAtMs(), origin.getNumber()) : Moment.endOf(nowMs);
       since = since.isBefore(opened) ? opened : since;
     }
-    highestOffset =
-        identity == commit.getCommitter()
-            ? Math.max(highestOffset, commit.getOffset())
-            : commit.getOffset();
     connection = origin.getConnection();
     generation = commit.getGeneration();
     identity = commit.getCommitter();

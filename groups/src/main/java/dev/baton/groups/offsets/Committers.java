@@ -35,15 +35,14 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>comes by the same connection, whose lane keeps the order;
  *   <li>is of a later generation;
- *   <li>was sent after the stored one got its token, as its connection opened later at that
- *       coordinator or a later one, or as it is the retry after a later refusal; or
+ *   <li>was sent after the stored one got its token, as its node knew of a later one when the
+ *       connection opened, or as it is the retry after a later refusal; or
  *   <li>came straight to this node, and was sent in this term after the last committer connected.
  *       So clients that share an offset take turns at it, as in Kafka.
  * </ul>
  *
- * Any other, unless it {@linkplain #advancesOwnOffset advances its member's own offset}, is refused
- * with an error that makes a living client try again. Memory holds only what the partitions say and
- * what this term has sent them since, and the read shuts earlier terms out.
+ * Any other is refused with an error that makes a living client try again. Memory holds only what
+ * the partitions say and what this term has sent them since, and the read shuts earlier terms out.
  */
 public final class Committers {
   /** The last committers of one group. */
@@ -149,22 +148,6 @@ public final class Committers {
         || Sequencer.wasSentAfter(exchange, last.epoch, last.counter)
         // An upgrade must not refuse everybody whose last commit a coordinator of 0.1.0 stamped.
         || (last.connection == 0 && last.identity == identity && identity != 0);
-  }
-
-  /**
-   * Two connections that a planned move leaves a member with can show nothing of their age: one
-   * that it kept to a node which is its coordinator again, and one that it opened to a node which
-   * only forwards. These may carry the member's own offset on, which rewinds nothing however late
-   * it is. One that has been committing through a deposed coordinator, where late commits lie, may
-   * not, and nor may one that opened in this term, whose age is known.
-   */
-  boolean advancesOwnOffset(Committer last, Exchange exchange, long identity, long offset) {
-    Origin origin = exchange.origin();
-    boolean kept = exchange.isLocal() && origin.getAfterEpoch() != sequencer.term().epoch();
-    return last.generation > 0
-        && last.identity == identity
-        && offset >= last.highestOffset
-        && (kept || origin.getJustArrived());
   }
 
   /**

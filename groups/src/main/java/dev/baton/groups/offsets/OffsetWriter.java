@@ -226,9 +226,7 @@ public final class OffsetWriter {
         write.last = known.last(write.partition);
         if (write.last == null) {
           write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-        } else if (!committers.mayReplace(write.last, exchange, generation(), identity)
-            && !committers.advancesOwnOffset(
-                write.last, exchange, identity, write.commit.getOffset())) {
+        } else if (!committers.mayReplace(write.last, exchange, generation(), identity)) {
           write.refuse(sequencer.refuseAsLate(exchange));
         }
       }

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.proto.Origin;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -40,11 +41,14 @@ public final class Exchange {
     void failed(Status status);
   }
 
+  /** A caller on another node. Each answer tells it how far the tokens have come. */
+  private record Remote(Supplier<Token> tokens, Consumer<Reply> done) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   private final ClientCall call;
   private final @Nullable Caller caller;
-  private final @Nullable Consumer<Reply> done;
+  private final @Nullable Remote remote;
   private @Nullable AbstractRequest request;
   private @Nullable Token refusedAsLate;
 
@@ -52,18 +56,21 @@ public final class Exchange {
       ClientCall call,
       @Nullable AbstractRequest request,
       @Nullable Caller caller,
-      @Nullable Consumer<Reply> done) {
+      @Nullable Remote remote) {
     this.call = call;
     this.request = request;
     this.caller = caller;
-    this.done = done;
+    this.remote = remote;
   }
 
-  public static Exchange forwarded(GroupCall wire, Consumer<Reply> done) {
+  public static Exchange forwarded(GroupCall wire, Supplier<Token> tokens, Consumer<Reply> done) {
     short version = (short) wire.getApiVersion();
     var request = ClientCall.parse(ApiKeys.forId(wire.getApiKey()), version, wire.getRequest());
     return new Exchange(
-        new ClientCall(wire.getOrigin(), version, request.data()), request, null, done);
+        new ClientCall(wire.getOrigin(), version, request.data()),
+        request,
+        null,
+        new Remote(tokens, done));
   }
 
   public static Exchange local(ClientCall call, Caller caller) {
@@ -121,11 +128,10 @@ public final class Exchange {
           call.isRoutine() ? response : call.decodeResponse(encode(response)), refusedAsLate);
       return;
     }
-    var reply = Reply.newBuilder().setGroup(encode(response));
-    if (refusedAsLate != null) {
-      reply.getCommitBuilder().setToken(refusedAsLate);
-    }
-    requireNonNull(done).accept(reply.build());
+    var reply =
+        Reply.newBuilder().setGroup(encode(response)).setRefusedAsLate(refusedAsLate != null);
+    reply.getCommitBuilder().setToken(requireNonNull(remote).tokens().get());
+    remote.done().accept(reply.build());
   }
 
   public ApiMessage failure(ApiException cause) {
@@ -155,7 +161,7 @@ public final class Exchange {
     if (caller != null) {
       caller.failed(status);
     } else {
-      requireNonNull(done).accept(Replies.of(status));
+      requireNonNull(remote).done().accept(Replies.of(status));
     }
   }
 

@@ -4,8 +4,8 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Token;
 import dev.baton.groups.request.Exchange;
-import dev.baton.groups.request.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,8 +45,7 @@ public final class Directory {
   /** For each shard that this node leads or has led, when it stops listing its groups. */
   private final Map<PartitionId, Long> listUntilMs = new HashMap<>();
 
-  /** For each shard, the last term that this process was seen to run. */
-  private final @Nullable Term[] terms = new Term[PartitionId.GROUP_SHARDS];
+  private final List<KnownTokens> tokens = SHARDS.stream().map(_ -> new KnownTokens()).toList();
 
   public Directory(Broker broker) {
     this.broker = broker;
@@ -77,7 +76,7 @@ public final class Directory {
     }
     // A failed lookup makes some clients rejoin, so this node stands in for a missing leader.
     NodeInfo node =
-        Objects.requireNonNullElse(servingLeader(PartitionId.shardOf(key)), broker.self());
+        Objects.requireNonNullElse(leaderToName(PartitionId.shardOf(key)), broker.self());
     return new FindCoordinatorResponseData.Coordinator()
         .setKey(key)
         .setErrorMessage(null)
@@ -114,15 +113,22 @@ public final class Directory {
   /** The shard's coordinator, if it is on this node and takes requests. */
   Exchange.@Nullable Handler localCoordinator(PartitionId shard) {
     if (broker.coordinator(shard) instanceof Exchange.Handler coordinator) {
-      terms[shard.index()] = coordinator.term();
+      tokens(shard).runs(coordinator.term());
       return coordinator;
     }
     return null;
   }
 
-  @Nullable Term lastLocalTerm(PartitionId shard) {
-    localCoordinator(shard);
-    return terms[shard.index()];
+  /** The latest token that this node knew of at that time. */
+  Token tokenAt(PartitionId shard, long atMs) {
+    if (broker.coordinator(shard) instanceof Exchange.Handler coordinator) {
+      tokens(shard).runs(coordinator.term());
+    }
+    return tokens(shard).at(atMs);
+  }
+
+  KnownTokens tokens(PartitionId shard) {
+    return tokens.get(shard.index());
   }
 
   /**
@@ -159,12 +165,33 @@ public final class Directory {
 
   private void noteLeader(PartitionId partition) {
     Route route = partition.topic() == PartitionId.GROUPS_TOPIC ? broker.route(partition) : null;
-    if (route != null && route.getLeader() == broker.self().getId()) {
+    if (route == null) {
+      return;
+    }
+    Token termStart = Token.newBuilder().setShardEpoch(route.getLeaderEpoch()).build();
+    tokens(partition).hear(termStart, broker.scheduler().nowMs());
+    if (route.getLeader() == broker.self().getId()) {
       listUntilMs.put(partition, Long.MAX_VALUE);
-    } else if (route != null) {
+    } else {
       long untilMs = broker.scheduler().nowMs() + KEEP_LISTING_MS;
       listUntilMs.computeIfPresent(partition, (_, earlier) -> Math.min(earlier, untilMs));
     }
+  }
+
+  /**
+   * A drained node leads nothing, so a route that names it is out of date. But it has forwarded the
+   * member's last commit, and can vouch for the next, which this node cannot.
+   */
+  private @Nullable NodeInfo leaderToName(PartitionId shard) {
+    NodeInfo serving = servingLeader(shard);
+    Route route = broker.route(shard);
+    if (serving != null || route == null || broker.isSilent(route.getLeader())) {
+      return serving;
+    }
+    return broker.sheddingBrokers().stream()
+        .filter(node -> node.getId() == route.getLeader())
+        .findAny()
+        .orElse(null);
   }
 
   private @Nullable NodeInfo servingLeader(PartitionId shard) {

@@ -2,14 +2,23 @@ package dev.baton.groups.routing;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.Moment;
-import dev.baton.groups.request.Term;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A client's connection, as the groups know it. It lasts as long as the connection. */
 public final class GroupClient {
+  /** How a library sends its commits. */
+  public enum Kind {
+    /** Kafka's own, which pipelines them too. */
+    JAVA,
+    PIPELINES,
+    AWAITS_ANSWERS
+  }
+
+  private final Kind kind;
   private final Origin origin;
 
   /** A consumer has one, and an admin client at most one for each shard. */
@@ -22,18 +31,34 @@ public final class GroupClient {
    * @param opened before its first answer
    */
   public GroupClient(
-      long id, String host, String user, boolean isJava, Moment opened, long openedAtWallMs) {
+      long id, String host, String user, Kind kind, Moment opened, long openedAtWallMs) {
+    this.kind = kind;
     origin =
         Origin.newBuilder()
             .setConnection(id)
             .setClientHost(host)
             .setUser(user)
-            .setJava(isJava)
+            .setJava(kind == Kind.JAVA)
             .setOpenedAtMs(opened.ms())
             .setNumber(opened.number())
             .setAliveAtMs(opened.ms())
             .setConnectedAtMs(openedAtWallMs)
             .build();
+  }
+
+  /** Whether the connection must be closed behind its answers, for the client to open another. */
+  public boolean mustReconnect() {
+    for (int i = 0; i < lanes.size(); i++) {
+      if (lanes.get(i).mustReconnect()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a heartbeat has sent the client away, and it has not come back to its coordinator. */
+  public boolean wasSentAway() {
+    return lanes.stream().anyMatch(Lane::wasSentAway);
   }
 
   public Lane lane(PartitionId shard, Broker broker, Directory directory) {
@@ -43,12 +68,9 @@ public final class GroupClient {
       }
     }
     var own = origin.toBuilder().setNode(broker.self().getId());
-    Term term = directory.lastLocalTerm(shard);
-    if (term != null && term.openedAtMs() <= own.getOpenedAtMs()) {
-      own.setAfterEpoch(term.epoch()).setAfterCounter(term.counterAt(own.getOpenedAtMs()));
-    }
-    own.setJustArrived(own.getAfterCounter() == 0 || directory.localCoordinator(shard) == null);
-    var lane = new Lane(broker, directory, shard, own.build());
+    Token after = directory.tokenAt(shard, own.getOpenedAtMs());
+    own.setAfterEpoch(after.getShardEpoch()).setAfterCounter(after.getCounter());
+    var lane = new Lane(broker, directory, shard, own.build(), kind != Kind.AWAITS_ANSWERS);
     lanes.add(lane);
     return lane;
   }

@@ -54,9 +54,13 @@ public final class Lane implements Exchange.Caller {
     }
   }
 
+  /** A request that was refused as late, with the token to give its retry, if any. */
+  private record Refusal(ApiKeys key, long atMs, @Nullable Token token) {}
+
   private final Broker broker;
   private final Directory directory;
   private final PartitionId shard;
+  private final boolean pipelines;
   private final Queue<Job> waiting = new ArrayDeque<>(0);
 
   /** What each request takes with it as it arrives. */
@@ -67,9 +71,12 @@ public final class Lane implements Exchange.Caller {
 
   private boolean merged;
   private boolean shed;
+  private boolean mustReconnect;
+  private @Nullable Refusal refusal;
   private long giveUpMs;
 
-  Lane(Broker broker, Directory directory, PartitionId shard, Origin origin) {
+  Lane(Broker broker, Directory directory, PartitionId shard, Origin origin, boolean pipelines) {
+    this.pipelines = pipelines;
     this.broker = broker;
     this.directory = directory;
     this.shard = shard;
@@ -78,6 +85,14 @@ public final class Lane implements Exchange.Caller {
 
   PartitionId shard() {
     return shard;
+  }
+
+  boolean mustReconnect() {
+    return mustReconnect;
+  }
+
+  boolean wasSentAway() {
+    return shed;
   }
 
   /** A heartbeat that is {@code spared} is refused only once shedding has run out of patience. */
@@ -89,7 +104,9 @@ public final class Lane implements Exchange.Caller {
     }
     if (shed && directory.localCoordinator(shard) != null) {
       shed = false;
-      origin = origin.toBuilder().setJustArrived(true).build();
+    }
+    if (refusal != null && refusal.key() == header.apiKey()) {
+      takeForRetry(refusal);
     }
     var call = new ClientCall(origin, header.apiVersion(), request, broker.scheduler().nowMs());
     var job = new Job(call, spared, done);
@@ -110,11 +127,8 @@ public final class Lane implements Exchange.Caller {
     Job job = requireNonNull(current);
     ClientCall call = job.call();
     FencedCommits fenced = FencedCommits.of(call.request(), response);
-    if (refusedAsLate != null && isAlone()) {
-      awaitRetry(call, refusedAsLate);
-    }
-    if (origin.getJustArrived() && call.request() instanceof OffsetCommitRequestData) {
-      origin = origin.toBuilder().setJustArrived(false).build();
+    if (refusedAsLate != null) {
+      awaitSignOfLife(call, refusedAsLate);
     }
     if (fenced == null) {
       finish(shedsByCommit(call) ? call.failure(Errors.NOT_COORDINATOR) : response);
@@ -171,8 +185,10 @@ public final class Lane implements Exchange.Caller {
         Request.newBuilder().setGroup(bytes).build(),
         reply -> {
           if (Replies.isOk(reply)) {
-            Token refusal = reply.hasCommit() ? reply.getCommit().getToken() : null;
-            answered(call.decodeResponse(reply.getGroup()), refusal);
+            Token token = reply.getCommit().getToken();
+            directory.tokens(shard).hear(token, broker.scheduler().nowMs());
+            answered(
+                call.decodeResponse(reply.getGroup()), reply.getRefusedAsLate() ? token : null);
           } else {
             lost(reply.getStatus());
           }
@@ -204,19 +220,39 @@ public final class Lane implements Exchange.Caller {
   }
 
   /**
-   * A client that comes back after a refusal has not abandoned its connection, so what arrives from
-   * now on is new. Java and all members go to the coordinator when told to. Only the others, such
-   * as librdkafka's admin client, need that to count there when they stay with this node.
+   * A client that answers a refusal with a retry has not abandoned its connection. But where
+   * commits are pipelined, the next may be as old as the last, and only a new connection shows
+   * life.
+   *
+   * <p>Clients that share an offset without being members are spared that while their coordinator
+   * stays, or each one's new connection would shut the others out in turn.
    */
-  private void awaitRetry(ClientCall refused, Token token) {
-    var next = origin.toBuilder().setAliveAtMs(broker.scheduler().nowMs());
+  private void awaitSignOfLife(ClientCall refused, Token token) {
+    boolean commit = refused.key() == ApiKeys.OFFSET_COMMIT;
     boolean member =
-        refused.request() instanceof OffsetCommitRequestData commit
-            && commit.generationIdOrMemberEpoch() >= 0;
-    if (!origin.getJava() && !member) {
-      next.setAfterEpoch(token.getShardEpoch()).setAfterCounter(token.getCounter());
+        refused.request() instanceof OffsetCommitRequestData request
+            && request.generationIdOrMemberEpoch() >= 0;
+    if (commit && pipelines && (member || !openedInLocalTerm())) {
+      mustReconnect = true;
+    } else if (isAlone()) {
+      // Java and all members go to the coordinator when told to, and need no token to stay here.
+      boolean stays = !origin.getJava() && !member;
+      refusal = new Refusal(refused.key(), broker.scheduler().nowMs(), stays ? token : null);
+    }
+  }
+
+  private boolean openedInLocalTerm() {
+    Exchange.Handler coordinator = directory.localCoordinator(shard);
+    return coordinator != null && coordinator.term().openedAtMs() <= origin.getOpenedAtMs();
+  }
+
+  private void takeForRetry(Refusal last) {
+    var next = origin.toBuilder().setAliveAtMs(last.atMs());
+    if (last.token() != null) {
+      next.setAfterEpoch(last.token().getShardEpoch()).setAfterCounter(last.token().getCounter());
     }
     origin = next.build();
+    refusal = null;
   }
 
   private void repeat(Job job) {

@@ -6,6 +6,7 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Token;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.request.Exchange;
@@ -107,7 +108,9 @@ public final class Rehearsal {
   /** Also takes the request through its form between nodes. */
   private static RequestContext context(ApiMessage request) {
     ByteString bytes = RequestContext.internal(request).call().encode();
-    return Exchange.forwarded(ShardLog.parse(GroupCall.parser(), bytes), _ -> {}).context();
+    return Exchange.forwarded(
+            ShardLog.parse(GroupCall.parser(), bytes), Token::getDefaultInstance, _ -> {})
+        .context();
   }
 
   private static void reload(

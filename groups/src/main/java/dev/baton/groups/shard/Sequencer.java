@@ -29,6 +29,10 @@ public final class Sequencer {
     return term;
   }
 
+  public Token next() {
+    return next(shard.broker().scheduler().nowMs());
+  }
+
   public Token next(long nowMs) {
     counter = Math.max(counter + 1, term.counterAt(nowMs));
     return Token.newBuilder()
@@ -54,12 +58,16 @@ public final class Sequencer {
   }
 
   public Errors refuseAsLate(Exchange exchange) {
-    return exchange.refuseAsLate(next(shard.broker().scheduler().nowMs()));
+    return exchange.refuseAsLate(next());
   }
 
   /** For a request that would undo newer ones if it were old, and that its client repeats. */
   void requireSentInThisTerm(Exchange exchange) {
-    if (!wasSentHereSince(exchange, Moment.EARLIEST) && !wasSentAfter(exchange, term.epoch(), 0)) {
+    // A node that forwards can pause with no end to the term, so there only a retry will do.
+    Origin origin = exchange.origin();
+    boolean retried =
+        origin.getAliveAtMs() > origin.getOpenedAtMs() && wasSentAfter(exchange, term.epoch(), 0);
+    if (!retried && !wasSentHereSince(exchange, Moment.EARLIEST)) {
       throw refuseAsLate(exchange).exception();
     }
   }

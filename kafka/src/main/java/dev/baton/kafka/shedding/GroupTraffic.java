@@ -8,8 +8,8 @@ import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -56,15 +56,15 @@ public final class GroupTraffic {
         request,
         response -> {
           exchange.answer(Operations.allowAll(request, response));
-          if (request instanceof OffsetCommitRequestData commit) {
+          if (client.groupClient().mustReconnect()) {
+            client.closeAfterAnswers();
+          } else if (request instanceof OffsetCommitRequestData commit) {
             committed(client, commit.groupId());
           } else if (response instanceof FindCoordinatorResponseData found
               && namesSuccessor(found)) {
             profile.toldOfSuccessor();
-          } else if (request instanceof HeartbeatRequestData beat
-              && ((HeartbeatResponseData) response).errorCode() == Errors.NOT_COORDINATOR.code()
-              && profile.has(Trait.REUSES_COORDINATOR_CONNECTION)) {
-            closeOnceAbandoned(client, beat.groupId());
+          } else if (isSentAway(response) && profile.has(Trait.REUSES_COORDINATOR_CONNECTION)) {
+            closeOnceAbandoned(client);
           }
         });
   }
@@ -86,13 +86,25 @@ public final class GroupTraffic {
   }
 
   /** Were the group to come back, a commit by so old a connection would be refused as late. */
-  private void closeOnceAbandoned(Client client, String group) {
+  private void closeOnceAbandoned(Client client) {
+    if (client.isClosed() || !client.groupClient().wasSentAway()) {
+      return;
+    }
     long leftMs = SheddingPolicy.LONG_QUIET_MS - client.quietMs();
     if (leftMs <= 0) {
       client.closeIfQuiet();
-    } else if (!client.isClosed() && groups.isServedElsewhere(group)) {
-      scheduler.after(leftMs, () -> closeOnceAbandoned(client, group));
+    } else {
+      scheduler.after(leftMs, () -> closeOnceAbandoned(client));
     }
+  }
+
+  private static boolean isSentAway(ApiMessage response) {
+    short notCoordinator = Errors.NOT_COORDINATOR.code();
+    return switch (response) {
+      case HeartbeatResponseData beat -> beat.errorCode() == notCoordinator;
+      case ConsumerGroupHeartbeatResponseData beat -> beat.errorCode() == notCoordinator;
+      default -> false;
+    };
   }
 
   /** An admin client that is given a broker it does not know refreshes its metadata. */

@@ -100,7 +100,7 @@ public final class Client {
       String user = login == null ? "" : login.user();
       groupClient =
           new GroupClient(
-              id, host, user, profile.library() == ClientLibrary.JAVA, accepted, connectedAtWallMs);
+              id, host, user, profile.library().groupKind(), accepted, connectedAtWallMs);
     }
     return groupClient;
   }

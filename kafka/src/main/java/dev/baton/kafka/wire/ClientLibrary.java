@@ -6,12 +6,14 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.FRAGILE_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.PIPELINES_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_SEQUENCES;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
 
+import dev.baton.groups.routing.GroupClient;
 import java.nio.ByteBuffer;
 import java.util.Set;
 
@@ -25,6 +27,8 @@ public enum ClientLibrary {
       SKIPS_VALIDATION,
       KEEPS_UNLISTED_BROKERS,
       FRAGILE_COMMITS,
+      PIPELINES_COMMITS,
+      REUSES_COORDINATOR_CONNECTION,
       FETCHES_PAST_SILENT_BROKER),
   LIBRDKAFKA(
       Redirection.CLOSE,
@@ -33,12 +37,14 @@ public enum ClientLibrary {
       REFRESHES_ON_CLOSE,
       SKIPS_VALIDATION,
       KEEPS_COORDINATOR,
+      PIPELINES_COMMITS,
       FETCHES_PAST_SILENT_BROKER,
       DROPS_UNLISTED_BROKERS),
   KAFKA_PYTHON(
       Redirection.LONG_THROTTLE,
       "its writes pause for up to 1.4 s",
       SKIPS_VALIDATION,
+      PIPELINES_COMMITS,
       REUSES_COORDINATOR_CONNECTION),
   KAFKAJS(
       Redirection.NONE,
@@ -58,7 +64,13 @@ public enum ClientLibrary {
       "it rejoins its group, and needs its configured addresses for as long as it runs"),
 
   /** Any other that names itself. Those are recent, and are taken to be as robust as librdkafka. */
-  NAMED(Redirection.CLOSE, "", SURVIVES_CLOSE, REFRESHES_ON_CLOSE, KEEPS_COORDINATOR),
+  NAMED(
+      Redirection.CLOSE,
+      "",
+      SURVIVES_CLOSE,
+      REFRESHES_ON_CLOSE,
+      KEEPS_COORDINATOR,
+      PIPELINES_COMMITS),
 
   /** Any other. It may be kafkajs, and is treated with the same care. */
   UNKNOWN(Redirection.NONE, "it may rejoin its group, or not learn of new nodes while idle");
@@ -112,6 +124,9 @@ public enum ClientLibrary {
     /** It keeps its connection to a former coordinator, and uses it if its group comes back. */
     REUSES_COORDINATOR_CONNECTION,
 
+    /** It sends a commit without waiting for the answer to the last. */
+    PIPELINES_COMMITS,
+
     /** A classic member whose heartbeat is refused fails the commits that it has sent since. */
     FRAGILE_COMMITS,
 
@@ -139,6 +154,13 @@ public enum ClientLibrary {
     this.redirection = redirection;
     this.caveat = caveat;
     this.traits = Set.of(traits);
+  }
+
+  GroupClient.Kind groupKind() {
+    if (this == JAVA) {
+      return GroupClient.Kind.JAVA;
+    }
+    return has(PIPELINES_COMMITS) ? GroupClient.Kind.PIPELINES : GroupClient.Kind.AWAITS_ANSWERS;
   }
 
   public Redirection redirection() {

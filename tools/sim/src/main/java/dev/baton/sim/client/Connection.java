@@ -49,7 +49,7 @@ public final class Connection {
             clients.dice().nextLong(),
             "sim",
             "",
-            /* isJava= */ clients.dice().nextBoolean(),
+            clients.dice().nextBoolean() ? GroupClient.Kind.JAVA : GroupClient.Kind.AWAITS_ANSWERS,
             new Moment(server.nowMs(), timeline.nowMicros()),
             server.machine().wallClockMs());
   }
