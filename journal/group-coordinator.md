@@ -49,6 +49,17 @@ of CPU, and a change under 1 ms after the first.
 - It draws classic member ids from `UUID.randomUUID()`, with no hook. A simulation that joins classic
   groups is not exactly repeatable.
 
+**Sessions across terms.** It starts every session anew at load, so a dead member kept its partitions for 214 s through repeated failovers.
+
+| Option | Verdict |
+|---|---|
+| Log each heartbeat | 12,000 writes a second at Northwind |
+| Hand the deadlines over at the seal | Does nothing for a failover |
+| Log a wall-clock deadline for overdue members | Needs clocks to agree, and an outage would evict the living |
+| Log overdue members, against a clock that runs only while there is a coordinator (`Silences`) | **Chosen.** No write while all keep time. Each change adds up to 2 s, and the first up to a third of the timeout |
+
+Terms of under 5 s still evict nobody, since a living member needs that long to find the coordinator.
+
 **Wrong guess.** The plan was to keep Kafka's expiry sweep, and to list, describe and delete groups
 that have only offsets ourselves. Turning the sweep off and making such groups known to Kafka's class
 at load, by an empty commit, left one code path for all of them.

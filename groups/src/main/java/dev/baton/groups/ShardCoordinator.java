@@ -75,6 +75,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
   }
 
   private void start() {
+    membership.start();
     admin.start();
     takeUpEarlyRequests();
   }

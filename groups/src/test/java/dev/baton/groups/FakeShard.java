@@ -2,6 +2,7 @@ package dev.baton.groups;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Reply;
@@ -21,6 +22,7 @@ final class FakeShard {
   private Term current;
   private int epoch;
   int appends;
+  int featureLevel = FeatureLevel.FENCES;
   long heapLimitBytes = Long.MAX_VALUE;
 
   FakeShard(int index, FakeNode leader) {
@@ -76,6 +78,11 @@ final class FakeShard {
     @Override
     public int epoch() {
       return termEpoch;
+    }
+
+    @Override
+    public int featureLevel() {
+      return featureLevel;
     }
 
     @Override

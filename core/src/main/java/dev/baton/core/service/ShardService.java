@@ -72,6 +72,11 @@ public final class ShardService implements Service, GroupShard {
   }
 
   @Override
+  public int featureLevel() {
+    return host.directory().standing().getFeatureLevel();
+  }
+
+  @Override
   public SequencedMap<ByteString, ByteString> state() {
     return ((KeyedContent) replica.state().content()).values();
   }

@@ -174,6 +174,10 @@ public final class KafkaShard {
     }
   }
 
+  LoopTasks tasks() {
+    return tasks;
+  }
+
   public Room room() {
     return room;
   }

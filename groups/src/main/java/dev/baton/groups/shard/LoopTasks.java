@@ -1,6 +1,7 @@
 package dev.baton.groups.shard;
 
 import dev.baton.core.port.Scheduler;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -17,9 +18,10 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 final class LoopTasks
     implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
   /** Every heartbeat puts a session's end off, so its timer is set again only once it has fired. */
-  private final class Task implements Runnable {
+  final class Task implements Runnable {
     final String key;
     TimeoutOperation<CoordinatorRecord> operation;
+    long startedMs;
     long delayMs;
     long dueMs;
     long firesAtMs;
@@ -29,16 +31,22 @@ final class LoopTasks
       this.key = key;
       this.delayMs = delayMs;
       this.operation = operation;
-      dueMs = scheduler.nowMs() + delayMs;
+      startedMs = scheduler.nowMs();
+      dueMs = startedMs + delayMs;
       firesAtMs = dueMs;
       timer = scheduler.after(delayMs, this);
+    }
+
+    void setTimer(long inMs) {
+      dueMs = scheduler.nowMs() + inMs;
+      firesAtMs = dueMs;
+      timer = scheduler.after(inMs, this);
     }
 
     @Override
     public void run() {
       if (dueMs > firesAtMs) {
-        firesAtMs = dueMs;
-        timer = scheduler.after(Math.max(0, dueMs - scheduler.nowMs()), this);
+        setTimer(Math.max(0, dueMs - scheduler.nowMs()));
       } else {
         pending.remove(key);
         runner.accept(operation);
@@ -49,6 +57,7 @@ final class LoopTasks
   private final Scheduler scheduler;
   private final Consumer<TimeoutOperation<CoordinatorRecord>> runner;
   private final Map<String, Task> pending = new HashMap<>();
+  private Consumer<String> startListener = _ -> {};
 
   LoopTasks(Scheduler scheduler, Consumer<TimeoutOperation<CoordinatorRecord>> runner) {
     this.scheduler = scheduler;
@@ -64,15 +73,37 @@ final class LoopTasks
       boolean retry,
       TimeoutOperation<CoordinatorRecord> operation) {
     long delayMs = unit.toMillis(delay);
-    long dueMs = scheduler.nowMs() + delayMs;
+    long nowMs = scheduler.nowMs();
+    long dueMs = nowMs + delayMs;
     Task task = pending.get(key);
     if (task != null && task.firesAtMs <= dueMs) {
       task.operation = operation;
+      task.startedMs = nowMs;
       task.delayMs = delayMs;
       task.dueMs = dueMs;
     } else {
       cancel(key);
       pending.put(key, new Task(key, delayMs, operation));
+    }
+    startListener.accept(key);
+  }
+
+  /** The one listener hears of each timer that is set, or started anew. */
+  void onStart(Consumer<String> listener) {
+    startListener = listener;
+  }
+
+  Collection<Task> all() {
+    return pending.values();
+  }
+
+  /** Brings a timer forward, if there is one, but leaves it the least time if it had that much. */
+  void hasten(String key, long byMs, long leastMs) {
+    Task task = pending.get(key);
+    if (task != null) {
+      long leftMs = task.dueMs - scheduler.nowMs();
+      task.timer.cancel();
+      task.setTimer(Math.max(leftMs - byMs, Math.min(leftMs, leastMs)));
     }
   }
 
@@ -80,7 +111,9 @@ final class LoopTasks
   boolean restart(String key) {
     Task task = pending.get(key);
     if (task != null) {
-      task.dueMs = scheduler.nowMs() + task.delayMs;
+      task.startedMs = scheduler.nowMs();
+      task.dueMs = task.startedMs + task.delayMs;
+      startListener.accept(key);
     }
     return task != null;
   }

@@ -43,13 +43,18 @@ public final class Membership {
           .collect(Collectors.toUnmodifiableSet());
 
   /** A member that has no id yet is known by its connection. */
-  private record Seat(ApiKeys api, String group, String member, long connection) {}
+  private record Seat(ApiKeys api, String group, String member, long connection) {
+    String session() {
+      return Silences.classicSession(group, member);
+    }
+  }
 
   private final GroupShard shard;
   private final ShardLog log;
   private final KafkaShard kafka;
   private final Sequencer sequencer;
   private final Farewells farewells;
+  private final Silences silences;
 
   /** Joins and syncs that wait for other members. */
   private final Map<Seat, Exchange> parked = new LinkedHashMap<>();
@@ -60,6 +65,12 @@ public final class Membership {
     this.log = log;
     this.kafka = kafka;
     farewells = new Farewells(shard, log, sequencer);
+    silences = new Silences(shard, log, kafka.tasks(), this::parkedSessions);
+  }
+
+  /** Once the groups have loaded. */
+  public void start() {
+    silences.start();
   }
 
   public void join(Exchange exchange, JoinGroupRequestData request) {
@@ -233,6 +244,7 @@ public final class Membership {
     parked.clear();
     waiting.forEach(Exchange::handBack);
     farewells.close();
+    silences.close();
   }
 
   /**
@@ -258,6 +270,7 @@ public final class Membership {
     }
     long connection = member.isEmpty() ? exchange.origin().getConnection() : 0;
     var seat = new Seat(exchange.request().apiKey(), group, member, connection);
+    silences.onHeard(seat.session());
     Exchange replaced = parked.put(seat, exchange);
     if (replaced != null) {
       // Kafka forgets a member's earlier request without answering it.
@@ -273,6 +286,10 @@ public final class Membership {
                     log.answerProven(exchange, data);
                   }
                 }));
+  }
+
+  private Set<String> parkedSessions() {
+    return parked.keySet().stream().map(Seat::session).collect(Collectors.toSet());
   }
 
   private static Errors faultOf(JoinGroupRequestData request) {

@@ -26,6 +26,8 @@ public final class ShardLog {
   public static final ByteString DEPARTURES_PREFIX = ByteString.fromHex("ff03");
   public static final ByteString LEFTOVERS_PREFIX = ByteString.fromHex("ff04");
   public static final ByteString JOINS_PREFIX = ByteString.fromHex("ff05");
+  public static final ByteString SILENCES_PREFIX = ByteString.fromHex("ff06");
+  static final ByteString SERVED_KEY = ByteString.fromHex("ff07");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
   private record Waiter(long appends, Exchange exchange, Runnable action) {}
