@@ -1,6 +1,7 @@
 package dev.baton.groups;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.RealmView;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.routing.Directory;
@@ -82,8 +83,8 @@ public final class GroupApi {
   }
 
   /** Whether another node coordinates the group, and is ready for its members. */
-  public boolean isServedElsewhere(String group) {
-    return directory.routeElsewhere(PartitionId.shardOf(group)) != null;
+  public static boolean isServedElsewhere(RealmView realm, String group) {
+    return Directory.routeElsewhere(realm, PartitionId.shardOf(group)) != null;
   }
 
   /**

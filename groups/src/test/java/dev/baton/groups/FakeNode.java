@@ -238,7 +238,7 @@ final class FakeNode implements Broker {
   }
 
   @Override
-  public void onStarved(Runnable listener) {}
+  public void onUrgentChange(Runnable listener) {}
 
   @Override
   public boolean isCutOff() {
@@ -286,7 +286,22 @@ final class FakeNode implements Broker {
   }
 
   @Override
-  public Watch watch(PartitionId partition, Runnable listener) {
+  public Watch watch(PartitionId partition, Watcher watcher) {
+    throw unused();
+  }
+
+  @Override
+  public List<NodeInfo> nodes() {
+    throw unused();
+  }
+
+  @Override
+  public Collection<Route> routes() {
+    throw unused();
+  }
+
+  @Override
+  public long startOffset(PartitionId partition) {
     throw unused();
   }
 

@@ -1,11 +1,11 @@
 package dev.baton.kafka;
 
-import dev.baton.core.api.Broker;
 import dev.baton.kafka.access.Gate;
 import dev.baton.kafka.admin.AclsApi;
 import dev.baton.kafka.admin.UsersApi;
 import dev.baton.kafka.login.SaslApi;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
@@ -26,7 +26,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Completes the table of APIs with those for logins, users and ACLs, and guards all of it. */
 final class AccessServices {
-  private final Broker broker;
+  private final Mirror broker;
   private final Map<ApiKeys, Api> apis;
   private final Clients clients;
   private Runnable stop = () -> {};
@@ -34,18 +34,18 @@ final class AccessServices {
 
   /** Without SASL no API is wrapped, so requests pay nothing. */
   AccessServices(
-      Broker broker,
+      Mirror broker,
       Map<ApiKeys, Api> apis,
       Clients clients,
       Directory directory,
       Optional<SaslSettings> sasl,
-      Executor protocolLoop) {
+      Executor loop) {
     this.broker = broker;
     this.apis = apis;
     this.clients = clients;
     addAdminApis(sasl.isPresent());
     if (sasl.isPresent()) {
-      protect(new Gate(broker, clients, directory, sasl.get().leaseMs()), sasl.get(), protocolLoop);
+      protect(new Gate(broker, clients, directory, sasl.get().leaseMs()), sasl.get(), loop);
     } else {
       apis.put(ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, ApiMessage.class, SaslApi::refuse));
       apis.put(ApiKeys.SASL_AUTHENTICATE, Api.of(0, 2, ApiMessage.class, SaslApi::refuse));
@@ -65,8 +65,8 @@ final class AccessServices {
     stop.run();
   }
 
-  private void protect(Gate gate, SaslSettings settings, Executor protocolLoop) {
-    var logins = new SaslApi(broker, settings, gate, protocolLoop);
+  private void protect(Gate gate, SaslSettings settings, Executor loop) {
+    var logins = new SaslApi(broker, settings, gate, loop);
     apis.put(
         ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, SaslHandshakeRequestData.class, logins::handshake));
     apis.put(

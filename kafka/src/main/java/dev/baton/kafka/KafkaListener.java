@@ -4,7 +4,11 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Vitals;
+import dev.baton.groups.GroupApi;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.mirror.Publisher;
+import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.wire.AcceptTime;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.ClientKinds;
@@ -18,29 +22,38 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 
 /**
- * A node's Kafka port. Sockets, parsing, the checking of batches and encoding run on the client
- * loops. Whatever touches the {@link Broker} runs on the protocol loop, which may be one of them.
+ * A node's Kafka port. Each client loop serves its own connections, with a {@link Mirror} of the
+ * broker. Only writes, reads from the store and groups' requests reach the protocol loop.
  */
 public final class KafkaListener implements AutoCloseable {
   private final EventLoop protocolLoop;
-  private final Services services;
+  private final Publisher publisher;
+  private final Map<EventLoop, Services> services;
   private final Acceptor acceptor;
   private final Channel port;
   private final ChannelGroup sockets;
 
   private KafkaListener(
       EventLoop protocolLoop,
-      Services services,
+      Publisher publisher,
+      Map<EventLoop, Services> services,
       Acceptor acceptor,
       Channel port,
       ChannelGroup sockets) {
     this.protocolLoop = protocolLoop;
+    this.publisher = publisher;
     this.services = services;
     this.acceptor = acceptor;
     this.port = port;
@@ -63,51 +76,64 @@ public final class KafkaListener implements AutoCloseable {
       Consumer<Channel> encrypt,
       Optional<SaslSettings> sasl) {
     Invariants.check(!protocolLoop.inEventLoop(), "the listener starts off the protocol loop");
-    Services services =
-        protocolLoop
-            .submit(() -> new Services(new GuardedBroker(broker), sasl, protocolLoop))
-            .syncUninterruptibly()
-            .resultNow();
+    List<EventLoop> loops =
+        StreamSupport.stream(server.config().childGroup().spliterator(), false)
+            .map(EventLoop.class::cast)
+            .toList();
+    var shared =
+        new Services.Shared(
+            sasl,
+            on(protocolLoop, () -> new GroupApi(broker)),
+            new SharedByLoops(loops.size(), broker.scheduler()::nowMs),
+            new AtomicLong());
+    Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop));
+    var services = new LinkedHashMap<EventLoop, Services>();
+    var handlers = new HashMap<EventLoop, Acceptor.Handlers>();
+    for (EventLoop loop : loops) {
+      Mirror mirror = on(protocolLoop, () -> publisher.mirrorOn(loop));
+      Services own = on(loop, () -> new Services(mirror, shared, loop));
+      services.put(loop, own);
+      handlers.put(loop, own.handlers());
+    }
     var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
-    int clientLoops =
-        (int) StreamSupport.stream(server.config().childGroup().spliterator(), false).count();
-    var acceptor =
-        new Acceptor(
-            services.apis(), services.clients(), protocolLoop, clientLoops, sockets, encrypt);
+    var acceptor = new Acceptor(handlers, protocolLoop, sockets, encrypt);
     ChannelFuture bound =
         server
-            .handler(new AcceptTime(services.clients()::nowMs))
+            .handler(new AcceptTime(broker.scheduler()::nowMs))
             .childHandler(acceptor)
             .bind(bind)
             .awaitUninterruptibly();
+    var listener =
+        new KafkaListener(protocolLoop, publisher, services, acceptor, bound.channel(), sockets);
     if (!bound.isSuccess()) {
-      protocolLoop.execute(services::close);
+      listener.closeServices();
       String cause = bound.cause().getMessage();
       throw new UncheckedIOException(
           "cannot listen for Kafka clients on " + bind + ": " + cause,
           new IOException(bound.cause()));
     }
-    return new KafkaListener(protocolLoop, services, acceptor, bound.channel(), sockets);
+    return listener;
   }
 
   public InetSocketAddress address() {
     return (InetSocketAddress) port.localAddress();
   }
 
-  /** Call it on the protocol loop. */
-  public void addVitals(Vitals.Builder vitals) {
-    services.addVitals(vitals);
+  /** Answered on the protocol loop. */
+  public void addVitals(Vitals.Builder vitals, Runnable done) {
     vitals.setDeferredRequests(acceptor.deferredRequests());
+    inTurn(own -> own.addVitals(vitals), done);
   }
 
-  /** Call it on the protocol loop. */
-  public List<ClientKind> clientKinds() {
-    return ClientKinds.of(services.clients());
+  /** Answered on the protocol loop. */
+  public void clientKinds(Consumer<List<ClientKind>> done) {
+    var kinds = new ClientKinds();
+    inTurn(own -> kinds.add(own.clients()), () -> done.accept(kinds.list()));
   }
 
-  /** Why every client is turned away, if that is so. Call it on the protocol loop. */
+  /** Why every client is turned away, if that is so. */
   public Optional<String> whyRefusing() {
-    return services.whyRefusing();
+    return services.values().stream().flatMap(own -> own.whyRefusing().stream()).findAny();
   }
 
   /** Drops all clients. Call it off the event loops, while they still run. */
@@ -115,6 +141,24 @@ public final class KafkaListener implements AutoCloseable {
   public void close() {
     port.close().awaitUninterruptibly();
     sockets.close().awaitUninterruptibly();
-    protocolLoop.execute(services::close);
+    closeServices();
+  }
+
+  private void closeServices() {
+    services.forEach((loop, own) -> loop.execute(own::close));
+    protocolLoop.execute(publisher::close);
+  }
+
+  /** Visits each client loop, one after another. */
+  private void inTurn(Consumer<Services> visit, Runnable done) {
+    CompletableFuture<Void> visits = CompletableFuture.completedFuture(null);
+    for (var each : services.entrySet()) {
+      visits = visits.thenRunAsync(() -> visit.accept(each.getValue()), each.getKey());
+    }
+    var _ = visits.whenComplete((_, _) -> protocolLoop.execute(done));
+  }
+
+  private static <T> T on(EventLoop loop, Callable<T> work) {
+    return loop.submit(work).syncUninterruptibly().resultNow();
   }
 }

@@ -1,6 +1,5 @@
 package dev.baton.kafka;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.proto.Vitals;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.admin.ConfigsApi;
@@ -13,6 +12,7 @@ import dev.baton.kafka.fetch.ListOffsetsApi;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.metadata.ApiVersionsApi;
 import dev.baton.kafka.metadata.MetadataApi;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.produce.ProduceApi;
 import dev.baton.kafka.produce.ProduceMessage;
 import dev.baton.kafka.produce.ProducerIdApi;
@@ -21,10 +21,11 @@ import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.GroupTraffic;
-import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.shedding.Shedder;
+import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.Exchange;
@@ -34,6 +35,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -53,36 +55,53 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
-/** All that serves clients, and the table of APIs. It is built and closed on the protocol loop. */
+/** All that serves the clients of one client loop, and its table of APIs. It lives on that loop. */
 final class Services implements AutoCloseable {
-  private final Broker broker;
+  /**
+   * What all client loops use.
+   *
+   * @param groups belongs to the protocol loop
+   * @param sessionPartitions how many partitions all fetch sessions hold
+   */
+  record Shared(
+      Optional<SaslSettings> sasl,
+      GroupApi groups,
+      SharedByLoops shedding,
+      AtomicLong sessionPartitions) {}
+
+  private final Mirror broker;
   private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
   private final Clients clients;
   private final Directory directory;
   private final Leaders leaders;
-  private final LagMonitors monitors;
+  private final Shared shared;
   private final Shedder shedder;
   private final ForcedRefresh refresh;
   private final AccessServices access;
 
-  Services(Broker broker, Optional<SaslSettings> sasl, Executor protocolLoop) {
+  Services(Mirror broker, Shared shared, Executor loop) {
+    this.shared = shared;
     this.broker = broker;
-    this.clients = new Clients(broker, sasl.isPresent() ? Phase.LOGGING_IN : Phase.OPEN);
+    this.clients = new Clients(broker, shared.sasl().isPresent() ? Phase.LOGGING_IN : Phase.OPEN);
     this.directory = new Directory(broker);
     this.leaders = new Leaders(broker);
-    this.monitors = new LagMonitors(broker.scheduler());
-    this.shedder = new Shedder(broker, clients, leaders, monitors);
-    this.refresh = new ForcedRefresh(broker, clients, directory, leaders);
+
+    this.shedder = new Shedder(broker, clients, leaders, shared.shedding());
+    this.refresh = new ForcedRefresh(broker, clients, directory, leaders, shared.shedding());
     addMetadataApis();
     addDataApis();
     addAdminApis();
     addGroupApis();
     // This comes last, because it guards the APIs that the table has by now.
-    this.access = new AccessServices(broker, apis, clients, directory, sasl, protocolLoop);
+    this.access = new AccessServices(broker, apis, clients, directory, shared.sasl(), loop);
     shedder.start();
   }
 
-  Map<ApiKeys, Api> apis() {
+  Acceptor.Handlers handlers() {
+    return new Acceptor.Handlers(broker, apis(), clients);
+  }
+
+  private Map<ApiKeys, Api> apis() {
     return Collections.unmodifiableMap(apis);
   }
 
@@ -91,10 +110,11 @@ final class Services implements AutoCloseable {
   }
 
   void addVitals(Vitals.Builder vitals) {
-    vitals.setConnections(clients.all().size());
+    vitals.setConnections(vitals.getConnections() + clients.all().size());
     shedder.addVitals(vitals);
   }
 
+  /** Any thread may ask. */
   Optional<String> whyRefusing() {
     return access.whyRefusing();
   }
@@ -107,7 +127,8 @@ final class Services implements AutoCloseable {
   }
 
   private void addMetadataApis() {
-    var versions = new ApiVersionsApi(broker, directory, apis(), monitors, refresh);
+    var versions =
+        new ApiVersionsApi(broker, directory, apis(), shared.shedding().monitors(), refresh);
     var metadata = new MetadataApi(broker, directory, leaders, refresh);
     apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
     apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));
@@ -120,9 +141,14 @@ final class Services implements AutoCloseable {
     var redirects = new Redirects(broker, directory, leaders);
     var produce =
         new ProduceApi(
-            broker, directory, redirects, new ProducerTraffic(broker, clients, redirects), refresh);
+            broker,
+            directory,
+            redirects,
+            new ProducerTraffic(broker, clients, redirects, shared.shedding()),
+            refresh);
     var ids = new ProducerIdApi(broker);
-    var fetch = new FetchApi(broker, directory, leaders, redirects, refresh);
+    var fetch =
+        new FetchApi(broker, directory, leaders, redirects, refresh, shared.sessionPartitions());
     var offsets = new ListOffsetsApi(broker, directory, redirects);
     apis.put(
         ApiKeys.PRODUCE,
@@ -161,7 +187,7 @@ final class Services implements AutoCloseable {
   }
 
   private void addGroupApis() {
-    var groups = new GroupTraffic(broker);
+    var groups = new GroupTraffic(broker, shared.groups());
     var transactions = new Transactions();
     BiConsumer<Exchange, ApiMessage> serve =
         (exchange, request) -> {

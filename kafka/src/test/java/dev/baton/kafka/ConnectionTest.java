@@ -165,6 +165,6 @@ class ConnectionTest extends OnFakeRealm {
     client.send(produce(0, batch(1)), BY_NAME);
 
     realm.await(() -> !realm.failures.isEmpty());
-    assertThat(realm.failures.removeFirst()).cause().isSameAs(bug);
+    assertThat(realm.failures.removeFirst()).isSameAs(bug);
   }
 }

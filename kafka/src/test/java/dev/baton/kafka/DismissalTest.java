@@ -65,7 +65,7 @@ class DismissalTest extends OnFakeRealm {
       realm.await(() -> realm.old.dependentClients == 2);
       realm.move(TOPIC, 0);
 
-      while (realm.get(() -> realm.connections(realm.old)) == 2) {
+      while (realm.connections(realm.old) == 2) {
         realm.skipMs(500);
         Thread.sleep(60);
       }
@@ -147,7 +147,7 @@ class DismissalTest extends OnFakeRealm {
   }
 
   private Vitals vitals() {
-    return realm.get(() -> realm.vitals(realm.old));
+    return realm.vitals(realm.old);
   }
 
   private void countClose(RawClient idle, AtomicInteger closed) {

@@ -19,6 +19,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,10 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean cutOff;
   Set<Integer> silentNodes = Set.of();
   boolean hasReplicas = true;
+
+  /** Without it, every fetch reads from the store. */
+  boolean showsBatches = true;
+
   int dependentClients = -1;
   boolean leaseLapsed;
 
@@ -55,6 +60,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   RuntimeException callFailure;
   int endOffsetLookups;
   int reads;
+  Runnable changeListener = () -> {};
 
   /** Unless null, reads from the disk end only when a test runs them. */
   List<Runnable> heldReads;
@@ -123,7 +129,9 @@ final class FakeBroker implements Broker, Broker.Topics {
   public Route route(PartitionId partition) {
     realm.checkLoop();
     if (partition.topic() == PartitionId.GROUPS_TOPIC) {
-      return realm.shardRoute;
+      return realm.shardRoute == null
+          ? null
+          : realm.shardRoute.toBuilder().setPartition(partition.packed()).build();
     }
     FakeRealm.Log log = realm.logs.get(partition);
     return log == null ? null : log.route;
@@ -150,7 +158,24 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
-  public void onStarved(Runnable listener) {}
+  public void onUrgentChange(Runnable listener) {
+    changeListener = listener;
+  }
+
+  @Override
+  public List<NodeInfo> nodes() {
+    return List.of(realm.old.self, realm.fresh.self);
+  }
+
+  @Override
+  public Collection<Route> routes() {
+    return realm.logs.values().stream().map(log -> log.route).toList();
+  }
+
+  @Override
+  public long startOffset(PartitionId partition) {
+    return hasReplicas ? realm.logs.get(partition).startOffset : -1;
+  }
 
   @Override
   public boolean isCutOff() {
@@ -172,7 +197,9 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   @Override
   public void changeAccess(AccessChange change, Consumer<Reply> done) {
-    done.accept(realm.access.apply(change));
+    Reply reply = realm.access.apply(change);
+    realm.tellOfChange();
+    done.accept(reply);
   }
 
   @Override
@@ -244,6 +271,10 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   @Override
   public void readByTime(PartitionId partition, long offset, long time, Consumer<Reading> done) {
+    if (!hasReplicas) {
+      done.accept(new Reading(Status.NO_LEADER, List.of(), -1, -1));
+      return;
+    }
     FakeRealm.Log log = realm.logs.get(partition);
     var found =
         time == Long.MAX_VALUE
@@ -257,8 +288,16 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
-  public Watch watch(PartitionId partition, Runnable listener) {
+  public Watch watch(PartitionId partition, Watcher watcher) {
     var watchers = realm.logs.get(partition).watchers;
+    Consumer<Batch> listener =
+        batch -> {
+          if (batch != null && hasReplicas && showsBatches) {
+            watcher.onBatch(batch);
+          }
+          watcher.onBounds(
+              startOffset(partition), hasReplicas ? realm.logs.get(partition).endOffset : -1);
+        };
     watchers.add(listener);
     return () -> watchers.remove(listener);
   }
@@ -314,6 +353,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   public void delete(Topic topic, Consumer<Reply> done) {
     realm.topics.remove(topic.getName());
     realm.catalogVersion++;
+    realm.tellOfChange();
     done.accept(Replies.OK);
   }
 

@@ -43,24 +43,27 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Two one-node clusters, {@code old} and {@code fresh}, that share their logs in memory. */
 final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   static final class Log {
     final List<Batch> batches = new ArrayList<>();
-    final Set<Runnable> watchers = new LinkedHashSet<>();
+    final Set<Consumer<Batch>> watchers = new LinkedHashSet<>();
     final Map<Long, Integer> nextSequences = new HashMap<>();
     Route route;
     long startOffset;
     long endOffset;
 
-    void changed() {
-      List.copyOf(watchers).forEach(Runnable::run);
+    void changed(Batch appended) {
+      List.copyOf(watchers).forEach(watcher -> watcher.accept(appended));
     }
   }
 
@@ -110,8 +113,16 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     }
   }
 
+  /** Returns once the client loops know of the action's effects. */
   void run(Runnable action) {
-    loop.submit(action).syncUninterruptibly();
+    loop.submit(
+            () -> {
+              action.run();
+              logs.values().forEach(log -> log.changed(null));
+              tellOfChange();
+            })
+        .syncUninterruptibly();
+    clientLoops.forEach(each -> each.submit(() -> {}).syncUninterruptibly());
   }
 
   <T> T get(Callable<T> query) {
@@ -120,8 +131,16 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
 
   /** Waits until the condition, which is tried on the protocol loop, holds. */
   void await(Callable<Boolean> condition) throws InterruptedException {
+    until(() -> get(condition));
+  }
+
+  void awaitConnections(FakeBroker broker, int atMost) throws InterruptedException {
+    until(() -> connections(broker) <= atMost);
+  }
+
+  private static void until(BooleanSupplier condition) throws InterruptedException {
     Instant limit = Instant.now().plus(Duration.ofSeconds(30));
-    while (!get(condition)) {
+    while (!condition.getAsBoolean()) {
       if (Instant.now().isAfter(limit)) {
         throw new AssertionError("the condition never held");
       }
@@ -146,8 +165,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
 
   Vitals vitals(FakeBroker broker) {
     var vitals = Vitals.newBuilder();
-    listeners.get(broker == old ? 0 : 1).addVitals(vitals);
-    return vitals.build();
+    var done = new CompletableFuture<Vitals>();
+    listeners.get(broker == old ? 0 : 1).addVitals(vitals, () -> done.complete(vitals.build()));
+    return done.join();
   }
 
   void checkLoop() {
@@ -170,8 +190,16 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     var grown = topic.toBuilder();
     for (int index = topic.getFirstLegsCount(); index < partitions; index++) {
       var log = new Log();
-      log.route = Route.newBuilder().setLeader(1).setLeg(legOn(1)).setOpen(true).build();
-      logs.put(new PartitionId(topic.getNumber(), index), log);
+      var partition = new PartitionId(topic.getNumber(), index);
+      log.route =
+          Route.newBuilder()
+              .setPartition(partition.packed())
+              .setLeader(1)
+              .setLeg(legOn(1))
+              .setOpen(true)
+              .build();
+      logs.put(partition, log);
+      announce(partition);
       grown.addFirstLegs(legOn(1));
     }
     publish(grown.build());
@@ -180,6 +208,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   void publish(Topic topic) {
     topics.put(topic.getName(), topic);
     catalogVersion++;
+    tellOfChange();
   }
 
   Log log(String topic, int index) {
@@ -193,7 +222,12 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
 
   /** Hands every group shard to the fresh node. */
   void moveGroups() {
-    run(() -> shardRoute = Route.newBuilder().setLeader(2).setOpen(true).build());
+    run(
+        () -> {
+          shardRoute = Route.newBuilder().setLeader(2).setOpen(true).build();
+          IntStream.range(0, PartitionId.GROUP_SHARDS)
+              .forEach(shard -> announce(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
+        });
   }
 
   void reroute(String topic, int index, UnaryOperator<Route.Builder> change) {
@@ -203,8 +237,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
           log.route =
               change.apply(log.route.toBuilder()).setVersion(log.route.getVersion() + 1).build();
           var partition = new PartitionId(topics.get(topic).getNumber(), index);
-          routeWatchers.forEach(watcher -> watcher.accept(partition));
-          log.changed();
+          announce(partition);
         });
   }
 
@@ -217,6 +250,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
         return Replies.of(Status.OFFSET_OUT_OF_RANGE);
       }
       log.startOffset = Math.max(log.startOffset, before);
+      log.changed(null);
     } else if (isRetry(log, request.getWrite().getRecords())) {
       reply
           .setOffset(-1)
@@ -226,6 +260,15 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       return Replies.of(Status.SEQUENCE_GAP);
     }
     return reply.setStartOffset(log.startOffset).build();
+  }
+
+  void tellOfChange() {
+    old.changeListener.run();
+    fresh.changeListener.run();
+  }
+
+  private void announce(PartitionId partition) {
+    routeWatchers.forEach(watcher -> watcher.accept(partition));
   }
 
   private static boolean isRetry(Log log, Records records) {
@@ -250,7 +293,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
             .setPayload(ByteString.copyFrom(records.getPayload().toByteArray()))
             .build());
     log.endOffset += records.getCount();
-    log.changed();
+    log.changed(log.batches.getLast());
     return true;
   }
 

@@ -148,7 +148,7 @@ class FetchTest extends OnFakeRealm {
     realm.run(() -> realm.grow(realm.topic(TOPIC), 1_000));
     var full = ask(next(0, 0, new long[1_000]).setMaxWaitMs(0));
     assertThat(partitions(full)).hasSize(1_000);
-    realm.run(() -> realm.old.endOffsetLookups = 0);
+    realm.run(() -> realm.old.reads = 0);
 
     client.send(next(full.sessionId(), 1), BY_NAME);
     write(producer, 777, batch(1));
@@ -156,7 +156,35 @@ class FetchTest extends OnFakeRealm {
     var incremental = client.receive(FetchResponseData.class);
     assertThat(partitions(incremental)).hasSize(1);
     assertThat(records(incremental)).containsExactly("777@0");
-    assertThat(realm.get(() -> realm.old.endOffsetLookups)).isLessThan(10);
+    assertThat(realm.get(() -> realm.old.reads)).isZero();
+  }
+
+  @Test
+  void showsAnAcknowledgedRecordAtOnceOnAnotherClientLoop() throws IOException {
+    for (int offset = 0; offset < 300; offset++) {
+      write(producer, 0, batch(1));
+      assertThat(records(ask(fetch(offset).setMaxWaitMs(0)))).containsExactly("0@" + offset);
+    }
+  }
+
+  @Test
+  void readsFromTheStoreWhatTheClientLoopNoLongerHoldsOrNeverGot() throws IOException {
+    ask(fetch(0).setMaxWaitMs(0));
+    for (int offset = 0; offset < 500; offset++) {
+      boolean shown = offset != 490;
+      realm.run(() -> realm.old.showsBatches = shown);
+      write(producer, 0, batch(10_000));
+    }
+    realm.run(() -> realm.old.reads = 0);
+
+    for (int offset : new int[] {491, 498, 499}) {
+      assertThat(records(ask(fetch(offset)))).startsWith("0@" + offset).endsWith("0@499");
+    }
+    assertThat(realm.get(() -> realm.old.reads)).isZero();
+    for (int offset : new int[] {0, 480, 490}) {
+      assertThat(records(ask(fetch(offset)))).startsWith("0@" + offset, "0@" + (offset + 1));
+    }
+    assertThat(realm.get(() -> realm.old.reads)).isEqualTo(3);
   }
 
   @Test

@@ -71,7 +71,7 @@ class MisbehaviourTest extends OnFakeRealm {
     }
 
     assertThat(records(client.call(fetch(0), BY_NAME, FetchResponseData.class))).hasSize(1);
-    realm.await(() -> realm.connections(realm.old) <= offenders.size());
+    realm.awaitConnections(realm.old, offenders.size());
   }
 
   @Test

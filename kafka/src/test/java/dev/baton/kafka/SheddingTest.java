@@ -301,7 +301,8 @@ class SheddingTest extends OnFakeRealm {
     client.send(new ConsumerGroupHeartbeatRequestData().setMemberEpoch(-1), 1);
     client.close();
 
-    realm.await(() -> realm.connections(realm.old) == 0 && realm.old.calls >= 2);
+    realm.await(() -> realm.old.calls >= 2);
+    realm.awaitConnections(realm.old, 0);
     assertThat(realm.get(() -> realm.old.calls)).isEqualTo(2);
   }
 

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,17 +95,21 @@ final class KafkaPort {
   }
 
   /** For the protocol loop. */
-  void addVitals(Vitals.Builder vitals) {
-    KafkaListener open = listener;
-    if (open != null) {
-      open.addVitals(vitals);
+  void addVitals(Vitals.Builder vitals, Runnable done) {
+    if (listener instanceof KafkaListener open) {
+      open.addVitals(vitals, done);
+    } else {
+      done.run();
     }
   }
 
   /** For the protocol loop. */
-  List<ClientKind> clientKinds() {
-    KafkaListener open = listener;
-    return open == null ? List.of() : open.clientKinds();
+  void clientKinds(Consumer<List<ClientKind>> done) {
+    if (listener instanceof KafkaListener open) {
+      open.clientKinds(done);
+    } else {
+      done.accept(List.of());
+    }
   }
 
   /** For the protocol loop. */

@@ -23,7 +23,6 @@ import dev.baton.core.state.History;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Counts this node's part in a move when someone asks: its bytes, disk, links and clients. */
 public final class NodeCounter {
@@ -31,7 +30,7 @@ public final class NodeCounter {
   private final Replicas replicas;
   private final CatalogCopy catalog;
   private final Meter copied;
-  private Supplier<List<ClientKind>> clients = List::of;
+  private Consumer<Consumer<List<ClientKind>>> clients = done -> done.accept(List.of());
   private DiskSpace disk = new DiskSpace(0, 0);
   private long latestMoveId;
   private long copiedBeforeMove;
@@ -43,7 +42,7 @@ public final class NodeCounter {
     this.copied = copied;
   }
 
-  public void setClients(Supplier<List<ClientKind>> clients) {
+  public void setClients(Consumer<Consumer<List<ClientKind>>> clients) {
     this.clients = clients;
   }
 
@@ -88,10 +87,7 @@ public final class NodeCounter {
   void count(Inquiry.Count asked, Consumer<NodeCount.Builder> done) {
     Move move = asked.getMove();
     NodeCount.Builder count =
-        NodeCount.newBuilder()
-            .setDiskFreeBytes(disk.freeBytes())
-            .setDiskBytes(disk.totalBytes())
-            .addAllClients(asked.getForPlan() ? clients.get() : List.of());
+        NodeCount.newBuilder().setDiskFreeBytes(disk.freeBytes()).setDiskBytes(disk.totalBytes());
     // After a move back, the source may still be copying for the move before.
     if (host.cluster().equals(move.getTo())) {
       count
@@ -108,7 +104,13 @@ public final class NodeCounter {
         host.scheduler(),
         replicas.all().iterator(),
         replica -> addBytes(replica, out, back, asked.getForPlan(), count),
-        () -> done.accept(count));
+        () -> {
+          if (asked.getForPlan()) {
+            clients.accept(kinds -> done.accept(count.addAllClients(kinds)));
+          } else {
+            done.accept(count);
+          }
+        });
   }
 
   private void addBytes(

@@ -102,7 +102,10 @@ public final class VitalsCollector {
         .setLoopLagMs(standing.getLagMs())
         .setDiskFreeBytes(disk.freeBytes())
         .setDiskBytes(disk.totalBytes());
-    host.observer().addVitals(vitals);
+    host.observer().addVitals(vitals, () -> answer(vitals));
+  }
+
+  private void answer(Vitals.Builder vitals) {
     List<Consumer<Vitals>> askers = List.copyOf(waiting);
     waiting.clear();
     Vitals own = vitals.build();

@@ -47,13 +47,13 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.leg.SlowPeers;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Directory;
 import dev.baton.core.peer.DiskWatch;
 import dev.baton.core.peer.HandoffTimes;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.Probes;
 import dev.baton.core.peer.RouteTable;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
@@ -68,7 +68,7 @@ import dev.baton.core.proto.Standing;
 import dev.baton.core.service.ProducerLimits;
 import dev.baton.core.service.Services;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -118,7 +118,7 @@ public final class Node {
   private final NodeCounter counter;
   private final UsageCollector usage;
   private final Inquiries inquiries;
-  private final Watches watches;
+  private final Watches watches = new Watches();
   private final FirstLegs firstLegs;
   private final Controller controller;
   private final Probes probes;
@@ -167,9 +167,9 @@ public final class Node {
             new Examiner(host, replicas, keeper),
             new VitalsCollector(host, replicas, calls, usage, counter),
             new Salvager(host, replicas, checkpointer));
-    watches = new Watches(scheduler);
-    routes.onChange(route -> watches.onChanged(Routes.partition(route)));
+
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
+    directory.starvation().onStart(watches::onUrgentChange);
     firstLegs = new FirstLegs(host, replicas);
     controller = new Controller(host, replicas, catalog, calls);
     probes = new Probes(directory, peers, scheduler, ports.journal());
@@ -269,8 +269,8 @@ public final class Node {
     counter.setDiskSpace(space);
   }
 
-  /** The supplier is asked, on the protocol loop, when an operator plans a move. */
-  public void setClientKinds(Supplier<List<ClientKind>> kinds) {
+  /** It is asked, and answers, on the protocol loop when an operator plans a move. */
+  public void setClientKinds(Consumer<Consumer<List<ClientKind>>> kinds) {
     counter.setClients(kinds);
   }
 
@@ -292,7 +292,7 @@ public final class Node {
 
   private void onAdvanced(Replica replica) {
     if (replica.id().isData()) {
-      watches.onChanged(replica.id());
+      watches.onAdvanced(replica);
     } else if (replica.id().isControl()) {
       lifecycle.onControlChanged();
       shared.onAdvanced();
@@ -304,6 +304,7 @@ public final class Node {
         lifecycle.onCatalogChanged();
         drainer.reconsider();
         counter.onCatalogChanged();
+        watches.onUrgentChange();
         controller.wake();
       }
       shared.onAdvanced();
@@ -311,6 +312,11 @@ public final class Node {
   }
 
   private final class FromReplicas implements ReplicaListener {
+    @Override
+    public BatchSink.Appender tap(PartitionId partition, BatchSink.Appender store) {
+      return watches.tap(partition, store);
+    }
+
     @Override
     public void onAdvanced(Replica replica) {
       Node.this.onAdvanced(replica);
@@ -332,7 +338,7 @@ public final class Node {
     @Override
     public void onDropped(PartitionId partition) {
       keeper.onDropped(partition);
-      watches.onChanged(partition);
+      watches.onDropped(partition);
     }
   }
 

@@ -26,6 +26,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Standing;
 import dev.baton.core.service.ShardService;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -88,6 +89,16 @@ record NodeBroker(
   }
 
   @Override
+  public List<NodeInfo> nodes() {
+    return host.directory().nodes().stream().filter(node -> node(node.getId()) != null).toList();
+  }
+
+  @Override
+  public Collection<Route> routes() {
+    return host.routes().all();
+  }
+
+  @Override
   public boolean isVacating() {
     return MoveScope.takesEverythingFrom(catalog.content().move(), host.cluster());
   }
@@ -103,8 +114,8 @@ record NodeBroker(
   }
 
   @Override
-  public void onStarved(Runnable listener) {
-    host.directory().starvation().onStart(listener);
+  public void onUrgentChange(Runnable listener) {
+    watches.setUrgentListener(listener);
   }
 
   @Override
@@ -165,6 +176,12 @@ record NodeBroker(
   }
 
   @Override
+  public long startOffset(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    return replica == null ? -1 : replica.state().data().startOffset();
+  }
+
+  @Override
   public void read(
       PartitionId partition,
       long offset,
@@ -181,8 +198,8 @@ record NodeBroker(
   }
 
   @Override
-  public Watch watch(PartitionId partition, Runnable listener) {
-    return watches.watch(partition, listener);
+  public Watch watch(PartitionId partition, Watcher watcher) {
+    return watches.watch(partition, watcher);
   }
 
   @Override

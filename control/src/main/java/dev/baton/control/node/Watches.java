@@ -1,95 +1,80 @@
 package dev.baton.control.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.api.Broker;
+import dev.baton.core.leg.Replica;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
-import dev.baton.core.port.Scheduler;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
+import dev.baton.core.port.BatchSink;
+import dev.baton.core.state.DataContent;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** Tells waiting readers when a partition has new records here, or a new route. */
+/** Tells those who serve clients how partitions grow, and of changes that cannot wait. */
 final class Watches {
-  private final Scheduler scheduler;
-  private final PartitionMap<Watched> watched = new PartitionMap<>();
-  private final Queue<Watched> changed = new ArrayDeque<>();
-  private boolean noticeDue;
+  /** A larger batch is worth a read of its own, which uses no fresh memory. */
+  private static final int MAX_SHOWN_BYTES = 16 << 10;
 
-  private static final class Watched {
-    /**
-     * With some that are cancelled. It only grows until it is replaced, so a pass is never upset.
-     */
-    List<Watcher> watchers = new ArrayList<>(1);
+  /** Each has a watcher for a few client loops at most. */
+  private final PartitionMap<Broker.Watcher[]> watched = new PartitionMap<>();
 
-    int live;
-    boolean isChanged;
+  private Runnable urgentListener = () -> {};
+
+  void setUrgentListener(Runnable listener) {
+    urgentListener = listener;
   }
 
-  private final class Watcher implements Broker.Watch {
-    final PartitionId partition;
-    final Watched all;
-    final Runnable listener;
-    boolean cancelled;
+  void onUrgentChange() {
+    urgentListener.run();
+  }
 
-    Watcher(PartitionId partition, Watched all, Runnable listener) {
-      this.partition = partition;
-      this.all = all;
-      this.listener = listener;
-    }
+  Broker.Watch watch(PartitionId partition, Broker.Watcher watcher) {
+    replace(partition, others -> Stream.concat(others, Stream.of(watcher)));
+    return () -> replace(partition, all -> all.filter(other -> !other.equals(watcher)));
+  }
 
-    /** The list is swept only once half of it is cancelled, since thousands may leave together. */
-    @Override
-    public void cancel() {
-      if (cancelled) {
-        return;
+  /** Shows the batches that a partition's replica stores to its watchers. */
+  BatchSink.Appender tap(PartitionId partition, BatchSink.Appender store) {
+    BatchSink show =
+        (_, batch) -> {
+          for (Broker.Watcher watcher : requireNonNull(watched.get(partition))) {
+            watcher.onBatch(batch);
+          }
+        };
+    BatchSink.Appender watchers = show.appender(partition);
+    return (offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length) -> {
+      store.add(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
+      if (length <= MAX_SHOWN_BYTES && watched.containsKey(partition)) {
+        watchers.add(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
       }
-      cancelled = true;
-      if (--all.live == 0) {
-        watched.remove(partition);
-      } else if (2 * all.live < all.watchers.size()) {
-        all.watchers = new ArrayList<>(all.watchers);
-        all.watchers.removeIf(watcher -> watcher.cancelled);
-      }
-    }
+    };
   }
 
-  Watches(Scheduler scheduler) {
-    this.scheduler = scheduler;
-  }
-
-  Broker.Watch watch(PartitionId partition, Runnable listener) {
-    Watched all = watched.computeIfAbsent(partition, _ -> new Watched());
-    var watcher = new Watcher(partition, all, listener);
-    all.watchers.add(watcher);
-    all.live++;
-    return watcher;
-  }
-
-  /** Listeners run later, so that they see a settled replica, and once for many changes. */
-  void onChanged(PartitionId partition) {
-    Watched all = watched.get(partition);
-    if (all != null && !all.isChanged) {
-      all.isChanged = true;
-      changed.add(all);
-      if (!noticeDue) {
-        noticeDue = true;
-        scheduler.soon(this::notifyWatchers);
+  void onAdvanced(Replica replica) {
+    if (watched.get(replica.id()) instanceof Broker.Watcher[] watchers) {
+      DataContent data = replica.state().data();
+      for (Broker.Watcher watcher : watchers) {
+        watcher.onBounds(data.startOffset(), data.endOffset());
       }
     }
   }
 
-  private void notifyWatchers() {
-    noticeDue = false;
-    for (int due = changed.size(); due > 0; due--) {
-      Watched all = changed.remove();
-      all.isChanged = false;
-      List<Watcher> watchers = all.watchers;
-      for (int i = 0, count = watchers.size(); i < count; i++) {
-        if (!watchers.get(i).cancelled) {
-          watchers.get(i).listener.run();
-        }
+  void onDropped(PartitionId partition) {
+    if (watched.get(partition) instanceof Broker.Watcher[] watchers) {
+      for (Broker.Watcher watcher : watchers) {
+        watcher.onBounds(-1, -1);
       }
+    }
+  }
+
+  private void replace(PartitionId partition, UnaryOperator<Stream<Broker.Watcher>> change) {
+    Stream<Broker.Watcher> before = Stream.ofNullable(watched.get(partition)).flatMap(Stream::of);
+    Broker.Watcher[] after = change.apply(before).toArray(Broker.Watcher[]::new);
+    if (after.length == 0) {
+      watched.remove(partition);
+    } else {
+      watched.put(partition, after);
     }
   }
 }

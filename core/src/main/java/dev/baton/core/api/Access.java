@@ -21,4 +21,7 @@ public interface Access {
 
   /** A user that does not exist has none, whatever ACLs name it. */
   Rights rightsOf(String user);
+
+  /** A copy that never changes, and that any thread may read. */
+  Access snapshot();
 }

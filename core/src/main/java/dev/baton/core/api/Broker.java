@@ -1,7 +1,6 @@
 package dev.baton.core.api;
 
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.NodeInfo;
@@ -11,6 +10,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -19,9 +19,18 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The whole realm, as one node serves it to clients. */
-public interface Broker {
+public interface Broker extends RealmView {
   /** The outcome of a read. With {@code OK} and no batches, the reader should ask again. */
   record Reading(Status status, List<Batch> batches, long startOffset, long endOffset) {}
+
+  /** Hears how this node's replica of a partition changes. It may not call the broker. */
+  interface Watcher {
+    /** Comes after every commit. Both are -1 once there is no replica. */
+    void onBounds(long startOffset, long endOffset);
+
+    /** Most small batches are shown before the bounds that include them. They may be kept. */
+    default void onBatch(Batch batch) {}
+  }
 
   /** Ends a {@link #watch}. */
   interface Watch {
@@ -49,12 +58,6 @@ public interface Broker {
     void confirm(Consumer<Reply> done);
   }
 
-  NodeInfo self();
-
-  Scheduler scheduler();
-
-  Catalog catalog();
-
   Topics topics();
 
   /**
@@ -68,56 +71,17 @@ public interface Broker {
   /** Changes users or ACLs. It is answered once this node's own catalog shows the change. */
   void changeAccess(AccessChange change, Consumer<Reply> done);
 
-  /**
-   * The nodes of all clusters that now serve clients and are not drained, as far as this node can
-   * tell.
-   */
-  List<NodeInfo> brokers();
+  /** Every {@link #node}. */
+  List<NodeInfo> nodes();
 
-  /** That one of the {@link #brokers}, if it is one, at a cost that does not grow with them. */
-  @Nullable NodeInfo broker(int id);
+  /** Every {@link #route}. */
+  Collection<Route> routes();
 
   /**
-   * Drained nodes that lead nothing any more, but still serve the clients that have yet to leave.
+   * The one listener hears at once of a change that cannot wait until someone looks: of the
+   * catalog, or when a want of CPU cuts the node off. It may only read from the broker.
    */
-  List<NodeInfo> sheddingBrokers();
-
-  /** Any known node of a cluster that is not retired, alive or not. */
-  @Nullable NodeInfo node(int id);
-
-  /** Never null for a partition that the catalog shows. */
-  @Nullable Route route(PartitionId partition);
-
-  /** Whether a move is taking everything away from this node's cluster, or has done so. */
-  boolean isVacating();
-
-  /** Whether this node alone is to lose its clients, so that it can stop. */
-  boolean isDraining();
-
-  /** Whether it drains because its peers find it slow, so that every request here waits. */
-  boolean isSlow();
-
-  /** Whether this node's clients must leave it, and may stay with that one. */
-  default boolean isSuccessor(int id) {
-    if (!isVacating()) {
-      return isDraining() && id != self().getId();
-    }
-    NodeInfo other = node(id);
-    return other != null && !other.getCluster().equals(self().getCluster());
-  }
-
-  /** Whether this node reaches too few of its cluster's nodes, or too slowly, to know anything. */
-  boolean isCutOff();
-
-  /** The one listener hears at once when a want of CPU cuts the node off, as every turn counts. */
-  void onStarved(Runnable listener);
-
-  /**
-   * Whether the node's heartbeats have stopped with its connection still open, or it is too starved
-   * of CPU to answer. Asking makes this node watch it for a while, so that a resting link gives the
-   * answer within 0.7 s too.
-   */
-  boolean isSilent(int node);
+  void onUrgentChange(Runnable listener);
 
   /** An id that the realm has never issued, or none while this node waits for a new block. */
   OptionalLong nextProducerId();
@@ -136,6 +100,9 @@ public interface Broker {
 
   /** The end of the committed records in this node's replica, or -1 if it has no replica. */
   long endOffset(PartitionId partition);
+
+  /** The same for the first offset that clients may read. */
+  long startOffset(PartitionId partition);
 
   /**
    * Reads committed records through this node's replica, whether it leads, follows or shadows, and
@@ -162,11 +129,7 @@ public interface Broker {
    */
   void readByTime(PartitionId partition, long offset, long timestamp, Consumer<Reading> done);
 
-  /** Runs the listener whenever the partition's end offset here, or its route, changes. */
-  Watch watch(PartitionId partition, Runnable listener);
-
-  /** Tells of every partition's changes of route. The listener may only read from the broker. */
-  Watch watchRoutes(Consumer<PartitionId> listener);
+  Watch watch(PartitionId partition, Watcher watcher);
 
   /** Reports how many client connections would suffer if this node went away for good. */
   void setDependentClients(int connections);

@@ -96,7 +96,14 @@ public final class Calls {
     if (Requests.isProduce(request)) {
       pending.producedAtMs = host.scheduler().nowMs();
     }
-    admit(pending);
+    try {
+      admit(pending);
+    } catch (RuntimeException e) {
+      // The core may be half changed, so no caller must take this for a fault of its own request.
+      throw e instanceof IllegalStateException
+          ? e
+          : new IllegalStateException("a call failed: " + e, e);
+    }
   }
 
   /** The longest that a producer's batch has waited to be stored, since this was last asked. */

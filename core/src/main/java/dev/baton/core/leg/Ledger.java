@@ -69,13 +69,13 @@ final class Ledger {
   /** The records of later entries are folded in without being stored. */
   private long storeThrough = Long.MAX_VALUE;
 
-  Ledger(Host host, EntryPool pool, Snapshot snapshot) {
+  Ledger(Host host, EntryPool pool, ReplicaListener listener, Snapshot snapshot) {
     this.host = host;
     this.pool = pool;
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
     this.log = new Log(pool, state.index(), state.ballot());
-    this.toStore = new OwnStore(host.store(), id, host.store().appender(id));
+    this.toStore = new OwnStore(host.store(), id, listener.tap(id, host.store().appender(id)));
     derive();
   }
 

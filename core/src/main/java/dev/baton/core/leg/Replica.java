@@ -58,7 +58,7 @@ public final class Replica {
     this.replicas = replicas;
     this.host = replicas.host();
     this.id = Routes.partition(snapshot.getRoute());
-    this.ledger = new Ledger(host, replicas.pool(), snapshot);
+    this.ledger = new Ledger(host, replicas.pool(), replicas.listener(), snapshot);
     this.feeds = new Feeds(this);
     this.follower = new Follower(this);
     this.election = new Election(this);

@@ -67,7 +67,9 @@ public interface Observer {
   default void copied(long bytes) {}
 
   /** Fills in the figures that the host keeps. */
-  default void addVitals(Vitals.Builder vitals) {}
+  default void addVitals(Vitals.Builder vitals, Runnable done) {
+    done.run();
+  }
 
   /** Something that an operator would want in the log. */
   default void log(String message) {}

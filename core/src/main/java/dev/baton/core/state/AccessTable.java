@@ -67,6 +67,14 @@ public final class AccessTable implements Access {
             user.getSuperUser(), aclsOf(USER_PRINCIPAL + name), aclsOf(USER_PRINCIPAL + "*"));
   }
 
+  @Override
+  public Access snapshot() {
+    var copy = new AccessTable(AccessState.newBuilder().setVersion(version).build());
+    copy.users.putAll(users);
+    copy.aclsByPrincipal.putAll(aclsByPrincipal);
+    return copy;
+  }
+
   public Reply apply(AccessChange change) {
     Map<String, User> changedUsers = usersAfter(change.getUsersList());
     Map<String, Set<Acl>> changedAcls =

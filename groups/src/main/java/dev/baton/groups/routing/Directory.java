@@ -1,6 +1,7 @@
 package dev.baton.groups.routing;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.RealmView;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
@@ -136,7 +137,7 @@ public final class Directory {
    * connection, and fails what it had in flight, so a busy one is spared for a while.
    */
   boolean shouldShed(PartitionId shard, boolean busy) {
-    Route route = routeElsewhere(shard);
+    Route route = routeElsewhere(broker, shard);
     if (route == null) {
       return false;
     }
@@ -150,11 +151,14 @@ public final class Directory {
   }
 
   /** The shard's route, if it leads to another node that is ready for clients. */
-  public @Nullable Route routeElsewhere(PartitionId shard) {
-    Route route = broker.route(shard);
+  public static @Nullable Route routeElsewhere(RealmView realm, PartitionId shard) {
+    Route route = realm.route(shard);
     boolean elsewhere =
-        route != null && route.getOpen() && route.getLeader() != broker.self().getId();
-    return elsewhere && servingLeader(shard) != null ? route : null;
+        route != null
+            && route.getOpen()
+            && route.getLeader() != realm.self().getId()
+            && realm.broker(route.getLeader()) != null;
+    return elsewhere ? route : null;
   }
 
   /** Whether the shard has left this node or its cluster, which is about to be switched off. */

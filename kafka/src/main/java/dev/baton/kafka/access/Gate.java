@@ -1,8 +1,8 @@
 package dev.baton.kafka.access;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Credential;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class Gate implements AutoCloseable {
   private static final long SWEEP_MS = 250;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Clients clients;
   private final Directory directory;
   private final Lease lease;
   private final RefusalLog log = new RefusalLog(Gate.class);
   private Scheduler.Timer sweeper = () -> {};
 
-  public Gate(Broker broker, Clients clients, Directory directory, long leaseMs) {
+  public Gate(Mirror broker, Clients clients, Directory directory, long leaseMs) {
     this.broker = broker;
     this.clients = clients;
     this.directory = directory;

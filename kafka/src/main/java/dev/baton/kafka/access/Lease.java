@@ -21,7 +21,7 @@ public final class Lease implements AutoCloseable {
   private final Scheduler scheduler;
   private final Clients clients;
   private final long lengthMs;
-  private long endMs = ClientProfile.NEVER;
+  private volatile long endMs = ClientProfile.NEVER;
   private Scheduler.Timer renewal = () -> {};
 
   Lease(Scheduler scheduler, Clients clients, long lengthMs) {
@@ -30,6 +30,7 @@ public final class Lease implements AutoCloseable {
     this.lengthMs = lengthMs;
   }
 
+  /** Any thread may ask. */
   public boolean isHeld() {
     return scheduler.nowMs() < endMs;
   }

@@ -1,10 +1,10 @@
 package dev.baton.kafka.admin;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param enforced whether this node authenticates. If not, anyone could ask, so nobody may
  */
-record AccessChanges(Broker broker, boolean enforced) {
+record AccessChanges(Mirror broker, boolean enforced) {
   private static final Logger LOG = LoggerFactory.getLogger(AccessChanges.class);
   private static final int MAX_CHANGE_BYTES = 1 << 20;
 
@@ -66,7 +66,7 @@ record AccessChanges(Broker broker, boolean enforced) {
           change.getRemoveAclsCount(),
           change.getAddAclsCount(),
           exchange.client().describe());
-      broker.changeAccess(change, done);
+      broker.ask((core, answer) -> core.changeAccess(change, answer), done);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.baton.kafka.admin;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.proto.AccessChange;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +24,10 @@ public final class AclsApi {
   /** Bounds the time for which one DeleteAcls holds the protocol loop. */
   private static final long MAX_COMPARISONS = 2_000_000;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final AccessChanges changes;
 
-  public AclsApi(Broker broker, boolean enforced) {
+  public AclsApi(Mirror broker, boolean enforced) {
     this.broker = broker;
     this.changes = new AccessChanges(broker, enforced);
   }

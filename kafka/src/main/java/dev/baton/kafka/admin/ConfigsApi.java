@@ -1,11 +1,11 @@
 package dev.baton.kafka.admin;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
@@ -41,10 +41,10 @@ public final class ConfigsApi {
 
   private record Change(String name, OpType operation, @Nullable String value) {}
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
 
-  public ConfigsApi(Broker broker, Directory directory) {
+  public ConfigsApi(Mirror broker, Directory directory) {
     this.broker = broker;
     this.directory = directory;
   }
@@ -212,7 +212,7 @@ public final class ConfigsApi {
     if (dry) {
       done.accept(Replies.OK);
     } else {
-      broker.topics().configure(topic, set, unset, done);
+      broker.ask((core, answer) -> core.topics().configure(topic, set, unset, answer), done);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.baton.kafka.admin;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -9,6 +8,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
@@ -23,10 +23,10 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 
 /** DeleteRecords. */
 public final class DeleteRecordsApi {
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
 
-  public DeleteRecordsApi(Broker broker, Directory directory) {
+  public DeleteRecordsApi(Mirror broker, Directory directory) {
     this.broker = broker;
     this.directory = directory;
   }

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.DiskUsage;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.Set;
@@ -22,14 +23,16 @@ import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDi
 public final class LogDirsApi {
   private static final String FOLDER = "data.dir";
 
-  private final Broker broker;
+  private final Mirror broker;
 
-  public LogDirsApi(Broker broker) {
+  public LogDirsApi(Mirror broker) {
     this.broker = broker;
   }
 
   public void serve(Exchange exchange, DescribeLogDirsRequestData request) {
-    broker.diskUsage(usage -> exchange.offload(() -> describe(usage, request), exchange::answer));
+    broker.ask(
+        Broker::diskUsage,
+        (DiskUsage usage) -> exchange.guard(() -> exchange.answer(describe(usage, request))));
   }
 
   private static DescribeLogDirsResponseData describe(

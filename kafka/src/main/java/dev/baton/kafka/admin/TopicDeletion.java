@@ -6,6 +6,7 @@ import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.OperatorAction.Outcome;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import java.util.Objects;
@@ -26,8 +27,13 @@ final class TopicDeletion {
 
   private TopicDeletion() {}
 
-  static void run(Broker broker, Exchange exchange, Topic topic, Consumer<Reply> done) {
+  static void run(Mirror broker, Exchange exchange, Topic topic, Consumer<Reply> done) {
     OperatorAction action = describe(exchange, topic);
+    broker.ask((core, answer) -> delete(core, action, topic, answer), done);
+  }
+
+  private static void delete(
+      Broker broker, OperatorAction action, Topic topic, Consumer<Reply> done) {
     Consumer<Reply> conclude =
         reply ->
             broker.audit(

@@ -1,9 +1,9 @@
 package dev.baton.kafka.admin;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
 import java.util.Arrays;
@@ -44,10 +44,10 @@ public final class TopicsApi {
 
   private static final int USUAL_REPLICAS = 3;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
 
-  public TopicsApi(Broker broker, Directory directory) {
+  public TopicsApi(Mirror broker, Directory directory) {
     this.broker = broker;
     this.directory = directory;
   }
@@ -102,7 +102,7 @@ public final class TopicsApi {
             if (request.validateOnly()) {
               done.accept(Replies.OK);
             } else {
-              broker.topics().grow(topic, asked.count(), done);
+              broker.ask((core, answer) -> core.topics().grow(topic, asked.count(), answer), done);
             }
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
@@ -172,7 +172,11 @@ public final class TopicsApi {
     if (dry) {
       done.accept(Replies.OK);
     } else {
-      broker.topics().create(asked.name(), partitions, asked.replicationFactor(), own, done);
+      broker.ask(
+          (core, answer) ->
+              core.topics()
+                  .create(asked.name(), partitions, asked.replicationFactor(), own, answer),
+          done);
     }
   }
 

@@ -3,12 +3,12 @@ package dev.baton.kafka.admin;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.AccessChange.UserChange;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import dev.baton.kafka.login.Credentials;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,10 +40,10 @@ public final class UsersApi {
   private static final int MAX_SALT_BYTES = 256;
   private static final int MAX_USERS_PER_REQUEST = 1_000;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final AccessChanges changes;
 
-  public UsersApi(Broker broker, boolean enforced) {
+  public UsersApi(Mirror broker, boolean enforced) {
     this.broker = broker;
     this.changes = new AccessChanges(broker, enforced);
   }

@@ -1,7 +1,5 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.core.api.Broker;
-import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +11,7 @@ final class Cursor {
 
   record Key(TopicKey topic, int index) {}
 
+  final FetchSession session;
   final Key key;
   long offset;
   int maxBytes;
@@ -32,13 +31,17 @@ final class Cursor {
   FetchAnswer.@Nullable Share share;
 
   /** Null while the catalog does not show the partition. */
-  @Nullable PartitionId partition;
+  @Nullable Tail tail;
 
-  Broker.@Nullable Watch watch;
+  // Its neighbours among the tail's cursors.
+  @Nullable Cursor previous;
+  @Nullable Cursor next;
+
   Scheduler.@Nullable Timer revisit;
   boolean removed;
 
-  Cursor(Key key) {
+  Cursor(FetchSession session, Key key) {
+    this.session = session;
     this.key = key;
   }
 }

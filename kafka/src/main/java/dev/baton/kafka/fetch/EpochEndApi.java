@@ -1,11 +1,11 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.wire.Exchange;
 import org.apache.kafka.common.Uuid;
@@ -24,10 +24,10 @@ import org.apache.kafka.common.protocol.Errors;
  * the consumer would seem to have read past it, and would rewind.
  */
 public final class EpochEndApi {
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
 
-  public EpochEndApi(Broker broker, Directory directory) {
+  public EpochEndApi(Mirror broker, Directory directory) {
     this.broker = broker;
     this.directory = directory;
   }

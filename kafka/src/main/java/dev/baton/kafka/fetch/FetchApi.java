@@ -1,8 +1,8 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.ForcedRefresh;
@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,20 +31,24 @@ public final class FetchApi {
 
   private static final long MAX_SPARE_BYTES = 16 << 20;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
   private final Leaders leaders;
   private final LongPoll.Context context;
   private final ForcedRefresh refresh;
   private final WaitingPolls waiting;
-  private long sessionPartitions;
+  private final AtomicLong sessionPartitions;
+  private final Tails tails;
 
   public FetchApi(
-      Broker broker,
+      Mirror broker,
       Directory directory,
       Leaders leaders,
       Redirects redirects,
-      ForcedRefresh refresh) {
+      ForcedRefresh refresh,
+      AtomicLong sessionPartitions) {
+    this.sessionPartitions = sessionPartitions;
+    this.tails = new Tails(broker);
     this.refresh = refresh;
     this.broker = broker;
     this.directory = directory;
@@ -92,7 +97,7 @@ public final class FetchApi {
   }
 
   private boolean hasRoom(FetchRequestData request) {
-    long partitions = sessionPartitions;
+    long partitions = sessionPartitions.get();
     for (var topic : request.topics()) {
       partitions += topic.partitions().size();
     }
@@ -202,18 +207,21 @@ public final class FetchApi {
       }
       if (wantsSession && hasRoom(request)) {
         int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
-        var session = new FetchSession(broker, id, usesTopicIds(exchange));
+        var session = new FetchSession(broker.scheduler(), tails, id, usesTopicIds(exchange));
         kept = session;
         return session;
       }
-      return new FetchSession(broker, FetchMetadata.INVALID_SESSION_ID, usesTopicIds(exchange));
+      return new FetchSession(
+          broker.scheduler(), tails, FetchMetadata.INVALID_SESSION_ID, usesTopicIds(exchange));
     }
 
     private LongPoll poll(Exchange exchange, FetchRequestData request, FetchSession session) {
       boolean lasting = session.id() != FetchMetadata.INVALID_SESSION_ID;
       int sizeBefore = session.size();
       session.update(request);
-      sessionPartitions += lasting ? session.size() - sizeBefore : 0;
+      if (lasting && session.size() != sizeBefore) {
+        sessionPartitions.addAndGet(session.size() - sizeBefore);
+      }
       if (session.size() > 0) {
         exchange.client().profile().served(broker.scheduler().nowMs());
       }
@@ -241,7 +249,7 @@ public final class FetchApi {
         return;
       }
       kept = null;
-      sessionPartitions -= session.size();
+      sessionPartitions.addAndGet(-session.size());
       session.close();
       LongPoll poll = session.poll();
       if (poll != null) {

@@ -1,11 +1,13 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -18,18 +20,21 @@ import org.jspecify.annotations.Nullable;
  * length.
  */
 final class FetchSession {
-  private final Broker broker;
+  private final Scheduler scheduler;
+  private final Tails tails;
   private final int id;
   private final boolean usesTopicIds;
   private final Map<Cursor.Key, Cursor> cursors = new LinkedHashMap<>();
   private final Map<Integer, Integer> cursorsByTopic = new HashMap<>();
   private final Deque<Cursor> changed = new ArrayDeque<>();
+  private List<Cursor> added = new ArrayList<>(0);
   private int nextEpoch = 1;
   private long nextAnswerAtMs;
   private @Nullable LongPoll poll;
 
-  FetchSession(Broker broker, int id, boolean usesTopicIds) {
-    this.broker = broker;
+  FetchSession(Scheduler scheduler, Tails tails, int id, boolean usesTopicIds) {
+    this.scheduler = scheduler;
+    this.tails = tails;
     this.id = id;
     this.usesTopicIds = usesTopicIds;
   }
@@ -65,7 +70,12 @@ final class FetchSession {
       var topicKey = new Cursor.TopicKey(topic.topic(), topic.topicId());
       for (var asked : topic.partitions()) {
         var key = new Cursor.Key(topicKey, asked.partition());
-        Cursor cursor = cursors.computeIfAbsent(key, Cursor::new);
+        Cursor cursor = cursors.get(key);
+        if (cursor == null) {
+          cursor = new Cursor(this, key);
+          cursors.put(key, cursor);
+          added.add(cursor);
+        }
         cursor.offset = asked.fetchOffset();
         cursor.maxBytes = asked.partitionMaxBytes();
         cursor.leaderEpoch = asked.currentLeaderEpoch();
@@ -84,17 +94,27 @@ final class FetchSession {
     }
   }
 
+  /** The cursors that are new since this was last asked. */
+  List<Cursor> takeAdded() {
+    if (added.isEmpty()) {
+      return List.of();
+    }
+    List<Cursor> taken = added;
+    added = new ArrayList<>(0);
+    return taken;
+  }
+
   void bind(Cursor cursor, PartitionId partition) {
-    cursor.partition = partition;
-    cursor.watch = broker.watch(partition, () -> wake(cursor));
+    cursor.tail = tails.of(partition);
+    cursor.tail.add(cursor);
     cursorsByTopic.merge(partition.topic(), 1, Integer::sum);
   }
 
   void unbind(Cursor cursor) {
-    if (cursor.partition != null && cursor.watch != null) {
-      cursor.watch.cancel();
-      cursorsByTopic.computeIfPresent(cursor.partition.topic(), (_, n) -> n == 1 ? null : n - 1);
-      cursor.partition = null;
+    if (cursor.tail instanceof Tail tail) {
+      tail.remove(cursor);
+      cursorsByTopic.computeIfPresent(tail.partition.topic(), (_, n) -> n == 1 ? null : n - 1);
+      cursor.tail = null;
     }
     cancelRevisit(cursor);
   }
@@ -103,7 +123,7 @@ final class FetchSession {
   void revisit(Cursor cursor, long delayMs) {
     cancelRevisit(cursor);
     if (!cursor.removed) {
-      cursor.revisit = broker.scheduler().after(delayMs, () -> wake(cursor));
+      cursor.revisit = scheduler.after(delayMs, () -> wake(cursor));
     }
   }
 
@@ -164,7 +184,7 @@ final class FetchSession {
     cursors.clear();
   }
 
-  private void wake(Cursor cursor) {
+  void wake(Cursor cursor) {
     queue(cursor);
     if (poll != null) {
       poll.wake();

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * The arrays that hold one answer's payloads, from the protocol loop's read until the client's loop
- * has written them. The two loops share the pool, under its lock.
+ * The arrays that hold the payloads that one answer needs from the store, from the protocol loop's
+ * read until the client's loop has written them. The two loops share the pool, under its lock.
  */
 final class LentArrays implements IntFunction<byte[]> {
   private final WriterPool pool;

@@ -7,7 +7,6 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIERED_
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -16,6 +15,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -49,11 +49,11 @@ public final class ListOffsetsApi {
           LATEST_TIERED_TIMESTAMP, 9,
           EARLIEST_PENDING_UPLOAD_TIMESTAMP, 11);
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
   private final Redirects redirects;
 
-  public ListOffsetsApi(Broker broker, Directory directory, Redirects redirects) {
+  public ListOffsetsApi(Mirror broker, Directory directory, Redirects redirects) {
     this.broker = broker;
     this.directory = directory;
     this.redirects = redirects;
@@ -165,9 +165,7 @@ public final class ListOffsetsApi {
       } else if (timestamp == LATEST_TIERED_TIMESTAMP
           || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
         succeed(-1);
-      } else if (broker.endOffset(partition) < reply.getOffset()) {
-        // Only a replica that has everything can say that nothing matches.
-        fail(Errors.NOT_LEADER_OR_FOLLOWER);
+
       } else {
         search(reply.getStartOffset());
       }
@@ -185,7 +183,7 @@ public final class ListOffsetsApi {
               succeed(-1);
             } else {
               Batch batch = reading.batches().getFirst();
-              exchange.offload(() -> scan(batch, fromOffset), found -> scanned(batch, found));
+              exchange.guard(() -> scanned(batch, scan(batch, fromOffset)));
             }
           });
     }

@@ -1,5 +1,7 @@
 package dev.baton.kafka.fetch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.PartitionId;
@@ -9,6 +11,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -27,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * would be dropped again by every later fetch.
  */
 final class LongPoll {
-  /** What all of a node's fetches work with. */
+  /** What all of a client loop's fetches work with. */
   record Context(
-      Broker broker,
+      Mirror broker,
       Directory directory,
       Redirects redirects,
       FetchSpacing spacing,
@@ -41,7 +44,7 @@ final class LongPoll {
   /** Older clients expect records only from the leader. */
   private static final short FIRST_FOLLOWER_VERSION = 11;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
   private final Redirects redirects;
   private final FetchSpacing spacing;
@@ -103,6 +106,19 @@ final class LongPoll {
     if (full) {
       session.cursors().forEach(answer::include);
     }
+    boolean allKnown = true;
+    for (Cursor cursor : session.takeAdded()) {
+      allKnown &= cursor.removed || !(tailOf(cursor) instanceof Tail tail) || tail.isKnown();
+    }
+    if (allKnown) {
+      restOrAdvance();
+    } else {
+      advancing = true;
+      broker.afterRoundTrip(this::advance);
+    }
+  }
+
+  private void restOrAdvance() {
     long restMs = Math.min(session.nextAnswerAtMs() - startedAtMs, maxWaitMs);
     if (restMs > 0 && !due) {
       resting = true;
@@ -114,7 +130,7 @@ final class LongPoll {
 
   /** Answers for a partition that the session does not hold. */
   void includeRefusal(Cursor.Key key, Errors error) {
-    answer.include(new Cursor(key)).error = error;
+    answer.include(new Cursor(session, key)).error = error;
   }
 
   long startedAtMs() {
@@ -188,12 +204,13 @@ final class LongPoll {
       session.revisit(cursor, RETRY_MS);
       return;
     }
-    Route route = routeOf(cursor);
-    PartitionId partition = cursor.partition;
-    if (route == null || partition == null) {
+    Tail tail = tailOf(cursor);
+    if (tail == null || !tail.isKnown()) {
       return;
     }
-    long endOffset = broker.endOffset(partition);
+    Route route = requireNonNull(tail.route());
+    PartitionId partition = tail.partition;
+    long endOffset = tail.endOffset();
     if (!redirects.isLedHere(route) && shed(cursor, partition, route, endOffset >= 0)) {
       return;
     }
@@ -203,13 +220,13 @@ final class LongPoll {
     } else if (offset < 0) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
     } else if (offset != endOffset || cursor.endOffset != endOffset) {
-      read(answer.include(cursor), partition, endOffset);
+      read(answer.include(cursor), tail, endOffset);
     }
   }
 
   /** Binds the cursor if need be. Null, with the refusal made, if the partition does not exist. */
-  private @Nullable Route routeOf(Cursor cursor) {
-    if (cursor.partition == null) {
+  private @Nullable Tail tailOf(Cursor cursor) {
+    if (cursor.tail == null) {
       Cursor.TopicKey key = cursor.key.topic();
       Topic topic = directory.topic(key.name(), key.id());
       PartitionId partition = Directory.partition(topic, cursor.key.index());
@@ -219,14 +236,13 @@ final class LongPoll {
       }
       session.bind(cursor, partition);
     }
-    PartitionId partition = cursor.partition;
-    Route route = partition == null ? null : broker.route(partition);
+    Route route = requireNonNull(cursor.tail).route();
     if (route == null || route.getDeleted()) {
       session.unbind(cursor);
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return null;
     }
-    return route;
+    return cursor.tail;
   }
 
   /** Sends the consumer to the leader when its turn comes, or at once if we cannot serve it. */
@@ -274,7 +290,7 @@ final class LongPoll {
     due = true;
   }
 
-  private void read(Share share, PartitionId partition, long endOffset) {
+  private void read(Share share, Tail tail, long endOffset) {
     long room = Math.min((long) share.cursor.maxBytes - share.bytes, roomLeft() - bytesBeingRead);
     int limit = Math.clamp(room, 1, maxBytes);
     share.cursor.endOffset = Math.max(share.cursor.endOffset, endOffset);
@@ -284,8 +300,7 @@ final class LongPoll {
     share.reading = true;
     readsInProgress++;
     bytesBeingRead += limit;
-    broker.read(
-        partition,
+    tail.read(
         share.nextOffset,
         limit,
         answer.arrays(),
@@ -293,7 +308,7 @@ final class LongPoll {
           share.reading = false;
           readsInProgress--;
           bytesBeingRead -= limit;
-          take(share, partition, reading);
+          take(share, tail, reading);
           if (share == first && share.batches.isEmpty()) {
             first = null;
           }
@@ -301,7 +316,7 @@ final class LongPoll {
         });
   }
 
-  private void take(Share share, PartitionId partition, Broker.Reading reading) {
+  private void take(Share share, Tail tail, Broker.Reading reading) {
     Cursor cursor = share.cursor;
     if (reading.status() == Status.OFFSET_OUT_OF_RANGE) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
@@ -331,7 +346,7 @@ final class LongPoll {
     }
     exchange.setGatheredBytes(answer.bytes());
     boolean cutShort = share.nextOffset < cursor.endOffset;
-    boolean hasMore = share.nextOffset < broker.endOffset(partition);
+    boolean hasMore = share.nextOffset < tail.endOffset();
     if (cutShort || (hasMore && mayAnswer())) {
       share.complete = true;
       due = true;
@@ -343,8 +358,8 @@ final class LongPoll {
 
   /** A partition for which there was no room still tells its consumer how far behind it is. */
   private void noteEnd(Cursor cursor) {
-    if (routeOf(cursor) != null && cursor.partition != null) {
-      cursor.endOffset = broker.endOffset(cursor.partition);
+    if (tailOf(cursor) instanceof Tail tail) {
+      cursor.endOffset = tail.endOffset();
     }
   }
 

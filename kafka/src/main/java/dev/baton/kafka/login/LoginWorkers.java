@@ -14,18 +14,18 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs the cryptography of logins on threads of its own. Addresses take turns, so one that floods
- * the node with passwords delays mostly itself. The queues belong to the protocol loop.
+ * Runs the cryptography of logins on a thread beside a client loop. Addresses take turns, so one
+ * that floods the node with passwords delays mostly itself. The queues belong to the client loop.
  */
 final class LoginWorkers implements AutoCloseable {
-  private static final int THREADS = 2;
+  private static final int THREADS = 1;
 
-  /** Keeps the threads busy while the protocol loop is between turns. */
-  private static final int JOBS_AT_ONCE = 8 * THREADS;
+  /** Keeps the thread busy while the client loop is between turns. */
+  private static final int JOBS_AT_ONCE = 16 * THREADS;
 
   private record Job(Runnable start, Runnable abandon) {}
 
-  private final Executor protocolLoop;
+  private final Executor loop;
   private final ExecutorService threads =
       Executors.newFixedThreadPool(THREADS, new DefaultThreadFactory("logins", true));
 
@@ -35,17 +35,17 @@ final class LoginWorkers implements AutoCloseable {
 
   private int running;
 
-  LoginWorkers(Executor protocolLoop) {
-    this.protocolLoop = protocolLoop;
+  LoginWorkers(Executor loop) {
+    this.loop = loop;
   }
 
-  /** Continues on the protocol loop. The work must not throw. */
+  /** Continues on the client loop. The work must not throw. */
   <T> void submit(Client client, Supplier<T> work, Consumer<T> then, Runnable abandon) {
     Runnable start =
         () -> {
           var _ =
               CompletableFuture.supplyAsync(work, threads)
-                  .thenAccept(result -> protocolLoop.execute(() -> finished(then, result)));
+                  .thenAccept(result -> loop.execute(() -> finished(then, result)));
         };
     waiting
         .computeIfAbsent(client.address(), _ -> new LinkedHashMap<>())

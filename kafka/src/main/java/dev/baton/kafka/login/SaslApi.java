@@ -1,9 +1,9 @@
 package dev.baton.kafka.login;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import dev.baton.kafka.access.Gate;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
@@ -27,17 +27,17 @@ public final class SaslApi implements AutoCloseable {
   /** Slows guessing down. */
   private static final long FAILURE_DELAY_MS = 100;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final SaslSettings settings;
   private final Gate gate;
   private final LoginWorkers workers;
   private final RefusalLog log = new RefusalLog(SaslApi.class);
 
-  public SaslApi(Broker broker, SaslSettings settings, Gate gate, Executor protocolLoop) {
+  public SaslApi(Mirror broker, SaslSettings settings, Gate gate, Executor loop) {
     this.broker = broker;
     this.settings = settings;
     this.gate = gate;
-    this.workers = new LoginWorkers(protocolLoop);
+    this.workers = new LoginWorkers(loop);
   }
 
   /** For a node that does not authenticate, and for a client that speaks out of turn. */

@@ -1,6 +1,6 @@
 package dev.baton.kafka.metadata;
 
-import dev.baton.core.api.Broker;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
@@ -30,7 +30,7 @@ public final class ApiVersionsApi {
    */
   private static final long MISADDRESSED_STAY_MS = 1_000;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
   private final Map<ApiKeys, Api> apis;
   private final LagMonitors monitors;
@@ -40,7 +40,7 @@ public final class ApiVersionsApi {
   private final Map<Boolean, ApiVersionsResponseData> offers = new HashMap<>();
 
   public ApiVersionsApi(
-      Broker broker,
+      Mirror broker,
       Directory directory,
       Map<ApiKeys, Api> apis,
       LagMonitors monitors,

@@ -1,7 +1,7 @@
 package dev.baton.kafka.metadata;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
@@ -32,13 +32,13 @@ public final class MetadataApi {
 
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 12;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
   private final ForcedRefresh refresh;
   private final TopicViews views;
   private final BrokerLists brokerLists = new BrokerLists();
 
-  public MetadataApi(Broker broker, Directory directory, Leaders leaders, ForcedRefresh refresh) {
+  public MetadataApi(Mirror broker, Directory directory, Leaders leaders, ForcedRefresh refresh) {
     this.refresh = refresh;
     this.broker = broker;
     this.directory = directory;

@@ -1,10 +1,10 @@
 package dev.baton.kafka.metadata;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
@@ -30,14 +30,14 @@ final class TopicViews {
   record View(
       long routesVersion, List<MetadataResponsePartition> partitions, Set<Integer> absentLeaders) {}
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
   private final Leaders leaders;
   private final Map<Integer, View> views = new HashMap<>();
   private long servingVersion;
   private long catalogVersion;
 
-  TopicViews(Broker broker, Directory directory, Leaders leaders) {
+  TopicViews(Mirror broker, Directory directory, Leaders leaders) {
     this.broker = broker;
     this.directory = directory;
     this.leaders = leaders;

@@ -7,6 +7,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.ArrayDeque;
@@ -44,11 +45,11 @@ final class FirstOffsets {
   /** Where a Kafka batch's header has the producer's id. */
   private static final int PRODUCER_ID_AT = 43;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Queue<Search> queued = new ArrayDeque<>();
   private int running;
 
-  FirstOffsets(Broker broker) {
+  FirstOffsets(Mirror broker) {
     this.broker = broker;
   }
 
@@ -136,7 +137,14 @@ final class FirstOffsets {
     void read(long offset, long until, Runnable otherwise) {
       broker
           .scheduler()
-          .soon(() -> broker.read(partition, offset, READ_BYTES, it -> scan(it, until, otherwise)));
+          .soon(
+              () ->
+                  broker.read(
+                      partition,
+                      offset,
+                      READ_BYTES,
+                      byte[]::new,
+                      it -> scan(it, until, otherwise)));
     }
 
     void scan(Broker.Reading reading, long until, Runnable otherwise) {

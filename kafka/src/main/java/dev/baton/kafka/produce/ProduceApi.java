@@ -2,7 +2,6 @@ package dev.baton.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
@@ -16,6 +15,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.ProducerTraffic;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
 public final class ProduceApi {
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
   private final Redirects redirects;
   private final ProducerTraffic traffic;
@@ -42,7 +42,7 @@ public final class ProduceApi {
   private final FirstOffsets firstOffsets;
 
   public ProduceApi(
-      Broker broker,
+      Mirror broker,
       Directory directory,
       Redirects redirects,
       ProducerTraffic traffic,

@@ -1,6 +1,6 @@
 package dev.baton.kafka.produce;
 
-import dev.baton.core.api.Broker;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.OptionalLong;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -10,9 +10,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** InitProducerId. As in Kafka, a producer without a transactional id always gets a new id. */
 public final class ProducerIdApi {
-  private final Broker broker;
+  private final Mirror broker;
 
-  public ProducerIdApi(Broker broker) {
+  public ProducerIdApi(Mirror broker) {
     this.broker = broker;
   }
 
@@ -27,11 +27,13 @@ public final class ProducerIdApi {
       exchange.answer(refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
       return;
     }
-    OptionalLong id = broker.nextProducerId();
-    exchange.answer(
-        id.isPresent()
-            ? new InitProducerIdResponseData().setProducerId(id.getAsLong())
-            : refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+    broker.<OptionalLong>ask(
+        (core, answer) -> answer.accept(core.nextProducerId()),
+        id ->
+            exchange.answer(
+                id.isPresent()
+                    ? new InitProducerIdResponseData().setProducerId(id.getAsLong())
+                    : refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS)));
   }
 
   private static InitProducerIdResponseData refusal(Errors error) {

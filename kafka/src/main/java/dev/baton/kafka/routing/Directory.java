@@ -1,10 +1,10 @@
 package dev.baton.kafka.routing;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.request.TopicIds;
+import dev.baton.kafka.mirror.Mirror;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ public final class Directory {
   /** Looking at all nodes takes time, so a large realm's list may be a little older. */
   private static final int NODES_PER_MS_OF_AGE = 16;
 
-  private final Broker broker;
+  private final Mirror broker;
   private List<NodeInfo> servingNodes = List.of();
   private Map<Integer, Endpoint> serving = Map.of();
   private List<Endpoint> shedding = List.of();
@@ -29,7 +29,7 @@ public final class Directory {
   private long nextLookMs = Long.MIN_VALUE;
   private long servingVersion;
 
-  public Directory(Broker broker) {
+  public Directory(Mirror broker) {
     this.broker = broker;
   }
 

@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class Leaders implements AutoCloseable {
     void changed(PartitionId partition, Route before, Route now);
   }
 
-  private final Broker broker;
+  private final Mirror broker;
   private final int self;
   private final Broker.Watch watch;
   private final Map<Integer, Followed> topics = new HashMap<>();
@@ -29,7 +30,7 @@ public final class Leaders implements AutoCloseable {
   private long catalogVersion = -1;
   private ChangeListener changeListener = (_, _, _) -> {};
 
-  public Leaders(Broker broker) {
+  public Leaders(Mirror broker) {
     this.broker = broker;
     this.self = broker.self().getId();
     this.watch = broker.watchRoutes(this::onRouteChanged);
@@ -104,6 +105,7 @@ public final class Leaders implements AutoCloseable {
   }
 
   private void onRouteChanged(PartitionId id) {
+    followCatalog();
     Followed followed = topics.get(id.topic());
     if (followed != null && id.index() < followed.partitions.size()) {
       followed.partitions.get(id.index()).update();

@@ -2,9 +2,9 @@ package dev.baton.kafka.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
+import dev.baton.kafka.mirror.Mirror;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -27,14 +27,14 @@ public final class SilentNodes {
   /** Longer than it takes to miss a node's heartbeats. */
   private static final long SUSPICION_MS = 2_500;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Leaders leaders;
   private final BiConsumer<Integer, Set<PartitionId>> listener;
   private final Map<Integer, Set<PartitionId>> lostBySuspect = new HashMap<>();
 
   /** The listener gets each such node, and those of its partitions that have new leaders. */
   public SilentNodes(
-      Broker broker, Leaders leaders, BiConsumer<Integer, Set<PartitionId>> listener) {
+      Mirror broker, Leaders leaders, BiConsumer<Integer, Set<PartitionId>> listener) {
     this.broker = broker;
     this.leaders = leaders;
     this.listener = listener;

@@ -5,7 +5,6 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientProfile;
 import java.net.InetAddress;
-import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -22,9 +21,10 @@ final class EarlyReconnects {
   private final Scheduler scheduler;
 
   /** The producers that were closed in the last {@code RECONNECTS_WITHIN_MS}, by address. */
-  private final Map<InetAddress, Integer> expected = new HashMap<>();
+  private final Map<InetAddress, Integer> expected;
 
-  EarlyReconnects(Scheduler scheduler) {
+  EarlyReconnects(Scheduler scheduler, SharedByLoops shared) {
+    this.expected = shared.expectedBack;
     this.scheduler = scheduler;
   }
 

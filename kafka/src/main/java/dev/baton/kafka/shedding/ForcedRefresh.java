@@ -3,9 +3,9 @@ package dev.baton.kafka.shedding;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.SilentNodes;
@@ -47,7 +47,7 @@ public final class ForcedRefresh {
 
   private static final Logger LOG = LoggerFactory.getLogger(ForcedRefresh.class);
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Scheduler scheduler;
   private final Clients clients;
   private final Rebootstrap rebootstrap;
@@ -58,11 +58,12 @@ public final class ForcedRefresh {
 
   private Scheduler.Timer end = () -> {};
 
-  public ForcedRefresh(Broker broker, Clients clients, Directory directory, Leaders leaders) {
+  public ForcedRefresh(
+      Mirror broker, Clients clients, Directory directory, Leaders leaders, SharedByLoops shared) {
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.clients = clients;
-    this.rebootstrap = new Rebootstrap(broker, directory);
+    this.rebootstrap = new Rebootstrap(broker, directory, shared);
     leaders.onLeaderChange(new SilentNodes(broker, leaders, this::begin)::onLeaderChange);
   }
 

@@ -1,8 +1,9 @@
 package dev.baton.kafka.shedding;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.GroupApi;
+import dev.baton.groups.routing.GroupClient;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * Hands group requests to {@link GroupApi}, and picks the moment to shed a classic Java member.
@@ -33,14 +35,17 @@ public final class GroupTraffic {
    */
   private static final long LEAVE_MS = 50;
 
-  private final Broker broker;
+  private record Answer(ApiMessage response, boolean mustReconnect) {}
+
+  private final Mirror broker;
   private final Scheduler scheduler;
   private final GroupApi groups;
 
-  public GroupTraffic(Broker broker) {
+  /** The groups belong to the protocol loop. */
+  public GroupTraffic(Mirror broker, GroupApi groups) {
     this.broker = broker;
     this.scheduler = broker.scheduler();
-    this.groups = new GroupApi(broker);
+    this.groups = groups;
   }
 
   public void serve(Exchange exchange, ApiMessage request) {
@@ -49,14 +54,21 @@ public final class GroupTraffic {
     long nowMs = scheduler.nowMs();
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
     boolean spared = hasFragileCommits(profile) && !profile.commits().hasStopped(nowMs);
-    groups.handle(
-        client.groupClient(),
-        spared,
-        exchange.header().toKafka(),
-        request,
-        response -> {
+    GroupClient sender = client.groupClient();
+    RequestHeader header = exchange.header().toKafka();
+    exchange.<Answer>ask(
+        broker,
+        (_, done) ->
+            groups.handle(
+                sender,
+                spared,
+                header,
+                request,
+                response -> done.accept(new Answer(response, sender.mustReconnect()))),
+        answer -> {
+          ApiMessage response = answer.response();
           exchange.answer(Operations.allowAll(request, response));
-          if (client.groupClient().mustReconnect()) {
+          if (answer.mustReconnect()) {
             client.closeAfterAnswers();
           } else if (request instanceof OffsetCommitRequestData commit) {
             committed(client, commit.groupId());
@@ -74,7 +86,7 @@ public final class GroupTraffic {
   }
 
   private void committed(Client client, String group) {
-    if (hasFragileCommits(client.profile()) && groups.isServedElsewhere(group)) {
+    if (hasFragileCommits(client.profile()) && GroupApi.isServedElsewhere(broker, group)) {
       scheduler.after(LEAVE_MS, () -> closeBetweenCommits(client));
     }
   }
@@ -87,9 +99,17 @@ public final class GroupTraffic {
 
   /** Were the group to come back, a commit by so old a connection would be refused as late. */
   private void closeOnceAbandoned(Client client) {
-    if (client.isClosed() || !client.groupClient().wasSentAway()) {
-      return;
-    }
+    GroupClient sender = client.groupClient();
+    broker.<Boolean>ask(
+        (_, done) -> done.accept(sender.wasSentAway()),
+        stillAway -> {
+          if (stillAway && !client.isClosed()) {
+            closeWhenLongQuiet(client);
+          }
+        });
+  }
+
+  private void closeWhenLongQuiet(Client client) {
     long leftMs = SheddingPolicy.LONG_QUIET_MS - client.quietMs();
     if (leftMs <= 0) {
       client.closeIfQuiet();

@@ -1,9 +1,9 @@
 package dev.baton.kafka.shedding;
 
-import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.wire.Client;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * Moves admin clients that keep asking about groups. librdkafka's looks a coordinator up again only
@@ -14,13 +14,13 @@ import java.util.Map;
  * nothing.
  */
 public final class LagMonitors {
-  private final Scheduler scheduler;
+  private final LongSupplier nowMs;
 
   /** Bounded by the connections that were dismissed in the last 12 s. */
-  private final Map<ClientName, Long> turnedAwayUntilMs = new HashMap<>();
+  private final Map<ClientName, Long> turnedAwayUntilMs = new ConcurrentHashMap<>();
 
-  public LagMonitors(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  LagMonitors(LongSupplier nowMs) {
+    this.nowMs = nowMs;
   }
 
   /** For a client that has just said who it is. */
@@ -31,7 +31,7 @@ public final class LagMonitors {
   void dismissed(Client client) {
     long spanMs = SheddingPolicy.turnAwayMs(client.profile());
     if (spanMs > 0) {
-      turnedAwayUntilMs.merge(new ClientName(client), scheduler.nowMs() + spanMs, Math::max);
+      turnedAwayUntilMs.merge(new ClientName(client), nowMs.getAsLong() + spanMs, Math::max);
     }
   }
 
@@ -41,6 +41,6 @@ public final class LagMonitors {
   }
 
   void forgetExpired() {
-    turnedAwayUntilMs.values().removeIf(untilMs -> untilMs <= scheduler.nowMs());
+    turnedAwayUntilMs.values().removeIf(untilMs -> untilMs <= nowMs.getAsLong());
   }
 }

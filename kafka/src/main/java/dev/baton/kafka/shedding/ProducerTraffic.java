@@ -1,9 +1,9 @@
 package dev.baton.kafka.shedding;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Records;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.shedding.SheddingPolicy.Action;
 import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
@@ -40,7 +40,7 @@ public final class ProducerTraffic {
 
   private record Arrival(Client client, PartitionId partition) {}
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Scheduler scheduler;
   private final Redirects redirects;
   private final EarlyReconnects reconnects;
@@ -51,11 +51,12 @@ public final class ProducerTraffic {
   /** Those that have waited. Each is forgotten once no newcomer would wait any more. */
   private final Set<Arrival> admitted = new HashSet<>();
 
-  public ProducerTraffic(Broker broker, Clients clients, Redirects redirects) {
+  public ProducerTraffic(
+      Mirror broker, Clients clients, Redirects redirects, SharedByLoops shared) {
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.redirects = redirects;
-    this.reconnects = new EarlyReconnects(scheduler);
+    this.reconnects = new EarlyReconnects(scheduler, shared);
     clients.onConnect(reconnects::connected);
   }
 

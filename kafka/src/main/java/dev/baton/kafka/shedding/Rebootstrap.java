@@ -1,20 +1,20 @@
 package dev.baton.kafka.shedding;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientProfile;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -68,11 +68,11 @@ final class Rebootstrap {
   private static final int ROUNDS_WITH_ALL_NODES = 2;
 
   /** One producer's way through the steps, as this node sees it. */
-  private static final class Attempt {
+  static final class Attempt {
     final Client old;
     final long untilMs;
     int rounds;
-    boolean finished;
+    volatile boolean finished;
 
     Attempt(Client old, long untilMs) {
       this.old = old;
@@ -80,7 +80,7 @@ final class Rebootstrap {
     }
   }
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Scheduler scheduler;
   private final Directory directory;
   private final Set<Integer> silentNodes = new HashSet<>();
@@ -93,12 +93,13 @@ final class Rebootstrap {
   private final Set<Client> unused = new HashSet<>();
   private final Map<Client, Attempt> attemptsByOld = new HashMap<>();
   private final Map<Client, Attempt> attemptsBySpare = new HashMap<>();
-  private final Map<ClientName, Queue<Attempt>> awaitingSpare = new HashMap<>();
+  private final Map<ClientName, Queue<Attempt>> awaitingSpare;
 
   /** Bootstrap connections, until they are closed or turn out to be others. */
   private final Set<Client> closing = new HashSet<>();
 
-  Rebootstrap(Broker broker, Directory directory) {
+  Rebootstrap(Mirror broker, Directory directory, SharedByLoops shared) {
+    this.awaitingSpare = shared.awaitingSpare;
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.directory = directory;
@@ -159,7 +160,7 @@ final class Rebootstrap {
     unused.clear();
     attemptsByOld.clear();
     attemptsBySpare.clear();
-    awaitingSpare.clear();
+    awaitingSpare.values().removeIf(attempts -> attempts.stream().noneMatch(this::isUnderWay));
   }
 
   MetadataResponseData answer(Client client, MetadataResponseData truth) {
@@ -193,7 +194,9 @@ final class Rebootstrap {
   private MetadataResponseData offerSpare(Client client, MetadataResponseData truth) {
     var attempt = new Attempt(client, scheduler.nowMs() + STEPS_MS);
     attemptsByOld.put(client, attempt);
-    awaitingSpare.computeIfAbsent(new ClientName(client), _ -> new ArrayDeque<>()).add(attempt);
+    awaitingSpare
+        .computeIfAbsent(new ClientName(client), _ -> new ConcurrentLinkedQueue<>())
+        .add(attempt);
     var brokers = new MetadataResponseBrokerCollection();
     brokers.add(Endpoint.of(broker.self()).toBroker().setNodeId(FIRST_BOOTSTRAP_ID));
     return withoutNewLeaders(truth).setBrokers(brokers);

@@ -1,8 +1,8 @@
 package dev.baton.kafka.shedding;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
@@ -29,12 +29,12 @@ public final class Redirects {
   /** Covers the time in which the old leader sends on the producers that name their library. */
   static final long NEWCOMERS_MS = 10_000;
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Directory directory;
   private final Leaders leaders;
   private final int self;
 
-  public Redirects(Broker broker, Directory directory, Leaders leaders) {
+  public Redirects(Mirror broker, Directory directory, Leaders leaders) {
     this.broker = broker;
     this.directory = directory;
     this.leaders = leaders;

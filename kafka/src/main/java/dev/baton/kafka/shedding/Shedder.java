@@ -3,10 +3,10 @@ package dev.baton.kafka.shedding;
 import static dev.baton.kafka.wire.ClientProfile.NEVER;
 import static java.util.stream.Collectors.joining;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Vitals;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.SheddingPolicy.Action;
 import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
@@ -56,10 +56,11 @@ public final class Shedder implements AutoCloseable {
     VACATING
   }
 
-  private final Broker broker;
+  private final Mirror broker;
   private final Clients clients;
   private final Leaders leaders;
   private final LagMonitors monitors;
+  private final int minPacedConnections;
   private final SequencedSet<Client> due = new LinkedHashSet<>();
   private Scheduler.Timer timer = () -> {};
   private Reason reason = Reason.NONE;
@@ -73,15 +74,16 @@ public final class Shedder implements AutoCloseable {
   private long lastDismissalMs = NEVER;
   private long lastReportMs = NEVER;
 
-  public Shedder(Broker broker, Clients clients, Leaders leaders, LagMonitors monitors) {
+  public Shedder(Mirror broker, Clients clients, Leaders leaders, SharedByLoops shared) {
     this.broker = broker;
     this.clients = clients;
     this.leaders = leaders;
-    this.monitors = monitors;
+    this.monitors = shared.monitors;
+    this.minPacedConnections = MIN_PACED_CONNECTIONS / shared.loops;
   }
 
   public void start() {
-    broker.onStarved(clients::followCutOff);
+    broker.onCutOff(clients::followCutOff);
     tick();
   }
 
@@ -90,15 +92,15 @@ public final class Shedder implements AutoCloseable {
     timer.cancel();
   }
 
-  /** Counts the clients that this node waits for now, and names a few. */
+  /** Adds the clients that this loop waits for now, and names a few. */
   public void addVitals(Vitals.Builder vitals) {
     if (broker.isVacating()) {
       long nowMs = broker.scheduler().nowMs();
       followReason(nowMs);
       List<Client> awaited = clients.all().stream().filter(c -> isAwaited(c, nowMs)).toList();
-      vitals.setDependentClients(awaited.size());
+      vitals.setDependentClients(vitals.getDependentClients() + awaited.size());
       awaited.stream()
-          .limit(REPORTED_CLIENTS)
+          .limit(REPORTED_CLIENTS - vitals.getDependentExamplesCount())
           .forEach(client -> vitals.addDependentExamples(explain(client)));
     }
   }
@@ -129,7 +131,7 @@ public final class Shedder implements AutoCloseable {
       reason = now;
       due.clear();
       round = Collections.emptyIterator();
-      pacedConnections = Math.max(clients.all().size(), MIN_PACED_CONNECTIONS);
+      pacedConnections = Math.max(clients.all().size(), minPacedConnections);
       lastLedAtMs = nowMs;
       // Until a round has counted them, any connection may be dependent.
       broker.setDependentClients(reason == Reason.NONE ? 0 : clients.all().size());

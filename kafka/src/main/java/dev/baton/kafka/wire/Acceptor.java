@@ -1,42 +1,47 @@
 package dev.baton.kafka.wire;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.kafka.mirror.Mirror;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Sets up each accepted socket, and holds what all connections share. */
 public final class Acceptor extends ChannelInitializer<Channel> {
-  private final Map<ApiKeys, Api> apis;
-  private final Clients clients;
-  private final EventLoop protocolLoop;
-  private final int clientLoops;
+  /** What serves the connections of one client loop. */
+  public record Handlers(Mirror broker, Map<ApiKeys, Api> apis, Clients clients) {}
+
   private final ChannelGroup sockets;
   private final Consumer<Channel> encrypt;
-  private final Map<EventLoop, ClientLoop> loops = new ConcurrentHashMap<>();
+  private final Map<EventLoop, ClientLoop> loops = new HashMap<>();
   private final NodeRoom room = new NodeRoom();
   private final Headcount headcount = Headcount.ofThisProcess();
   private final RefusalLog log = new RefusalLog(Acceptor.class);
 
   public Acceptor(
-      Map<ApiKeys, Api> apis,
-      Clients clients,
+      Map<EventLoop, Handlers> handlers,
       EventLoop protocolLoop,
-      int clientLoops,
       ChannelGroup sockets,
       Consumer<Channel> encrypt) {
-    this.apis = apis;
-    this.clients = clients;
-    this.protocolLoop = protocolLoop;
-    this.clientLoops = clientLoops;
     this.sockets = sockets;
     this.encrypt = encrypt;
+    int shares = Math.min(handlers.size(), Limits.WORK_SHARES);
+    handlers.forEach(
+        (loop, own) -> {
+          int queuedWork =
+              loop.equals(protocolLoop)
+                  ? Limits.SHARED_LOOP_QUEUED_WORK
+                  : Limits.QUEUED_WORK / shares;
+          loops.put(loop, ClientLoop.of(loop, own, queuedWork, Limits.WRITING_WORK / shares, room));
+        });
   }
 
   public long deferredRequests() {
@@ -60,9 +65,7 @@ public final class Acceptor extends ChannelInitializer<Channel> {
     var _ = socket.closeFuture().addListener(_ -> headcount.leave(address));
     sockets.add(socket);
     encrypt.accept(socket);
-    ClientLoop loop =
-        loops.computeIfAbsent(
-            socket.eventLoop(), own -> ClientLoop.of(own, clientLoops, protocolLoop, room));
-    socket.pipeline().addLast(new Connection(socket, address, apis, room, clients, loop));
+    ClientLoop loop = requireNonNull(loops.get(socket.eventLoop()));
+    socket.pipeline().addLast(new Connection(socket, address, loop));
   }
 }

@@ -45,11 +45,11 @@ final class Admission {
   private static final Comparator<Flow> ORDER =
       Comparator.<Flow>comparingDouble(flow -> flow.due).thenComparingLong(flow -> flow.arrival);
 
-  private final Executor toProtocol;
+  private final Executor afterProtocol;
   private final Executor loop;
   private final int maxQueuedWork;
   private final int maxWritingWork;
-  private final Runnable sendReceipt;
+  private final Runnable onReceipt = this::onReceipt;
 
   /** Writes wait apart, so that a stalled disk holds up no heartbeat, fetch or Metadata. */
   private final Queue<Flow> writers = new PriorityQueue<>(ORDER);
@@ -75,21 +75,13 @@ final class Admission {
 
   /**
    * @param loop runs a task on the client loop, later
-   * @param toProtocol carries tasks there, in order with the requests
-   * @param fromProtocol carries tasks back
+   * @param afterProtocol does so once the protocol loop has taken up the requests started so far
    */
-  Admission(
-      Executor loop,
-      Executor toProtocol,
-      Executor fromProtocol,
-      int maxQueuedWork,
-      int maxWritingWork) {
+  Admission(Executor loop, Executor afterProtocol, int maxQueuedWork, int maxWritingWork) {
     this.loop = loop;
-    this.toProtocol = toProtocol;
+    this.afterProtocol = afterProtocol;
     this.maxQueuedWork = maxQueuedWork;
     this.maxWritingWork = maxWritingWork;
-    Runnable onReceipt = this::onReceipt;
-    this.sendReceipt = () -> fromProtocol.execute(onReceipt);
   }
 
   /** How often a connection has had to wait. Any loop may ask. */
@@ -125,7 +117,7 @@ final class Admission {
     workSinceReceiptAsked += work;
     while (workSinceReceiptAsked >= RECEIPT_WORK) {
       workSinceReceiptAsked -= RECEIPT_WORK;
-      toProtocol.execute(sendReceipt);
+      afterProtocol.execute(onReceipt);
     }
     if (turn != null) {
       turn.due += work;

@@ -1,7 +1,8 @@
 package dev.baton.kafka.wire;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.kafka.mirror.Mirror;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,11 +12,11 @@ import java.util.function.Consumer;
  * shares a read that began before it arrived, since that one may miss a topic just created.
  */
 final class CatalogChecks {
-  private final Broker broker;
+  private final Mirror broker;
   private List<Consumer<Boolean>> waiting = new ArrayList<>();
   private boolean reading;
 
-  CatalogChecks(Broker broker) {
+  CatalogChecks(Mirror broker) {
     this.broker = broker;
   }
 
@@ -31,7 +32,9 @@ final class CatalogChecks {
     reading = true;
     List<Consumer<Boolean>> served = waiting;
     waiting = new ArrayList<>();
-    broker.topics().confirm(reply -> later(served, Replies.isOk(reply)));
+    broker.<Reply>ask(
+        (core, answer) -> core.topics().confirm(answer),
+        reply -> later(served, Replies.isOk(reply)));
   }
 
   /** The requests go on to call the broker, which is in the middle of answering. */

@@ -2,18 +2,17 @@ package dev.baton.kafka.wire;
 
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
+import dev.baton.kafka.mirror.Lane;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A connection, as the protocol loop sees it. Its socket side is {@link Connection}. */
+/** A connection, as its requests' handlers see it. Its socket side is {@link Connection}. */
 public final class Client {
   /** What handlers leave running for a client between its requests. */
   public interface Resident {
@@ -33,7 +32,7 @@ public final class Client {
   private final Clients clients;
   private final Connection connection;
   private final Lane toSocket;
-  private final Lane fromSocket;
+
   private final Runnable writeAnswers;
   private final InetAddress address;
   private final String host;
@@ -46,28 +45,29 @@ public final class Client {
   private long lastBusyMs;
   private long requestsSeen;
   private int requestsInFlight;
-  private boolean closed;
+
+  /** Another loop may ask, on behalf of the same client. */
+  private volatile boolean closed;
+
   private boolean barred;
   private @Nullable Login login;
   private @Nullable GroupClient groupClient;
 
-  /** Read on the client's loop, which starts no request while a change of it is under way. */
-  private volatile Phase phase;
+  /** No request starts while a change of it is under way. */
+  private Phase phase;
 
-  /** Set on the client's loop. */
-  volatile boolean closing;
+  boolean closing;
 
   private @Nullable List<Exchange> held;
   private @Nullable Resident resident;
   private @Nullable ApiKeys lastApi;
   private String clientId = "";
 
-  Client(
-      Clients clients, Connection connection, Lane toSocket, Lane fromSocket, InetAddress address) {
+  Client(Clients clients, Connection connection, Lane toSocket, InetAddress address) {
     this.clients = clients;
     this.connection = connection;
     this.toSocket = toSocket;
-    this.fromSocket = fromSocket;
+
     this.writeAnswers = connection::writeAnswers;
     this.address = address;
     this.host = address.getHostAddress();
@@ -95,6 +95,7 @@ public final class Client {
     phase = Phase.OPEN;
   }
 
+  /** Only the protocol loop may use it. */
   public GroupClient groupClient() {
     if (groupClient == null) {
       String user = login == null ? "" : login.user();
@@ -157,21 +158,16 @@ public final class Client {
   /** Closes the connection, unless a request is in flight or has begun to arrive. */
   public void closeIfQuiet() {
     long seen = requestsSeen;
-    toSocket.add(() -> connection.closeIfQuiet(seen));
+    toSocket.execute(() -> connection.closeIfQuiet(seen));
   }
 
   /** Answers the requests that have started, starts no more, and closes the connection. */
   public void closeAfterAnswers() {
-    toSocket.add(connection::closeAfterAnswers);
+    toSocket.execute(connection::closeAfterAnswers);
   }
 
   public void closeNow() {
-    toSocket.add(connection::closeNow);
-  }
-
-  /** Does not leave what is due for the socket until the end of this turn of the loop. */
-  void flush() {
-    toSocket.send();
+    toSocket.execute(connection::closeNow);
   }
 
   /** Closes the connection. From this instant none of its requests starts, and none is answered. */
@@ -216,7 +212,7 @@ public final class Client {
   void finished() {
     requestsInFlight--;
     lastBusyMs = clients.nowMs();
-    toSocket.add(writeAnswers);
+    toSocket.execute(writeAnswers);
   }
 
   void holdForCatalog(Exchange exchange) {
@@ -230,18 +226,6 @@ public final class Client {
         });
   }
 
-  <T> void offload(Exchange exchange, Supplier<T> work, Consumer<T> then) {
-    toSocket.add(
-        () -> {
-          try {
-            T result = work.get();
-            fromSocket.add(() -> then.accept(result));
-          } catch (RuntimeException | Error e) {
-            fromSocket.add(() -> failed(exchange, e));
-          }
-        });
-  }
-
   private void start(Exchange exchange) {
     if (held != null) {
       held.add(exchange);
@@ -251,10 +235,14 @@ public final class Client {
       exchange.finish();
       return;
     }
+    guard(exchange, exchange.work);
+  }
+
+  void guard(Exchange exchange, Runnable step) {
     try {
-      exchange.work.run();
+      step.run();
     } catch (IllegalStateException brokenInvariant) {
-      // All that is thrown through the core arrives as this, and halts the node.
+      // Only a broken invariant halts the node.
       throw brokenInvariant;
     } catch (RuntimeException e) {
       failed(exchange, e);
@@ -262,7 +250,7 @@ public final class Client {
   }
 
   /** A request that a handler cannot cope with costs its sender the connection, and no more. */
-  private void failed(Exchange exchange, Throwable cause) {
+  void failed(Exchange exchange, Throwable cause) {
     LOG.error("Closing a client on {}: its {} failed", host, exchange.header().apiKey(), cause);
     closeNow();
     if (!exchange.isFinished()) {

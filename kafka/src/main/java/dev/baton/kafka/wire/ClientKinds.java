@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import dev.baton.core.proto.ClientKind;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Sorts a node's connections by their library and by how they produce. */
@@ -11,11 +12,10 @@ public final class ClientKinds {
   private static final int MAX_TEXT_LENGTH = 60;
   private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
-  private ClientKinds() {}
+  private final Map<ClientKind, ClientKind.Builder> kinds = new LinkedHashMap<>();
 
   /** Clients choose their own names, so beyond a limit they are counted as "other". */
-  public static List<ClientKind> of(Clients clients) {
-    var kinds = new LinkedHashMap<ClientKind, ClientKind.Builder>();
+  public void add(Clients clients) {
     for (Client client : clients.all()) {
       ClientProfile profile = client.profile();
       if (profile.isPastHandshake()) {
@@ -35,6 +35,9 @@ public final class ClientKinds {
         counted.setConnections(counted.getConnections() + 1);
       }
     }
+  }
+
+  public List<ClientKind> list() {
     return kinds.values().stream().map(ClientKind.Builder::build).toList();
   }
 

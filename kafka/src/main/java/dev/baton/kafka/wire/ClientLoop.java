@@ -1,41 +1,71 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.kafka.mirror.Lane;
+import dev.baton.kafka.mirror.Mirror;
 import io.netty.channel.EventLoop;
+import java.util.Map;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.protocol.ApiKeys;
 
-/** What the connections on one client loop share: its ways to the protocol loop, and its lines. */
+/**
+ * What the connections on one client loop share. Reading, handling and writing each take all of a
+ * turn's requests together, which keeps their code in the cache and lets answers share a write.
+ */
 record ClientLoop(
-    Lane toProtocol,
-    Lane toSocket,
+    Map<ApiKeys, Api> apis,
+    Clients clients,
+    NodeRoom room,
+    Lane toHandlers,
+    Lane toSockets,
     Admission admission,
     SharedBytes.Line forRequestRoom,
     SharedBytes.Line forAnswerRoom) {
+  private static final RefusalLog LOG = new RefusalLog(ClientLoop.class);
 
-  /** For one of so many client loops. */
-  static ClientLoop of(EventLoop loop, int loops, EventLoop protocolLoop, NodeRoom room) {
-    Lane toProtocol = Lane.toProtocol(loop, runOn(protocolLoop));
-    Lane toSocket = Lane.toSockets(protocolLoop, runOn(loop));
-    int shares = Math.min(loops, Limits.WORK_SHARES);
+  static ClientLoop of(
+      EventLoop loop,
+      Acceptor.Handlers handlers,
+      int maxQueuedWork,
+      int maxWritingWork,
+      NodeRoom room) {
+    Mirror broker = handlers.broker();
+    var toHandlers =
+        new Lane(
+            broker.scheduler()::soon,
+            tasks -> {
+              // A request may follow an answer that another loop has given.
+              broker.catchUp();
+              tasks.forEach(Runnable::run);
+            });
     var admission =
         new Admission(
             loop,
-            toProtocol::add,
-            toSocket::add,
-            loop.equals(protocolLoop)
-                ? Limits.SHARED_LOOP_QUEUED_WORK
-                : Limits.QUEUED_WORK / shares,
-            Limits.WRITING_WORK / shares);
+            task -> toHandlers.execute(() -> broker.afterRoundTrip(task)),
+            maxQueuedWork,
+            maxWritingWork);
     return new ClientLoop(
-        toProtocol, toSocket, admission, room.requests.newLine(loop), room.unsent.newLine(loop));
+        handlers.apis(),
+        handlers.clients(),
+        room,
+        toHandlers,
+        toSockets(loop),
+        admission,
+        room.requests.newLine(loop),
+        room.unsent.newLine(loop));
   }
 
-  private static Executor runOn(EventLoop loop) {
-    return task -> {
-      if (loop.inEventLoop()) {
-        task.run();
-      } else {
-        loop.execute(task);
-      }
-    };
+  /** One client's failure does not strand the answers that are written with it. */
+  static Lane toSockets(Executor loop) {
+    return new Lane(
+        loop,
+        tasks -> {
+          for (Runnable task : tasks) {
+            try {
+              task.run();
+            } catch (RuntimeException | Error e) {
+              LOG.warn("A client's socket failed: " + e);
+            }
+          }
+        });
   }
 }

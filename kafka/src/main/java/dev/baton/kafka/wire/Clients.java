@@ -1,49 +1,36 @@
 package dev.baton.kafka.wire;
 
-import dev.baton.core.api.Broker;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.Moment;
+import dev.baton.kafka.mirror.Mirror;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** A node's connected clients. For the protocol loop only. */
+/** The clients that are connected to one client loop. */
 public final class Clients {
-  private final Broker broker;
+  private final Mirror broker;
   private final Scheduler scheduler;
   private final CatalogChecks catalogChecks;
   private final Set<Client> connected = new LinkedHashSet<>();
   private final Phase firstPhase;
   private final RefusalLog log = new RefusalLog(Clients.class);
   private Consumer<Client> connectListener = _ -> {};
-  private volatile boolean turningAway;
 
-  public Clients(Broker broker, Phase firstPhase) {
+  public Clients(Mirror broker, Phase firstPhase) {
     this.firstPhase = firstPhase;
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.catalogChecks = new CatalogChecks(broker);
   }
 
-  /** While the node is cut off it has no clients, and client loops close new ones unasked. */
+  /** While the node is cut off it has no clients. */
   public void followCutOff() {
-    turningAway = broker.isCutOff();
-    if (turningAway) {
-      for (Client client : connected) {
-        client.closeNow();
-      }
-      // A starved loop's turn can last for seconds.
-      for (Client client : connected) {
-        client.flush();
-      }
+    if (broker.isCutOff()) {
+      connected.forEach(Client::closeNow);
     }
-  }
-
-  /** Any loop may ask. */
-  boolean isTurningAway() {
-    return turningAway;
   }
 
   public Collection<Client> all() {
@@ -72,11 +59,11 @@ public final class Clients {
     }
   }
 
+  /** Any thread may ask. */
   public boolean isUnprotected() {
     return firstPhase == Phase.OPEN && !broker.catalog().access().users().isEmpty();
   }
 
-  /** Any loop may ask. */
   Phase firstPhase() {
     return firstPhase;
   }

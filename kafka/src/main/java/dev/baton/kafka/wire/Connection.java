@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.kafka.mirror.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -56,7 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Allowance allowance;
   private final SlowTransfers slowTransfers;
   private final Clients clients;
-  private final Lane toProtocol;
+  private final Lane toHandlers;
   private final Admission admission;
   private final Runnable resume = this::startRequests;
   private final Admission.Flow flow = new Admission.Flow(resume);
@@ -71,30 +72,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The size of the first request in {@code unread}, once the allowance has granted it. */
   private int reservedBytes;
 
-  Connection(
-      Channel socket,
-      InetAddress address,
-      Map<ApiKeys, Api> apis,
-      NodeRoom room,
-      Clients clients,
-      ClientLoop loop) {
+  Connection(Channel socket, InetAddress address, ClientLoop loop) {
     this.socket = socket;
-    this.apis = apis;
-    this.room = room;
+    this.apis = loop.apis();
+    this.room = loop.room();
     this.allowance = new Allowance(room, loop, resume);
     this.slowTransfers = new SlowTransfers(socket, room, this::drop);
-    this.clients = clients;
-    this.toProtocol = loop.toProtocol();
+    this.clients = loop.clients();
+    this.toHandlers = loop.toHandlers();
     this.admission = loop.admission();
-    this.client = new Client(clients, this, loop.toSocket(), toProtocol, address);
+    this.client = new Client(clients, this, loop.toSockets(), address);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    toProtocol.add(() -> clients.add(client, AcceptTime.of(socket)));
-    if (clients.isTurningAway()) {
-      closeNow();
-    }
+    toHandlers.execute(() -> clients.add(client, AcceptTime.of(socket)));
   }
 
   @Override
@@ -188,7 +180,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     unread.release();
     unread = Unpooled.EMPTY_BUFFER;
     socket.close();
-    toProtocol.add(() -> clients.remove(client));
+    toHandlers.execute(() -> clients.remove(client));
   }
 
   private void startRequests() {
@@ -302,7 +294,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     allowance.expectAnswer(exchange.header().apiKey());
     inFlight.add(exchange);
     requestsStarted++;
-    toProtocol.add(() -> client.received(exchange));
+    toHandlers.execute(() -> client.received(exchange));
     boolean write = isWrite(exchange.header().apiKey().id);
     exchange.writingWork = write ? work : 0;
     admission.started(work, write);

@@ -1,12 +1,13 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.core.model.Invariants;
+import dev.baton.kafka.mirror.Mirror;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
-/** A request on its way to an answer. Only the getters may be used off the protocol loop. */
+/** A request on its way to an answer. */
 public final class Exchange {
   /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
   public interface Censor {
@@ -35,8 +36,7 @@ public final class Exchange {
 
   private @Nullable Supplier<Response> layout;
 
-  /** Publishes the response to the client's loop. */
-  private volatile boolean finished;
+  private boolean finished;
 
   Exchange(Client client, Header header, int requestBytes, NodeRoom room) {
     this.room = room;
@@ -83,12 +83,12 @@ public final class Exchange {
     this.censor = censor;
   }
 
-  /** The response is encoded on the client's loop, so nothing in it may change afterwards. */
+  /** The response is encoded later, so nothing in it may change afterwards. */
   public void answer(ApiMessage response) {
     send(response);
   }
 
-  /** The same, with a layout that is made on the client's loop, once the censor has had its say. */
+  /** The same, with a layout that is made once the censor has had its say. */
   public void answer(ApiMessage response, Supplier<Response> layout) {
     this.layout = layout;
     send(response);
@@ -129,9 +129,29 @@ public final class Exchange {
     return catalogCheck == CatalogCheck.CONFIRMED;
   }
 
-  /** Does slow work on the client's loop, and continues on the protocol loop. */
-  public <T> void offload(Supplier<T> work, Consumer<T> then) {
-    client.offload(this, work, then);
+  /**
+   * As {@link Mirror#ask}, for a question that handles the client's own data. If it cannot cope
+   * with that, the client loses its connection and the node goes on.
+   */
+  public <T> void ask(Mirror broker, Mirror.Question<T> question, Consumer<T> then) {
+    broker.<Runnable>ask(
+        (core, back) -> {
+          try {
+            question.ask(core, answer -> back.accept(() -> then.accept(answer)));
+          } catch (IllegalStateException brokenInvariant) {
+            throw brokenInvariant;
+          } catch (RuntimeException e) {
+            back.accept(() -> client.failed(this, e));
+          }
+        },
+        Runnable::run);
+  }
+
+  /**
+   * Runs a step here and now. If it cannot cope with the request, that costs only the connection.
+   */
+  public void guard(Runnable step) {
+    client.guard(this, step);
   }
 
   void catalogChecked(boolean confirmed) {

@@ -38,7 +38,7 @@ class FetchReplyTest {
             version >= 13
                 ? new Cursor.TopicKey("", new Uuid(9, number))
                 : new Cursor.TopicKey("€".repeat(80 * number), Uuid.ZERO_UUID);
-        var share = answer.include(new Cursor(new Cursor.Key(topic, random.nextInt())));
+        var share = answer.include(new Cursor(null, new Cursor.Key(topic, random.nextInt())));
         topics
             .computeIfAbsent(
                 topic,

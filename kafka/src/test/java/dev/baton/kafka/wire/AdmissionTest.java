@@ -16,7 +16,8 @@ class AdmissionTest {
   private final Queue<Runnable> clientLoop = new ArrayDeque<>();
   private final Queue<Runnable> protocolLoop = new ArrayDeque<>();
   private final Admission admission =
-      new Admission(clientLoop::add, protocolLoop::add, clientLoop::add, QUEUED, WRITING);
+      new Admission(
+          clientLoop::add, task -> protocolLoop.add(() -> clientLoop.add(task)), QUEUED, WRITING);
   private int started;
 
   @Test

@@ -6,6 +6,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Standing.Stage;
 import dev.baton.core.proto.Vitals;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,14 +19,14 @@ public final class NodeLog implements Observer {
 
   private final ActivityLog activity;
   private final Meters meters;
-  private final Consumer<Vitals.Builder> clientVitals;
+  private final BiConsumer<Vitals.Builder, Runnable> clientVitals;
   private final Consumer<Stage> onStage;
   private final Consumer<String> onRefusal;
 
   public NodeLog(
       Scheduler scheduler,
       Meters meters,
-      Consumer<Vitals.Builder> clientVitals,
+      BiConsumer<Vitals.Builder, Runnable> clientVitals,
       Consumer<Stage> onStage,
       Consumer<String> onRefusal) {
     this.activity = new ActivityLog(LOG, scheduler);
@@ -55,9 +56,9 @@ public final class NodeLog implements Observer {
   }
 
   @Override
-  public void addVitals(Vitals.Builder vitals) {
+  public void addVitals(Vitals.Builder vitals, Runnable done) {
     meters.addTo(vitals);
-    clientVitals.accept(vitals);
+    clientVitals.accept(vitals, done);
   }
 
   @Override

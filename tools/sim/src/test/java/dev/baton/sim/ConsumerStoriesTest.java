@@ -197,7 +197,7 @@ class ConsumerStoriesTest extends Stories {
     start(3, 3);
     Broker broker = follower(0).process().broker();
     List<Integer> leadersHeardOf = new ArrayList<>();
-    broker.watch(partition, () -> leadersHeardOf.add(broker.route(partition).getLeader()));
+    broker.watchRoutes(_ -> leadersHeardOf.add(broker.route(partition).getLeader()));
 
     changeLeader(change);
     scenario.runFor(200);

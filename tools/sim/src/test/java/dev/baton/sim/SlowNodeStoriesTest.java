@@ -195,7 +195,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     startBusy(3, 0, PARTITIONS);
     Broker starved = leader().process().broker();
     var told = new AtomicBoolean();
-    starved.onStarved(() -> told.set(true));
+    starved.onUrgentChange(() -> told.compareAndSet(false, starved.isCutOff()));
 
     afflict(leader(), Ailment.CPU);
 
@@ -213,7 +213,10 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     startBusy(3, 3, 200);
     Machine cold = realm.cluster(NEW).getFirst();
     var dropsClients = new AtomicBoolean();
-    cold.process().broker().onStarved(() -> dropsClients.set(true));
+    cold.process()
+        .broker()
+        .onUrgentChange(
+            () -> dropsClients.compareAndSet(false, cold.process().broker().isCutOff()));
     keepWorking(cold, () -> 280, 70);
 
     scenario.startMove(OLD, NEW);

@@ -89,8 +89,8 @@ final class Reader {
 
     void begin() {
       long endBefore = broker.endOffset(partition);
-      watch = broker.watch(partition, () -> finish(true));
       Scheduler scheduler = broker.scheduler();
+      watch = broker.watch(partition, (_, _) -> scheduler.soon(() -> finish(true)));
       scheduler.after(
           MAX_WAIT_MS,
           () -> {

@@ -1,0 +1,173 @@
+package dev.baton.kafka.fetch;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.kafka.mirror.Mirror;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a partition, as one client loop knows it: the route, the bounds and the latest small
+ * batches. They are facts, so a consumer that keeps up is served without the protocol loop.
+ */
+final class Tail implements Broker.Watcher {
+  final PartitionId partition;
+  private final Mirror broker;
+  private final ObjIntConsumer<Tail> whenCached;
+  private final Broker.Watch watch;
+  private final Deque<Batch> batches = new ArrayDeque<>(2);
+  private @Nullable Route route;
+  private boolean known;
+  private long startOffset = -1;
+  private long endOffset = -1;
+
+  /** The batches from here to the end are all held. */
+  private long cachedFrom;
+
+  /** The first of the cursors that are bound here, which are linked to each other. */
+  private @Nullable Cursor cursors;
+
+  private boolean usedSinceSweep;
+
+  Tail(Mirror broker, PartitionId partition, ObjIntConsumer<Tail> whenCached) {
+    this.broker = broker;
+    this.partition = partition;
+    this.whenCached = whenCached;
+    this.route = broker.route(partition);
+    this.watch = broker.watch(partition, this);
+  }
+
+  /** False until the protocol loop has first given the bounds. */
+  boolean isKnown() {
+    return known;
+  }
+
+  @Nullable Route route() {
+    return route;
+  }
+
+  /** -1 if this node has no replica. */
+  long endOffset() {
+    return endOffset;
+  }
+
+  /** As {@link Broker#read}. */
+  void read(long offset, int maxBytes, IntFunction<byte[]> arrays, Consumer<Broker.Reading> done) {
+    if (offset >= Math.max(startOffset, cachedFrom) && offset <= endOffset) {
+      done.accept(new Broker.Reading(Status.OK, cached(offset, maxBytes), startOffset, endOffset));
+    } else {
+      broker.read(partition, offset, maxBytes, arrays, done);
+    }
+  }
+
+  void add(Cursor cursor) {
+    cursor.previous = null;
+    cursor.next = cursors;
+    if (cursors != null) {
+      cursors.previous = cursor;
+    }
+    cursors = cursor;
+  }
+
+  void remove(Cursor cursor) {
+    if (cursor.previous == null) {
+      cursors = cursor.next;
+    } else {
+      cursor.previous.next = cursor.next;
+    }
+    if (cursor.next != null) {
+      cursor.next.previous = cursor.previous;
+    }
+    cursor.previous = null;
+    cursor.next = null;
+    usedSinceSweep = true;
+  }
+
+  void onRoute(@Nullable Route latest) {
+    route = latest;
+    wakeCursors();
+  }
+
+  @Override
+  public void onBatch(Batch batch) {
+    if (batch.getBaseOffset() != endOffset) {
+      cachedFrom = batch.getBaseOffset();
+    }
+    endOffset = endOf(batch);
+    batches.add(batch);
+    whenCached.accept(this, batch.getPayload().size());
+    wakeCursors();
+  }
+
+  @Override
+  public void onBounds(long start, long end) {
+    if (end != endOffset) {
+      cachedFrom = end;
+    }
+    known = true;
+    startOffset = start;
+    endOffset = end;
+    wakeCursors();
+  }
+
+  /** Gives the size of its payload. */
+  int evictOldest() {
+    Batch oldest = batches.removeFirst();
+    cachedFrom = Math.max(cachedFrom, endOf(oldest));
+    return oldest.getPayload().size();
+  }
+
+  boolean closeIfUnused() {
+    boolean unused = cursors == null && !usedSinceSweep;
+    usedSinceSweep = false;
+    if (unused) {
+      watch.cancel();
+    }
+    return unused;
+  }
+
+  private List<Batch> cached(long offset, int maxBytes) {
+    if (offset == endOffset) {
+      return List.of();
+    }
+    if (batches.getLast().getBaseOffset() <= offset) {
+      return List.of(batches.getLast());
+    }
+    var run = new ArrayList<Batch>();
+    for (Batch batch : batches.reversed()) {
+      run.add(batch);
+      if (batch.getBaseOffset() <= offset) {
+        break;
+      }
+    }
+    Collections.reverse(run);
+    int count = 0;
+    for (long bytes = 0; count < run.size(); count++) {
+      bytes += run.get(count).getPayload().size();
+      if (bytes > maxBytes && count > 0) {
+        break;
+      }
+    }
+    return run.subList(0, count);
+  }
+
+  private void wakeCursors() {
+    for (Cursor cursor = cursors; cursor != null; cursor = cursor.next) {
+      cursor.session.wake(cursor);
+    }
+  }
+
+  private static long endOf(Batch batch) {
+    return batch.getBaseOffset() + batch.getCount();
+  }
+}

@@ -1,0 +1,75 @@
+package dev.baton.kafka.mirror;
+
+import dev.baton.core.api.Access;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.proto.Topic;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog at one moment. It never changes, so all client loops share it. */
+final class CatalogSnapshot implements Catalog {
+  private final long realmId;
+  private final long version;
+  private final List<Topic> topics;
+  private final Map<String, Topic> byName;
+  private final Int2ObjectHashMap<Topic> byNumber = new Int2ObjectHashMap<>();
+  private final Access access;
+
+  private CatalogSnapshot(Catalog catalog, Access access) {
+    this.realmId = catalog.realmId();
+    this.version = catalog.version();
+    this.topics = List.copyOf(catalog.topics());
+    this.byName = HashMap.newHashMap(topics.size());
+    this.access = access;
+    for (Topic topic : topics) {
+      byName.put(topic.getName(), topic);
+      byNumber.put(topic.getNumber(), topic);
+    }
+  }
+
+  static CatalogSnapshot of(Catalog catalog) {
+    return new CatalogSnapshot(catalog, catalog.access().snapshot());
+  }
+
+  /** This one, if the catalog has not changed. */
+  CatalogSnapshot following(Catalog catalog) {
+    if (catalog.access().version() != access.version()) {
+      return of(catalog);
+    }
+    return catalog.version() == version ? this : new CatalogSnapshot(catalog, access);
+  }
+
+  @Override
+  public long realmId() {
+    return realmId;
+  }
+
+  @Override
+  public long version() {
+    return version;
+  }
+
+  @Override
+  public Collection<Topic> topics() {
+    return topics;
+  }
+
+  @Override
+  public @Nullable Topic topic(String name) {
+    return byName.get(name);
+  }
+
+  @Override
+  public @Nullable Topic topic(int number) {
+    return byNumber.get(number);
+  }
+
+  @Override
+  public Access access() {
+    return access;
+  }
+}

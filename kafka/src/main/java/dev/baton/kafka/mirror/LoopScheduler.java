@@ -1,0 +1,58 @@
+package dev.baton.kafka.mirror;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.core.port.Scheduler;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** A client loop's timers, on the node's clock. What an action throws halts the node. */
+final class LoopScheduler implements Scheduler {
+  private final ScheduledExecutorService loop;
+  private final Scheduler clock;
+  private final Executor protocolLoop;
+  private final Lane later;
+
+  LoopScheduler(ScheduledExecutorService loop, Scheduler clock, Executor protocolLoop) {
+    this.loop = loop;
+    this.clock = clock;
+    this.protocolLoop = protocolLoop;
+    this.later = new Lane(loop, actions -> actions.forEach(this::guard));
+  }
+
+  @Override
+  public long nowMs() {
+    return clock.nowMs();
+  }
+
+  @Override
+  public long wallClockMs() {
+    return clock.wallClockMs();
+  }
+
+  @Override
+  public Timer after(long delayMs, Runnable action) {
+    var scheduled = loop.schedule(() -> guard(action), delayMs, MILLISECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public void soon(Runnable action) {
+    later.execute(action);
+  }
+
+  /** Runs the action here and now. Only the protocol loop treats a failure as fatal. */
+  void guard(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | Error failure) {
+      if (!loop.isShutdown()) {
+        Lane.offer(
+            protocolLoop,
+            () -> {
+              throw failure;
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package dev.baton.kafka.mirror;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.Broker.Reading;
+import dev.baton.core.api.Broker.Watch;
+import dev.baton.core.api.Catalog;
+import dev.baton.core.api.RealmView;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.PartitionMap;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Broker}, for one client loop. What it knows of the realm is a copy, a moment old, as
+ * any node's is. Requests go to the protocol loop in order, and by the time of each reply the copy
+ * shows all that the broker did then.
+ */
+public final class Mirror implements RealmView {
+  /** Asks the broker something, on the protocol loop. */
+  public interface Question<T> {
+    void ask(Broker broker, Consumer<T> answer);
+  }
+
+  /** Only the protocol loop uses it. */
+  private final Broker broker;
+
+  private final LoopScheduler scheduler;
+  private final Lane toProtocol;
+  private final Publisher.Subscriber subscriber;
+  private final PartitionMap<Route> routes = new PartitionMap<>();
+  private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<NodeInfo> brokersById = new Int2ObjectHashMap<>();
+  private final Map<Integer, Long> suspectedAtMs = new HashMap<>();
+  private final List<Consumer<PartitionId>> routeListeners = new ArrayList<>();
+  private Runnable cutOffListener = () -> {};
+  private volatile CatalogSnapshot catalog;
+  private NodesSnapshot nodes;
+
+  Mirror(
+      Broker broker,
+      LoopScheduler scheduler,
+      Lane toProtocol,
+      Update first,
+      Function<Runnable, Publisher.Subscriber> subscribe) {
+    this.broker = broker;
+    this.scheduler = scheduler;
+    this.toProtocol = toProtocol;
+    this.catalog = first.catalog();
+    this.nodes = first.nodes();
+    indexNodes();
+    first.routes().forEach(route -> routes.put(Routes.partition(route), route));
+    this.subscriber = subscribe.apply(this::catchUp);
+  }
+
+  /** Takes all that the protocol loop has published, and runs the actions that waited for it. */
+  public void catchUp() {
+    for (Update update = subscriber.poll(); update != null; update = subscriber.poll()) {
+      Update next = update;
+      scheduler.guard(() -> apply(next));
+    }
+  }
+
+  /** The one way to the protocol loop. Whatever crosses must not change afterwards. */
+  public <T> void ask(Question<T> question, Consumer<T> then) {
+    toProtocol.execute(
+        () -> question.ask(broker, answer -> subscriber.post(() -> then.accept(answer))));
+  }
+
+  /** Runs the action once the protocol loop has taken up all that was asked of it before. */
+  public void afterRoundTrip(Runnable action) {
+    toProtocol.execute(() -> subscriber.post(action));
+  }
+
+  /** See {@link Broker#call}. */
+  public void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    toProtocol.execute(new Call(partition, request, done));
+  }
+
+  /** See {@link Broker#read}. The arrays are asked for on the protocol loop. */
+  public void read(
+      PartitionId partition,
+      long offset,
+      int maxBytes,
+      IntFunction<byte[]> arrays,
+      Consumer<Reading> done) {
+    ask((core, answer) -> core.read(partition, offset, maxBytes, arrays, answer), done);
+  }
+
+  /** See {@link Broker#readByTime}. */
+  public void readByTime(
+      PartitionId partition, long offset, long timestamp, Consumer<Reading> done) {
+    ask((core, answer) -> core.readByTime(partition, offset, timestamp, answer), done);
+  }
+
+  /** See {@link Broker#watch}. The watcher first hears the bounds as they are. */
+  public Watch watch(PartitionId partition, Broker.Watcher watcher) {
+    var relay = new WatchRelay(subscriber, watcher);
+    toProtocol.execute(() -> relay.start(broker, partition));
+    return () -> toProtocol.execute(relay::cancel);
+  }
+
+  /** The one listener hears as soon as the node is cut off. */
+  public void onCutOff(Runnable listener) {
+    cutOffListener = listener;
+  }
+
+  /** This loop's part of {@link Broker#setDependentClients}. */
+  public void setDependentClients(int connections) {
+    toProtocol.execute(() -> subscriber.setDependentClients(connections));
+  }
+
+  /** This loop's part of {@link Broker#setLeaseLapsed}. */
+  public void setLeaseLapsed(boolean lapsed) {
+    toProtocol.execute(() -> subscriber.setLeaseLapsed(lapsed));
+  }
+
+  @Override
+  public NodeInfo self() {
+    return nodes.self();
+  }
+
+  @Override
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  /** Any thread may ask. */
+  @Override
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public List<NodeInfo> brokers() {
+    return nodes.brokers();
+  }
+
+  @Override
+  public @Nullable NodeInfo broker(int id) {
+    return brokersById.get(id);
+  }
+
+  @Override
+  public List<NodeInfo> sheddingBrokers() {
+    return nodes.shedding();
+  }
+
+  @Override
+  public @Nullable NodeInfo node(int id) {
+    return nodesById.get(id);
+  }
+
+  @Override
+  public @Nullable Route route(PartitionId partition) {
+    return routes.get(partition);
+  }
+
+  @Override
+  public boolean isVacating() {
+    return nodes.vacating();
+  }
+
+  @Override
+  public boolean isDraining() {
+    return nodes.draining();
+  }
+
+  @Override
+  public boolean isSlow() {
+    return nodes.slow();
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return nodes.cutOff();
+  }
+
+  @Override
+  public boolean isSilent(int node) {
+    long nowMs = scheduler.nowMs();
+    Long askedAtMs = suspectedAtMs.get(node);
+    if (askedAtMs == null || nowMs - askedAtMs > Publisher.SUSPICION_MS / 2) {
+      suspectedAtMs.put(node, nowMs);
+      toProtocol.execute(() -> subscriber.suspect(node));
+    }
+    return nodes.silent().contains(node);
+  }
+
+  @Override
+  public Watch watchRoutes(Consumer<PartitionId> listener) {
+    routeListeners.add(listener);
+    return () -> routeListeners.remove(listener);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The publisher keeps a snapshot until something changes.
+  private void apply(Update update) {
+    if (update.catalog() != catalog) {
+      forgetRoutesOfDeletedTopics(update.catalog());
+      catalog = update.catalog();
+    }
+    boolean wasCutOff = nodes.cutOff();
+    if (update.nodes() != nodes) {
+      nodes = update.nodes();
+      indexNodes();
+    }
+    if (!update.routes().isEmpty()) {
+      reroute(update.routes());
+    }
+    if (nodes.cutOff() && !wasCutOff) {
+      cutOffListener.run();
+    }
+    update.events().forEach(Runnable::run);
+  }
+
+  /** Listeners hear of each route in turn, as they may tell an election from a handoff. */
+  private void reroute(List<Route> changed) {
+    // The catalog may already show partitions whose first routes come later in the list.
+    changed.forEach(route -> routes.computeIfAbsent(Routes.partition(route), _ -> route));
+    for (Route route : changed) {
+      PartitionId partition = Routes.partition(route);
+      routes.put(partition, route);
+      routeListeners.forEach(listener -> listener.accept(partition));
+      if (route.getDeleted()) {
+        routes.remove(partition);
+      }
+    }
+  }
+
+  private void forgetRoutesOfDeletedTopics(Catalog latest) {
+    for (Topic topic : catalog.topics()) {
+      if (latest.topic(topic.getNumber()) == null) {
+        for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+          var partition = new PartitionId(topic.getNumber(), index);
+          routes.remove(partition);
+          scheduler.soon(() -> routeListeners.forEach(listener -> listener.accept(partition)));
+        }
+      }
+    }
+  }
+
+  private void indexNodes() {
+    nodesById.clear();
+    brokersById.clear();
+    nodes.nodes().forEach(node -> nodesById.put(node.getId(), node));
+    nodes.brokers().forEach(node -> brokersById.put(node.getId(), node));
+  }
+
+  /** It runs twice: on the protocol loop to call, and back here with the reply. */
+  private final class Call implements Runnable, Consumer<Reply> {
+    private final PartitionId partition;
+    private final Request request;
+    private final Consumer<Reply> done;
+    private @Nullable Reply reply;
+
+    Call(PartitionId partition, Request request, Consumer<Reply> done) {
+      this.partition = partition;
+      this.request = request;
+      this.done = done;
+    }
+
+    @Override
+    public void run() {
+      if (reply == null) {
+        broker.call(partition, request, this);
+      } else {
+        done.accept(reply);
+      }
+    }
+
+    @Override
+    public void accept(Reply given) {
+      reply = given;
+      subscriber.post(this);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.baton.kafka.mirror;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.proto.NodeInfo;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a {@link Broker} says of itself and of the other nodes at one moment.
+ *
+ * @param silent those that are silent, among the nodes that some client loop has asked about
+ */
+record NodesSnapshot(
+    NodeInfo self,
+    List<NodeInfo> nodes,
+    List<NodeInfo> brokers,
+    List<NodeInfo> shedding,
+    Set<Integer> silent,
+    boolean vacating,
+    boolean draining,
+    boolean slow,
+    boolean cutOff) {
+
+  static NodesSnapshot of(Broker broker, Set<Integer> silent) {
+    return new NodesSnapshot(
+        broker.self(),
+        broker.nodes(),
+        broker.brokers(),
+        broker.sheddingBrokers(),
+        silent,
+        broker.isVacating(),
+        broker.isDraining(),
+        broker.isSlow(),
+        broker.isCutOff());
+  }
+}

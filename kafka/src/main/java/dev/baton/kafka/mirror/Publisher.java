@@ -1,0 +1,190 @@
+package dev.baton.kafka.mirror;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Route;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the client loops' {@link Mirror}s up to date. It belongs to the protocol loop.
+ *
+ * <p>A turn's updates become visible to all loops at one instant. So what a client has been told on
+ * one connection is known on its next, whichever loop has that.
+ */
+public final class Publisher implements AutoCloseable {
+  /**
+   * How old the view of the nodes may get. Looking at all of them takes longer in a large realm.
+   */
+  private static final long LOOK_MS = 25;
+
+  private static final int NODES_PER_MS_OF_AGE = 4;
+
+  /** How long a node is watched for silence after a client loop has asked. */
+  static final long SUSPICION_MS = 1_000;
+
+  /** One client loop, as the protocol loop sees it. */
+  final class Subscriber {
+    private final Queue<Update> updates = new ConcurrentLinkedQueue<>();
+    private final Runnable wake;
+    private List<Runnable> events = new ArrayList<>();
+    private int dependentClients;
+    private boolean leaseLapsed;
+
+    private Subscriber(Runnable wake) {
+      this.wake = wake;
+    }
+
+    /** Has the event run on the client loop, which by then knows all that this loop does now. */
+    void post(Runnable event) {
+      events.add(event);
+      publishSoon();
+    }
+
+    /** For the client loop. */
+    @Nullable Update poll() {
+      Update next = updates.peek();
+      return next != null && next.number() <= published ? updates.poll() : null;
+    }
+
+    void setDependentClients(int connections) {
+      dependentClients = connections;
+      broker.setDependentClients(subscribers.stream().mapToInt(it -> it.dependentClients).sum());
+    }
+
+    void setLeaseLapsed(boolean lapsed) {
+      leaseLapsed = lapsed;
+      broker.setLeaseLapsed(subscribers.stream().anyMatch(it -> it.leaseLapsed));
+    }
+
+    void suspect(int node) {
+      suspectedAtMs.put(node, broker.scheduler().nowMs());
+      look();
+    }
+
+    private void queue(long number, List<Route> changedRoutes) {
+      updates.add(new Update(number, catalog, nodes, changedRoutes, events));
+      events = new ArrayList<>(events.size() + events.size() / 2);
+    }
+  }
+
+  private final Broker broker;
+  private final Executor protocolLoop;
+  private final List<Subscriber> subscribers = new ArrayList<>();
+  private final List<Subscriber> toWake = new ArrayList<>();
+  private final Map<Integer, Long> suspectedAtMs = new HashMap<>();
+  private final Broker.Watch routeWatch;
+  private final Runnable publishIfDue = this::publishIfDue;
+  private CatalogSnapshot catalog;
+  private NodesSnapshot nodes;
+  private final List<Route> routes = new ArrayList<>();
+  private Scheduler.Timer nextLook = () -> {};
+  private boolean newsForAll;
+  private boolean due;
+  private volatile long published;
+
+  public Publisher(Broker broker, Executor protocolLoop) {
+    this.broker = broker;
+    this.protocolLoop = protocolLoop;
+    this.catalog = CatalogSnapshot.of(broker.catalog());
+    this.nodes = NodesSnapshot.of(broker, Set.of());
+    this.routeWatch = broker.watchRoutes(this::onRouteChanged);
+    broker.onUrgentChange(this::look);
+    keepLooking();
+  }
+
+  /** A mirror that only this loop may use. */
+  public Mirror mirrorOn(ScheduledExecutorService loop) {
+    var scheduler = new LoopScheduler(loop, broker.scheduler(), protocolLoop);
+    var toProtocol =
+        new Lane(loop, tasks -> Lane.offer(protocolLoop, () -> tasks.forEach(Runnable::run)));
+    return new Mirror(
+        broker,
+        scheduler,
+        toProtocol,
+        new Update(published, catalog, nodes, List.copyOf(broker.routes()), List.of()),
+        catchUp -> subscribe(() -> Lane.offer(loop, catchUp)));
+  }
+
+  @Override
+  public void close() {
+    routeWatch.cancel();
+    nextLook.cancel();
+    broker.onUrgentChange(() -> {});
+  }
+
+  private Subscriber subscribe(Runnable wake) {
+    subscribers.add(new Subscriber(wake));
+    return subscribers.getLast();
+  }
+
+  private void onRouteChanged(PartitionId partition) {
+    routes.add(requireNonNull(broker.route(partition)));
+    newsForAll = true;
+    publishSoon();
+  }
+
+  private void keepLooking() {
+    long ageMs = LOOK_MS + nodes.nodes().size() / NODES_PER_MS_OF_AGE;
+    nextLook = broker.scheduler().after(ageMs, this::keepLooking);
+    look();
+  }
+
+  /** Publishes at once, as a starved loop's turn can last for seconds. */
+  private void look() {
+    long nowMs = broker.scheduler().nowMs();
+    Set<Integer> silent = suspectedAtMs.keySet().stream().filter(broker::isSilent).collect(toSet());
+    suspectedAtMs
+        .entrySet()
+        .removeIf(it -> !silent.contains(it.getKey()) && nowMs - it.getValue() > SUSPICION_MS);
+    var latest = NodesSnapshot.of(broker, silent);
+    if (!latest.equals(nodes)) {
+      nodes = latest;
+      newsForAll = true;
+    }
+    publish();
+  }
+
+  private void publishSoon() {
+    if (!due) {
+      due = true;
+      broker.scheduler().soon(publishIfDue);
+    }
+  }
+
+  private void publishIfDue() {
+    due = false;
+    publish();
+  }
+
+  private void publish() {
+    CatalogSnapshot latest = catalog.following(broker.catalog());
+    newsForAll |= !latest.equals(catalog);
+    catalog = latest;
+    List<Route> changedRoutes = List.copyOf(routes);
+    routes.clear();
+    long number = published + 1;
+    for (Subscriber subscriber : subscribers) {
+      if (newsForAll || !subscriber.events.isEmpty()) {
+        subscriber.queue(number, changedRoutes);
+        toWake.add(subscriber);
+      }
+    }
+    newsForAll = false;
+    published = number;
+    toWake.forEach(subscriber -> subscriber.wake.run());
+    toWake.clear();
+  }
+}

@@ -1,0 +1,18 @@
+package dev.baton.kafka.mirror;
+
+import dev.baton.core.proto.Route;
+import java.util.List;
+
+/**
+ * What one turn of the protocol loop has for one client loop.
+ *
+ * @param number the same for all client loops
+ * @param routes those that have changed
+ * @param events replies and changes of watched partitions, in the order in which they happened
+ */
+record Update(
+    long number,
+    CatalogSnapshot catalog,
+    NodesSnapshot nodes,
+    List<Route> routes,
+    List<Runnable> events) {}
