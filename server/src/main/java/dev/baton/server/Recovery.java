@@ -5,6 +5,7 @@ import dev.baton.core.leg.Relaying;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.service.ProducerLimits;
@@ -25,6 +26,7 @@ record Recovery(
     NodeStorage storage,
     Scheduler scheduler,
     Network network,
+    Transfers transfers,
     Observer observer) {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
@@ -65,6 +67,7 @@ record Recovery(
                 scheduler,
                 new SplittableRandom(entropy.nextLong()),
                 network,
+                transfers,
                 storage.journal(),
                 storage.store(),
                 new Coordinators(),

@@ -18,6 +18,8 @@ import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
 import dev.baton.server.peer.PeerListener;
 import dev.baton.server.peer.PeerNetwork;
+import dev.baton.server.peer.TransferClient;
+import dev.baton.server.peer.TransferServer;
 import dev.baton.server.security.TlsFiles.Port;
 import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
@@ -63,6 +65,7 @@ final class RunningNode implements AutoCloseable {
   private final ProtocolLoop loop;
 
   private final EventLoopGroup adminLoop = Sockets.newLoops("admin", 1);
+  private final EventLoopGroup transferLoop = Sockets.newLoops("transfers", 1);
   private final EventLoopGroup clientLoops;
   private final KafkaPort kafka;
   private final BlockingQueue<Turn> turns = new LinkedBlockingQueue<>();
@@ -135,7 +138,7 @@ final class RunningNode implements AutoCloseable {
 
   /** Closes every socket and ends the core. Any thread may call it, more than once. */
   void stop() {
-    var groups = List.of(clientLoops, loop, adminLoop);
+    var groups = List.of(clientLoops, loop, transferLoop, adminLoop);
     var endings =
         groups.stream()
             .map(group -> group.shutdownGracefully(0, STOP_TIMEOUT_MS, MILLISECONDS))
@@ -157,6 +160,9 @@ final class RunningNode implements AutoCloseable {
   private void open() throws StartupException {
     Secret secret = security.secret();
     var peers = new PeerNetwork(loop, secret, security.on(Port.PEER), config.peerConnectFrom());
+    var transfers =
+        new TransferClient(
+            loop, transferLoop.next(), secret, security.on(Port.PEER), config.peerConnectFrom());
     var meters = new Meters();
     meters.addLoop("protocol", loop::takeLongestTurnNanos);
     if (config.clientThreads() > 0) {
@@ -175,7 +181,7 @@ final class RunningNode implements AutoCloseable {
           NodeStorage.open(
               config.dataDir(), config.nodeId(), config.cluster(), format, loop, loop::fail);
       storage.onJournalSync(meters::journalSynced);
-      core = recover(new Recovery(config, storage, loop, peers, log));
+      core = recover(new Recovery(config, storage, loop, peers, transfers, log));
     } catch (IOException e) {
       throw new StartupException("cannot use data.dir " + config.dataDir(), e);
     }
@@ -185,7 +191,13 @@ final class RunningNode implements AutoCloseable {
     loop.execute(node::start);
     InetSocketAddress peerAddress = config.peer().listen();
     var listener =
-        new PeerListener(loop, secret, security.on(Port.PEER), node::receive, node::connectionLost);
+        new PeerListener(
+            loop,
+            secret,
+            security.on(Port.PEER),
+            node::receive,
+            node::connectionLost,
+            new TransferServer(loop, transferLoop.next(), node::serve)::adopt);
     awaitBound("peer.listen", peerAddress, listener.bind(peerAddress));
     var subject =
         new Monitor.Subject(

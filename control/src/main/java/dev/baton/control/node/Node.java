@@ -30,6 +30,7 @@ import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EncodedEnvelope;
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.Examiner;
 import dev.baton.core.history.HistoryPeers;
@@ -59,12 +60,14 @@ import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.TransferRequest;
 import dev.baton.core.service.ProducerLimits;
 import dev.baton.core.service.Services;
 import java.util.List;
@@ -99,6 +102,7 @@ public final class Node {
       Scheduler scheduler,
       RandomGenerator random,
       Network network,
+      Transfers transfers,
       Journal journal,
       RecordStore store,
       GroupShard.CoordinatorFactory coordinators,
@@ -155,7 +159,7 @@ public final class Node {
     calls = new Calls(host);
     shared = new SharedState(host, replicas, calls);
     catalog = new CatalogCopy(replicas, shared);
-    historyPeers = new HistoryPeers(host);
+    historyPeers = new HistoryPeers(host, ports.transfers());
     releases = new Releases(host, calls);
     keeper = new Keeper(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
     counter = new NodeCounter(host, replicas, catalog, keeper.copied());
@@ -235,6 +239,15 @@ public final class Node {
   public void receive(EncodedEnvelope envelope) {
     if (running && gate.admits(envelope.header())) {
       host.peers().receive(envelope);
+    }
+  }
+
+  /** Fills the answer to another node's {@link Transfers#fetch}. */
+  public void serve(TransferRequest request, PackedBatches answer, Runnable done) {
+    if (running) {
+      historyPeers.onTransfer(request, answer, done);
+    } else {
+      done.run();
     }
   }
 

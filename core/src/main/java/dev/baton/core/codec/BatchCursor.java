@@ -51,6 +51,19 @@ public abstract class BatchCursor {
     };
   }
 
+  public static void put(ByteBuffer out, int at, Batch batch) {
+    int length = batch.getPayload().size();
+    putHeader(
+        out,
+        at,
+        batch.getCount(),
+        batch.getLeaderEpoch(),
+        batch.getMaxTimestamp(),
+        batch.getChecksum(),
+        length);
+    batch.getPayload().copyTo(out.slice(at + HEADER_BYTES, length));
+  }
+
   public static void putHeader(
       ByteBuffer out,
       int at,

@@ -1,12 +1,12 @@
 package dev.baton.core.history;
 
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
-import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.state.History;
 import java.util.ArrayDeque;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Fills the holes in this node's store, a few partitions at a time. It keeps no progress of its
  * own: the store knows what is missing, so after a crash the copy resumes where it stopped.
  *
- * <p>One connection carries far less than a disk takes, so the reads are spread over the holders.
+ * <p>The reads are spread over the holders, as each has a disk and a network of its own.
  */
 final class Copier {
   private static final int READ_BYTES = 1 << 20;
@@ -134,7 +134,7 @@ final class Copier {
     int source = peers.firstHolder(job.replica(), job.skip());
     reading++;
     readsBySource.incrementAndGet(source);
-    peers.fetch(
+    peers.fetchPacked(
         job.replica(),
         hole.history().key(),
         hole.offset(),
@@ -153,7 +153,7 @@ final class Copier {
         : null;
   }
 
-  private void store(Job job, Verifier.Hole hole, List<Batch> batches) {
+  private void store(Job job, Verifier.Hole hole, PackedBatches batches) {
     // A snapshot may have replaced the state during the read.
     History history =
         job.replica().state().content().histories().stream()
@@ -172,16 +172,11 @@ final class Copier {
       shortfalls.onCopied(history.key());
       host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
     }
-    long bytes = 0;
-    for (Batch batch : batches) {
+    if (!job.replica().isDropped()) {
       // What lies beyond the state comes with its entries, unless its cluster is abandoned first.
-      if (!job.replica().isDropped()
-          && batch.getBaseOffset() >= history.retainedFrom()
-          && batch.getBaseOffset() < hole.endOffset()) {
-        host.store().add(history.key(), batch);
-      }
-      bytes += batch.getPayload().size();
+      host.store().addAll(batches.batches(history.key(), history.retainedFrom(), hole.endOffset()));
     }
+    long bytes = batches.payloadBytes();
     host.observer().copied(bytes);
     copied.add(bytes, host.scheduler().nowMs());
     if (!isUrgent(job.replica())) {

@@ -1,18 +1,25 @@
 package dev.baton.core.history;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Awaited;
+import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.HistoryReply;
 import dev.baton.core.proto.HistoryRequest;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.TransferRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -26,31 +33,53 @@ import java.util.function.Predicate;
 public final class HistoryPeers {
   private static final HistoryReply NOTHING = HistoryReply.getDefaultInstance();
 
-  private final Host host;
-  private final Awaited<HistoryReply> awaited = new Awaited<>(NOTHING);
+  private static final PackedBatches NO_BATCHES = PackedBatches.of(List.of());
 
-  public HistoryPeers(Host host) {
+  /** Asks one node, and gives its answer or else what stands for none. */
+  private interface Question<T> {
+    void ask(int node, Consumer<T> answer);
+  }
+
+  private final Host host;
+  private final Transfers transfers;
+  private final Awaited<HistoryReply> replies = new Awaited<>(NOTHING);
+  private final Awaited<PackedBatches> transferred = new Awaited<>(NO_BATCHES);
+
+  public HistoryPeers(Host host, Transfers transfers) {
     this.host = host;
+    this.transfers = transfers;
+  }
+
+  /** Asks the partition's other holders in turn, and gives nothing if none has the offset. */
+  void fetch(
+      Replica replica, PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
+    var request = HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes);
+    askInTurn(
+        holders(replica).iterator(),
+        (node, answer) -> askOnLink(node, key, request, answer),
+        reply -> reply.getBatchesCount() > 0,
+        NOTHING,
+        reply -> done.accept(reply.getBatchesList()));
   }
 
   /**
-   * Asks the partition's other holders in turn, and gives nothing if none has the offset.
+   * The same for a copy. The batches are lent for the call.
    *
    * @param skip how many holders to pass over at first, because their copies failed a check
    */
-  void fetch(
+  void fetchPacked(
       Replica replica,
       PartitionId key,
       long offset,
       int maxBytes,
       int skip,
-      Consumer<List<Batch>> done) {
+      Consumer<PackedBatches> done) {
     askInTurn(
-        key,
         holders(replica, skip).iterator(),
-        HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes),
-        reply -> reply.getBatchesCount() > 0,
-        reply -> done.accept(reply.getBatchesList()));
+        (node, answer) -> transfer(node, key, offset, maxBytes, answer),
+        batches -> !batches.isEmpty(),
+        NO_BATCHES,
+        done);
   }
 
   /** The node that a fetch would ask first, or zero. */
@@ -60,14 +89,25 @@ public final class HistoryPeers {
 
   /** Finds out whether some other holder has a copy of the chunk with the right digest. */
   void findGoodCopy(Replica replica, PartitionId key, Chunk chunk, Consumer<Boolean> found) {
-    askInTurn(
-        key,
-        holders(replica).iterator(),
+    var request =
         HistoryRequest.newBuilder()
             .setOffset(chunk.getFirstOffset())
-            .setDigestTo(chunk.getEndOffset()),
+            .setDigestTo(chunk.getEndOffset());
+    askInTurn(
+        holders(replica).iterator(),
+        (node, answer) -> askOnLink(node, key, request, answer),
         reply -> reply.hasDigest() && reply.getDigest() == chunk.getDigest(),
+        NOTHING,
         reply -> found.accept(reply.hasDigest()));
+  }
+
+  public void onTransfer(TransferRequest request, PackedBatches answer, Runnable done) {
+    if (request.getToIncarnation() == host.self().getIncarnation()) {
+      var key = PartitionId.unpack(request.getPartition());
+      host.store().read(key, request.getOffset(), request.getMaxBytes(), answer, done);
+    } else {
+      done.run();
+    }
   }
 
   public void onRequest(Member from, PartitionId key, HistoryRequest request) {
@@ -92,38 +132,83 @@ public final class HistoryPeers {
   }
 
   public void onReply(Member from, HistoryReply reply) {
-    awaited.onAnswer(from.getNode(), reply.getId(), reply);
+    replies.onAnswer(from.getNode(), reply.getId(), reply);
   }
 
+  /** The node may have fallen silent, which a transfer's own connection is slow to show. */
   public void onReset(int node) {
-    awaited.onReset(node);
+    NodeInfo info = host.directory().info(node);
+    if (info != null) {
+      transfers.cancel(info.getPeerAddress());
+    }
+    transferred.onReset(node);
+    replies.onReset(node);
   }
 
-  private void askInTurn(
-      PartitionId key,
+  private <T> void askInTurn(
       Iterator<Integer> holders,
-      HistoryRequest.Builder request,
-      Predicate<HistoryReply> willDo,
-      Consumer<HistoryReply> done) {
+      Question<T> question,
+      Predicate<T> willDo,
+      T nothing,
+      Consumer<T> done) {
     while (holders.hasNext()) {
       int node = holders.next();
       if (host.directory().isUp(node)) {
-        long id =
-            awaited.expect(
-                node,
-                reply -> {
-                  if (willDo.test(reply)) {
-                    done.accept(reply);
-                  } else {
-                    askInTurn(key, holders, request, willDo, done);
-                  }
-                });
-        var message = PeerMessage.newBuilder().setPartition(key.packed());
-        host.peers().send(node, message.setHistoryRequest(request.setId(id)).build());
+        question.ask(
+            node,
+            answer -> {
+              if (willDo.test(answer)) {
+                done.accept(answer);
+              } else {
+                askInTurn(holders, question, willDo, nothing, done);
+              }
+            });
         return;
       }
     }
-    done.accept(NOTHING);
+    done.accept(nothing);
+  }
+
+  private void askOnLink(
+      int node, PartitionId key, HistoryRequest.Builder request, Consumer<HistoryReply> done) {
+    request.setId(replies.expect(node, done));
+    var message = PeerMessage.newBuilder().setPartition(key.packed());
+    host.peers().send(node, message.setHistoryRequest(request).build());
+  }
+
+  /** The link serves in its place for a node of 0.1.0, and if the transfer's connection fails. */
+  private void transfer(
+      int node, PartitionId key, long offset, int maxBytes, Consumer<PackedBatches> done) {
+    long id = transferred.expect(node, done);
+    Runnable useLink =
+        () ->
+            askOnLink(
+                node,
+                key,
+                HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes),
+                reply -> transferred.onAnswer(node, id, PackedBatches.of(reply.getBatchesList())));
+    NodeInfo info = requireNonNull(host.directory().info(node));
+    if (info.getMaxFeatureLevel() < FeatureLevel.FENCES) {
+      useLink.run();
+      return;
+    }
+    TransferRequest request =
+        TransferRequest.newBuilder()
+            .setToIncarnation(requireNonNull(host.directory().incarnation(node)).getIncarnation())
+            .setPartition(key.packed())
+            .setOffset(offset)
+            .setMaxBytes(maxBytes)
+            .build();
+    transfers.fetch(
+        info.getPeerAddress(),
+        request,
+        batches -> {
+          if (batches != null) {
+            transferred.onAnswer(node, id, batches);
+          } else if (transferred.isAwaited(node, id)) {
+            useLink.run();
+          }
+        });
   }
 
   private List<Integer> holders(Replica replica, int skip) {

@@ -135,7 +135,6 @@ public final class Reader {
                     key,
                     offset,
                     maxBytes,
-                    0,
                     got -> done.accept(beforeGap(replica, key, offset, got)));
               } else {
                 done.accept(batches);

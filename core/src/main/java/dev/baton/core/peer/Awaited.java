@@ -25,6 +25,10 @@ public final class Awaited<T> {
     return lastId;
   }
 
+  public boolean isAwaited(int node, long id) {
+    return byNode.getOrDefault(node, Map.of()).containsKey(id);
+  }
+
   public void onAnswer(int node, long id, T answer) {
     Map<Long, Consumer<T>> owed = byNode.get(node);
     Consumer<T> done = owed == null ? null : owed.remove(id);

@@ -1,5 +1,7 @@
 package dev.baton.core.port;
 
+import dev.baton.core.codec.BatchCursor;
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
@@ -20,6 +22,13 @@ public interface RecordStore extends BatchSink {
   /** Adds a batch, unless it is already held. It can be read at once. */
   @Override
   void add(PartitionId partition, Batch batch);
+
+  /** Adds all that the cursor has left. */
+  default void addAll(BatchCursor batches) {
+    for (; batches.hasBatch(); batches.next()) {
+      add(batches.partition(), batches.copy(new byte[batches.payloadBytes()]));
+    }
+  }
 
   /** Those of which anything is held. */
   List<PartitionId> partitions();
@@ -48,6 +57,12 @@ public interface RecordStore extends BatchSink {
       int maxBytes,
       IntFunction<byte[]> arrays,
       Consumer<List<Batch>> done);
+
+  /**
+   * The same for another store. It also stops before a payload that does not match its checksum.
+   * Another thread may use {@code answer} until {@code done} runs.
+   */
+  void read(PartitionId partition, long offset, int maxBytes, PackedBatches answer, Runnable done);
 
   /**
    * Skips forward from an offset, over held batches whose records are all older than a timestamp.

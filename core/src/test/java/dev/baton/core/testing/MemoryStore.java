@@ -1,5 +1,6 @@
 package dev.baton.core.testing;
 
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
@@ -58,6 +59,12 @@ public final class MemoryStore implements RecordStore {
       int maxBytes,
       IntFunction<byte[]> arrays,
       Consumer<List<Batch>> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void read(
+      PartitionId partition, long offset, int maxBytes, PackedBatches answer, Runnable done) {
     throw new UnsupportedOperationException();
   }
 

@@ -2,9 +2,9 @@ package dev.baton.server.peer;
 
 import dev.baton.server.net.Address;
 import dev.baton.server.net.Encryption;
-import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
+import dev.baton.server.peer.Handshake.Purpose;
 import dev.baton.server.peer.Handshake.Role;
 import dev.baton.server.peer.Handshake.Versions;
 import io.netty.bootstrap.Bootstrap;
@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,14 +47,23 @@ final class Dialer {
   private static final Executor LOOKUPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("peer-lookup", /* daemon= */ true));
 
-  private final ProtocolLoop loop;
+  private final EventLoop loop;
+  private final Purpose purpose;
+  private final Consumer<Throwable> fatal;
   private final Secret secret;
   private final Encryption encryption;
   private final @Nullable InetSocketAddress local;
   private final Bootstrap bootstrap;
 
   Dialer(
-      ProtocolLoop loop, Secret secret, Encryption encryption, Optional<InetAddress> localAddress) {
+      EventLoop loop,
+      Purpose purpose,
+      Secret secret,
+      Encryption encryption,
+      Optional<InetAddress> localAddress,
+      Consumer<Throwable> fatal) {
+    this.purpose = purpose;
+    this.fatal = fatal;
     this.loop = loop;
     this.secret = secret;
     this.encryption = encryption;
@@ -95,7 +106,7 @@ final class Dialer {
           @Override
           protected void initChannel(Channel channel) {
             encryption.dialled(channel, name);
-            var handshake = new Handshake(Role.DIALER, secret, Versions.CURRENT);
+            var handshake = new Handshake(Role.DIALER, purpose, secret, Versions.CURRENT);
             channel.pipeline().addLast(handshake, new Outgoing(ready));
           }
         };
@@ -120,12 +131,15 @@ final class Dialer {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (event == Handshake.Event.AUTHENTICATED) {
+      if (event instanceof Handshake.Authenticated) {
+        if (purpose == Purpose.TRANSFERS) {
+          context.pipeline().remove(this);
+        }
         ready.trySuccess(context.channel());
       }
     }
 
-    /** A listener says nothing after the handshake. */
+    /** On a link, a listener says nothing after the handshake. */
     @Override
     protected void channelRead0(ChannelHandlerContext context, Object unexpected) {
       var _ = context.close();
@@ -139,7 +153,7 @@ final class Dialer {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (!(cause instanceof PeerException || cause instanceof IOException)) {
-        loop.fail(cause);
+        fatal.accept(cause);
       }
       ready.tryFailure(cause);
       var _ = context.close();

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * listener  its own proof, or zeros if the dialer's was wrong
  * </pre>
  *
- * The dialer goes first, so a stranger who connects gets nothing to test guesses against. The role
- * keeps a proof from being reflected. On success the handler removes itself and fires {@link
- * Event#AUTHENTICATED}. On failure it fires a {@link PeerException}.
+ * A dialer that wants transfers says "BATH". It goes first, so a stranger who connects gets nothing
+ * to test guesses against. The role keeps a proof from being reflected. On success the handler
+ * removes itself and fires {@link Authenticated}. On failure it fires a {@link PeerException}.
  */
 final class Handshake extends ByteToMessageDecoder {
   enum Role {
@@ -42,9 +42,19 @@ final class Handshake extends ByteToMessageDecoder {
     }
   }
 
-  enum Event {
-    AUTHENTICATED
+  /** What a connection carries. The dialer's hello starts with it. */
+  enum Purpose {
+    LINK(0x4241544E),
+    TRANSFERS(0x42415448);
+
+    private final int magic;
+
+    Purpose(int magic) {
+      this.magic = magic;
+    }
   }
+
+  record Authenticated(Purpose purpose) {}
 
   /** The versions of the peer protocol that a build speaks. */
   record Versions(int lowest, int highest) {
@@ -62,7 +72,6 @@ final class Handshake extends ByteToMessageDecoder {
 
   static final int HELLO_BYTES = 40;
   static final int PROOF_BYTES = 32;
-  private static final int MAGIC = 0x4241544E;
   private static final SecureRandom CHALLENGES = new SecureRandom();
 
   private final Role role;
@@ -71,15 +80,21 @@ final class Handshake extends ByteToMessageDecoder {
   private final byte[] ownHello = new byte[HELLO_BYTES];
   private byte @Nullable [] otherHello;
   private @Nullable Future<?> timeout;
+  private Purpose purpose;
   private boolean failed;
 
   Handshake(Role role, Secret secret, Versions versions) {
+    this(role, Purpose.LINK, secret, versions);
+  }
+
+  Handshake(Role role, Purpose purpose, Secret secret, Versions versions) {
+    this.purpose = purpose;
     this.role = role;
     this.secret = secret;
     this.versions = versions;
     CHALLENGES.nextBytes(ownHello);
     ByteBuffer.wrap(ownHello)
-        .putInt(MAGIC)
+        .putInt(purpose.magic)
         .putChar((char) versions.lowest())
         .putChar((char) versions.highest());
   }
@@ -120,7 +135,13 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   private void readHello(ChannelHandlerContext context, ByteBuf in) throws PeerException {
-    if (in.readableBytes() >= Integer.BYTES && in.getInt(in.readerIndex()) != MAGIC) {
+    if (in.readableBytes() < Integer.BYTES) {
+      return;
+    }
+    int magic = in.getInt(in.readerIndex());
+    if (role == Role.LISTENER && magic == Purpose.TRANSFERS.magic) {
+      purpose = Purpose.TRANSFERS;
+    } else if (magic != Purpose.LINK.magic) {
       throw new PeerException("it does not speak Baton's peer protocol, or only it uses TLS");
     }
     if (in.readableBytes() < HELLO_BYTES) {
@@ -148,7 +169,7 @@ final class Handshake extends ByteToMessageDecoder {
     if (!right) {
       throw new PeerException("its secret differs from the one in this node's secret.file");
     }
-    context.fireUserEventTriggered(Event.AUTHENTICATED);
+    context.fireUserEventTriggered(new Authenticated(purpose));
     context.pipeline().remove(this);
   }
 

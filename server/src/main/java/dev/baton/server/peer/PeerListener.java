@@ -9,6 +9,7 @@ import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
 import dev.baton.server.peer.Handshake.Role;
 import dev.baton.server.peer.Handshake.Versions;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,7 +24,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** The peer port. It only receives, and calls its consumers on the loop that it is given. */
+/**
+ * The peer port. It only receives, and calls its consumers on the loop that it is given.
+ * Connections for transfers are passed on.
+ */
 public final class PeerListener {
   /** Enough for every node of a large realm to dial at once. */
   private static final int MAX_HANDSHAKES = 2_048;
@@ -33,6 +37,7 @@ public final class PeerListener {
   private final Encryption encryption;
   private final Consumer<EncodedEnvelope> receive;
   private final Consumer<Member> connectionLost;
+  private final Consumer<Channel> transfers;
   private final Frames frames = new Frames();
   private final Complaints complaints = new Complaints(LoggerFactory.getLogger(PeerListener.class));
   private final Set<Connection> unauthenticated = new HashSet<>();
@@ -44,7 +49,9 @@ public final class PeerListener {
       Secret secret,
       Encryption encryption,
       Consumer<EncodedEnvelope> receive,
-      Consumer<Member> connectionLost) {
+      Consumer<Member> connectionLost,
+      Consumer<Channel> transfers) {
+    this.transfers = transfers;
     this.loop = loop;
     this.secret = secret;
     this.encryption = encryption;
@@ -86,8 +93,12 @@ public final class PeerListener {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (event == Handshake.Event.AUTHENTICATED) {
+      if (event instanceof Handshake.Authenticated(Handshake.Purpose purpose)) {
         unauthenticated.remove(this);
+        if (purpose == Handshake.Purpose.TRANSFERS) {
+          context.pipeline().remove(this).remove(FrameDecoder.class);
+          transfers.accept(context.channel());
+        }
       }
     }
 

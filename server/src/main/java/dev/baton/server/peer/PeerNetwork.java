@@ -37,7 +37,8 @@ public final class PeerNetwork implements Network {
   public PeerNetwork(
       ProtocolLoop loop, Secret secret, Encryption encryption, Optional<InetAddress> localAddress) {
     this.loop = loop;
-    this.dialer = new Dialer(loop, secret, encryption, localAddress);
+    this.dialer =
+        new Dialer(loop, Handshake.Purpose.LINK, secret, encryption, localAddress, loop::fail);
   }
 
   @Override

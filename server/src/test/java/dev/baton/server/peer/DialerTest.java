@@ -17,7 +17,14 @@ class DialerTest {
   @Test
   void aLookupMayOutlastTheNode() throws IOException {
     var loop = new ProtocolLoop(_ -> {});
-    var dialer = new Dialer(loop, new Secret(Loopback.SECRET), Encryption.NONE, Optional.empty());
+    var dialer =
+        new Dialer(
+            loop,
+            Handshake.Purpose.LINK,
+            new Secret(Loopback.SECRET),
+            Encryption.NONE,
+            Optional.empty(),
+            loop::fail);
     var lookups = new ArrayDeque<Runnable>();
     try (var peer = Loopback.deadPort()) {
       var dialling = dialer.dial(Loopback.address(peer.getLocalPort()), lookups::add);

@@ -24,8 +24,8 @@ class HandshakeTest {
 
     converse(dialer, listener);
 
-    assertThat(dialer.outcome).isEqualTo("AUTHENTICATED");
-    assertThat(listener.outcome).isEqualTo("AUTHENTICATED");
+    assertThat(dialer.outcome).isEqualTo("Authenticated[purpose=LINK]");
+    assertThat(listener.outcome).isEqualTo("Authenticated[purpose=LINK]");
     assertThat(dialer.said() + listener.said()).doesNotContain(SECRET);
   }
 

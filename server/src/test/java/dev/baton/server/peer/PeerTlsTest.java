@@ -14,6 +14,7 @@ import dev.baton.server.security.Certificates;
 import dev.baton.server.security.TestFiles;
 import dev.baton.server.security.Tls;
 import dev.baton.server.security.TlsFiles;
+import io.netty.channel.Channel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -83,13 +84,15 @@ class PeerTlsTest {
   }
 
   private boolean connects(Encryption dialling, Encryption listening) throws InterruptedException {
-    var dialer = new Dialer(loop, secret, dialling, Optional.empty());
+    var dialer =
+        new Dialer(loop, Handshake.Purpose.LINK, secret, dialling, Optional.empty(), loop::fail);
     return dialer.dial(listen(listening)).await().isSuccess();
   }
 
   private String listen(Encryption encryption) {
     var listener =
-        new PeerListener(loop, secret, encryption, lent -> received.add(lent.parse()), _ -> {});
+        new PeerListener(
+            loop, secret, encryption, lent -> received.add(lent.parse()), _ -> {}, Channel::close);
     return Loopback.address(Loopback.portOf(listener.bind(Loopback.ANY_PORT)));
   }
 

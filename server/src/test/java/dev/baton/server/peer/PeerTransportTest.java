@@ -18,6 +18,7 @@ import dev.baton.server.net.Secret;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -188,7 +189,8 @@ class PeerTransportTest {
             new Secret(SECRET),
             Encryption.NONE,
             lent -> receive.accept(lent.parse()),
-            lost::add);
+            lost::add,
+            Channel::close);
     return portOf(listener.bind(Loopback.at(port)));
   }
 

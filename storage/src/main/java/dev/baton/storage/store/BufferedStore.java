@@ -1,6 +1,7 @@
 package dev.baton.storage.store;
 
 import dev.baton.core.codec.BatchCursor;
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
@@ -155,30 +156,37 @@ public final class BufferedStore implements RecordStore {
       int maxBytes,
       IntFunction<byte[]> arrays,
       Consumer<List<Batch>> done) {
+    var answer = new ReadAnswer.Listed(maxBytes, arrays);
+    read(partition, offset, answer, () -> done.accept(answer.batches));
+  }
+
+  @Override
+  public void read(
+      PartitionId partition, long offset, int maxBytes, PackedBatches answer, Runnable done) {
+    read(partition, offset, new ReadAnswer.Packed(maxBytes, answer), done);
+  }
+
+  private void read(PartitionId partition, long offset, ReadAnswer answer, Runnable done) {
     PartitionState state = partitions.get(partition);
-    if (state == null) {
-      done.accept(List.of());
-      return;
+    if (state != null) {
+      visitMemory(state, offset, answer::offerFromMemory);
     }
-    var answer = new BatchLimit(maxBytes);
-    visitMemory(state, offset, batch -> answer.offer(batch, arrays));
-    if (!answer.batches.isEmpty() || state.held().at(offset) == null) {
-      done.accept(answer.batches);
+    if (state == null || answer.wasOffered() || state.held().at(offset) == null) {
+      done.run();
       return;
     }
     long end = state.endInFiles(offset);
     query(
         state,
         () -> {
-          files.read(
-              partition,
-              offset,
-              end,
-              batch -> answer.offer(batch, byte[]::new) && !answer.isNearlyFull());
-          return answer.batches;
+          files.read(partition, offset, end, answer::offerFromFile);
+          return answer;
         },
-        done,
-        () -> read(partition, offset, maxBytes, done));
+        _ -> done.run(),
+        () -> {
+          answer.clear();
+          read(partition, offset, answer, done);
+        });
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.EncodedEnvelope;
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
@@ -18,6 +19,7 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Standing.Stage;
+import dev.baton.core.proto.TransferRequest;
 import dev.baton.groups.Coordinators;
 import dev.baton.groups.GroupApi;
 import dev.baton.storage.DamagedJournalException;
@@ -72,6 +74,7 @@ public final class Incarnation {
                 loop,
                 dice.fork(),
                 this::send,
+                new SimulatedTransfers(realm, machine, loop),
                 storage.journal(),
                 new TappedStore(storage.store(), realm, machine.drive(), member),
                 new Coordinators(),
@@ -231,6 +234,10 @@ public final class Incarnation {
           realm.witnesses().forEach(witness -> witness.received(id(), envelope));
           node.receive(EncodedEnvelope.of(envelope));
         });
+  }
+
+  void serve(TransferRequest request, PackedBatches answer, Runnable done) {
+    loop.run(() -> node.serve(request, answer, done));
   }
 
   void connectionLost(Member peer) {

@@ -1,5 +1,6 @@
 package dev.baton.sim.world;
 
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
@@ -73,6 +74,12 @@ final class TappedStore implements RecordStore {
       IntFunction<byte[]> arrays,
       Consumer<List<Batch>> done) {
     store.read(key, offset, maxBytes, arrays, done);
+  }
+
+  @Override
+  public void read(
+      PartitionId key, long offset, int maxBytes, PackedBatches answer, Runnable done) {
+    store.read(key, offset, maxBytes, answer, done);
   }
 
   @Override

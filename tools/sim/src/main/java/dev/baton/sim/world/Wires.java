@@ -190,6 +190,21 @@ public final class Wires {
     }
   }
 
+  /** Carries half of a transfer, on a connection of its own that ends if anything is lost. */
+  void sendApart(
+      Machine from, Machine to, PeerMessage like, int bytes, Runnable arrival, Runnable failure) {
+    Wire wire = wire(from, to);
+    boolean lost =
+        !wire.cuts.isEmpty()
+            || dice.chance(weather.lost)
+            || filters.stream().anyMatch(filter -> filter.matches(from.id(), to.id(), like));
+    long micros =
+        transitMicros(wire, from, to)
+            + (wire.bytesPerSecond > 0 ? bytes * 1_000_000L / wire.bytesPerSecond : 0)
+            + (dice.chance(weather.late) ? lateMicros() : 0);
+    timeline.afterMicros(micros, lost ? failure : arrival);
+  }
+
   private boolean isFiltered(Machine from, Machine to, Envelope envelope) {
     for (Filter filter : filters) {
       for (PeerMessage message : messagesIn(envelope)) {

@@ -1,0 +1,116 @@
+package dev.baton.core.codec;
+
+import static dev.baton.core.model.Invariants.check;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Consecutive batches of a partition in one buffer, laid out as a store has them. History goes from
+ * one store to another in this form, with no object for each batch.
+ *
+ * <pre>firstOffset:8 endOffset:8 payloadBytes:4 batch*</pre>
+ *
+ * One thread at a time may use it.
+ */
+public final class PackedBatches {
+  private static final int FIRST_OFFSET = 0;
+  private static final int END_OFFSET = 8;
+  private static final int PAYLOAD_BYTES = 16;
+  private static final int HEADER_BYTES = 20;
+
+  private ByteBuffer bytes;
+  private int size;
+
+  private PackedBatches(ByteBuffer bytes) {
+    this.bytes = bytes;
+    size = bytes.limit();
+  }
+
+  /** The room that is worth giving to a read of this much payload. */
+  public static int roomFor(int payloadBytes) {
+    return HEADER_BYTES + BatchCursor.HEADER_BYTES + payloadBytes + payloadBytes / 8;
+  }
+
+  /** An empty one, which fills the buffer from its start. Only a first batch may outgrow that. */
+  public static PackedBatches in(ByteBuffer room) {
+    var empty = new PackedBatches(room);
+    empty.clear();
+    return empty;
+  }
+
+  /** A view of what {@link #bytes} gave. */
+  public static PackedBatches read(ByteBuffer bytes) {
+    return new PackedBatches(bytes.slice());
+  }
+
+  public static PackedBatches of(List<Batch> batches) {
+    int bytes = batches.stream().mapToInt(PackedBatches::bytesOf).sum();
+    PackedBatches packed = in(ByteBuffer.allocate(HEADER_BYTES + bytes));
+    batches.forEach(packed::add);
+    return packed;
+  }
+
+  public void clear() {
+    bytes.putLong(FIRST_OFFSET, 0).putLong(END_OFFSET, 0).putInt(PAYLOAD_BYTES, 0);
+    size = HEADER_BYTES;
+  }
+
+  public boolean isEmpty() {
+    return size == HEADER_BYTES;
+  }
+
+  public int payloadBytes() {
+    return bytes.getInt(PAYLOAD_BYTES);
+  }
+
+  /** Copies the cursor's present batch, unless there is no room for it. */
+  public boolean offer(BatchCursor batch) {
+    if (batch.bytes() > bytes.limit() - size) {
+      if (!isEmpty()) {
+        return false;
+      }
+      bytes = ByteBuffer.allocate(HEADER_BYTES + batch.bytes());
+    }
+    batch.copyTo(bytes, size);
+    added(batch.offset(), batch.endOffset(), batch.payloadBytes());
+    return true;
+  }
+
+  /** The batches that start in a range of offsets. */
+  public BatchCursor batches(PartitionId partition, long from, long to) {
+    long limit = Math.min(to, bytes.getLong(END_OFFSET));
+    var batch =
+        BatchCursor.over(partition, bytes.getLong(FIRST_OFFSET), limit, bytes, HEADER_BYTES);
+    while (batch.hasBatch() && batch.offset() < from) {
+      batch.next();
+    }
+    return batch;
+  }
+
+  public ByteBuffer bytes() {
+    return bytes.slice(0, size);
+  }
+
+  private static int bytesOf(Batch batch) {
+    return BatchCursor.HEADER_BYTES + batch.getPayload().size();
+  }
+
+  private void add(Batch batch) {
+    BatchCursor.put(bytes, size, batch);
+    long offset = batch.getBaseOffset();
+    added(offset, offset + batch.getCount(), batch.getPayload().size());
+  }
+
+  private void added(long offset, long endOffset, int payloadBytes) {
+    if (isEmpty()) {
+      bytes.putLong(FIRST_OFFSET, offset);
+    } else {
+      check(offset == bytes.getLong(END_OFFSET), "packed batches are consecutive");
+    }
+    bytes.putLong(END_OFFSET, endOffset).putInt(PAYLOAD_BYTES, payloadBytes() + payloadBytes);
+    size += BatchCursor.HEADER_BYTES + payloadBytes;
+  }
+}

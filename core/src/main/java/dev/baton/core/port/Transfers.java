@@ -1,0 +1,21 @@
+package dev.baton.core.port;
+
+import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.proto.TransferRequest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches history from other nodes apart from the links. Live messages then never queue behind it,
+ * and the protocol loop does not handle its bytes on their way.
+ */
+public interface Transfers {
+  /**
+   * @param done called once, later, on the protocol loop: with batches that are lent for the call,
+   *     or with null if the connection failed. A silent node may take long to fail.
+   */
+  void fetch(String peerAddress, TransferRequest request, Consumer<@Nullable PackedBatches> done);
+
+  /** Fails the fetches from this address that are under way, as nobody waits for them any more. */
+  void cancel(String peerAddress);
+}

@@ -1,0 +1,143 @@
+package dev.baton.server.peer;
+
+import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.port.Transfers;
+import dev.baton.core.proto.TransferRequest;
+import dev.baton.server.net.Encryption;
+import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.Secret;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches history on the transfer loop. Each fetch under way has a connection to itself, as one TCP
+ * stream may carry far less than a disk takes. The core makes only a few at a time.
+ */
+public final class TransferClient implements Transfers {
+  /** Sooner than the other end, so that a request seldom meets a connection as it closes. */
+  static final int SILENT_SECONDS = 15;
+
+  private record Fetch(TransferRequest request, Consumer<@Nullable PackedBatches> done) {}
+
+  private final ProtocolLoop protocolLoop;
+  private final EventLoop loop;
+  private final Dialer dialer;
+
+  /** Belongs to the transfer loop. */
+  private final List<Connection> connections = new ArrayList<>();
+
+  /** Belongs to the protocol loop. A node that copies nothing never starts the other thread. */
+  private boolean used;
+
+  public TransferClient(
+      ProtocolLoop protocolLoop,
+      EventLoop loop,
+      Secret secret,
+      Encryption encryption,
+      Optional<InetAddress> localAddress) {
+    this.protocolLoop = protocolLoop;
+    this.loop = loop;
+    dialer =
+        new Dialer(
+            loop,
+            Handshake.Purpose.TRANSFERS,
+            secret,
+            encryption,
+            localAddress,
+            protocolLoop::fail);
+  }
+
+  @Override
+  public void fetch(
+      String address, TransferRequest request, Consumer<@Nullable PackedBatches> done) {
+    used = true;
+    Handover.run(loop, () -> start(address, new Fetch(request, done)));
+  }
+
+  @Override
+  public void cancel(String address) {
+    if (used) {
+      Handover.run(
+          loop,
+          () ->
+              connections.stream()
+                  .filter(it -> it.address.equals(address) && it.fetch != null)
+                  .toList()
+                  .forEach(Connection::close));
+    }
+  }
+
+  private void start(String address, Fetch fetch) {
+    for (Connection connection : connections) {
+      if (connection.fetch == null && connection.address.equals(address)) {
+        connection.ask(fetch);
+        return;
+      }
+    }
+    var attempt = dialer.dial(address);
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess() && attempt.getNow().isActive()) {
+            var connection = new Connection(address, attempt.getNow());
+            connections.add(connection);
+            connection.start(Frames.MAX_BODY_BYTES, SILENT_SECONDS);
+            connection.ask(fetch);
+          } else {
+            fail(fetch);
+          }
+        });
+  }
+
+  private void fail(Fetch fetch) {
+    Handover.run(protocolLoop, () -> fetch.done().accept(null));
+  }
+
+  private final class Connection extends TransferChannel {
+    final String address;
+    @Nullable Fetch fetch;
+
+    Connection(String address, Channel channel) {
+      super(channel, protocolLoop::fail);
+      this.address = address;
+    }
+
+    void ask(Fetch next) {
+      fetch = next;
+      var _ = send(ByteBuffer.wrap(next.request().toByteArray()));
+    }
+
+    @Override
+    void onBody(ByteBuf body) {
+      Fetch answered = fetch;
+      fetch = null;
+      if (answered == null) {
+        body.release();
+        close();
+        return;
+      }
+      Handover.run(
+          protocolLoop,
+          () -> {
+            answered.done().accept(PackedBatches.read(body.nioBuffer()));
+            body.release();
+          });
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      connections.remove(this);
+      if (fetch != null) {
+        fail(fetch);
+      }
+    }
+  }
+}

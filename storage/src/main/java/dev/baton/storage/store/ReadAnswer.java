@@ -1,0 +1,97 @@
+package dev.baton.storage.store;
+
+import dev.baton.core.codec.BatchCursor;
+import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.proto.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Gathers what a read gives: one batch, and then as many as fit. */
+abstract class ReadAnswer {
+  private static final int LARGE_BATCH_BYTES = 64 << 10;
+
+  private final int maxBytes;
+  private long bytesLeft;
+  private int lastBytes = -1;
+
+  private ReadAnswer(int maxBytes) {
+    this.maxBytes = maxBytes;
+    bytesLeft = maxBytes;
+  }
+
+  /** Returns whether it has kept the batch. */
+  abstract boolean keep(BatchCursor batch, boolean onLoop);
+
+  void clear() {
+    bytesLeft = maxBytes;
+    lastBytes = -1;
+  }
+
+  final boolean wasOffered() {
+    return lastBytes >= 0;
+  }
+
+  /** Returns whether there may be room for another. */
+  final boolean offerFromMemory(BatchCursor batch) {
+    return offer(batch, true);
+  }
+
+  /**
+   * Also stops if the next batch is likely to be too large, and costly to read to find that out.
+   */
+  final boolean offerFromFile(BatchCursor batch) {
+    return offer(batch, false) && (lastBytes < LARGE_BATCH_BYTES || lastBytes <= bytesLeft);
+  }
+
+  private boolean offer(BatchCursor batch, boolean onLoop) {
+    boolean first = !wasOffered();
+    lastBytes = batch.payloadBytes();
+    bytesLeft -= lastBytes;
+    return (first || bytesLeft >= 0) && keep(batch, onLoop) && bytesLeft > 0;
+  }
+
+  static final class Listed extends ReadAnswer {
+    final List<Batch> batches = new ArrayList<>(2);
+
+    /** For use on the protocol loop only. */
+    private final IntFunction<byte[]> arrays;
+
+    Listed(int maxBytes, IntFunction<byte[]> arrays) {
+      super(maxBytes);
+      this.arrays = arrays;
+    }
+
+    @Override
+    boolean keep(BatchCursor batch, boolean onLoop) {
+      int bytes = batch.payloadBytes();
+      return batches.add(batch.copy(onLoop ? arrays.apply(bytes) : new byte[bytes]));
+    }
+
+    @Override
+    void clear() {
+      super.clear();
+      batches.clear();
+    }
+  }
+
+  static final class Packed extends ReadAnswer {
+    private final PackedBatches batches;
+
+    Packed(int maxBytes, PackedBatches batches) {
+      super(maxBytes);
+      this.batches = batches;
+    }
+
+    @Override
+    boolean keep(BatchCursor batch, boolean onLoop) {
+      return batch.isIntact() && batches.offer(batch);
+    }
+
+    @Override
+    void clear() {
+      super.clear();
+      batches.clear();
+    }
+  }
+}

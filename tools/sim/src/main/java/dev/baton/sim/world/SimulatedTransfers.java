@@ -1,0 +1,108 @@
+package dev.baton.sim.world;
+
+import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.port.Transfers;
+import dev.baton.core.proto.HistoryReply;
+import dev.baton.core.proto.HistoryRequest;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.TransferRequest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's transfers. They meet the faults of the wires, and a scenario's filter sees each
+ * half as the message that the link would have carried. A paused holder never answers or fails.
+ */
+final class SimulatedTransfers implements Transfers {
+  private static final PeerMessage REPLY =
+      PeerMessage.newBuilder().setHistoryReply(HistoryReply.getDefaultInstance()).build();
+
+  private final Realm realm;
+  private final Machine machine;
+  private final Loop loop;
+  private final List<Fetch> underWay = new ArrayList<>();
+
+  SimulatedTransfers(Realm realm, Machine machine, Loop loop) {
+    this.realm = realm;
+    this.machine = machine;
+    this.loop = loop;
+  }
+
+  @Override
+  public void fetch(
+      String address, TransferRequest request, Consumer<@Nullable PackedBatches> done) {
+    var fetch = new Fetch(address, request, done);
+    underWay.add(fetch);
+    Machine holder = realm.at(address);
+    if (holder == null) {
+      fetch.fail();
+    } else {
+      realm
+          .wires()
+          .sendApart(
+              machine, holder, asMessage(request), 0, () -> fetch.serve(holder), fetch::fail);
+    }
+  }
+
+  @Override
+  public void cancel(String address) {
+    underWay.stream().filter(fetch -> fetch.address.equals(address)).toList().forEach(Fetch::fail);
+  }
+
+  private static PeerMessage asMessage(TransferRequest request) {
+    return PeerMessage.newBuilder()
+        .setPartition(request.getPartition())
+        .setHistoryRequest(
+            HistoryRequest.newBuilder()
+                .setOffset(request.getOffset())
+                .setMaxBytes(request.getMaxBytes()))
+        .build();
+  }
+
+  private final class Fetch {
+    /** Small, so that a short run has answers that fill their room, and batches that outgrow it. */
+    private static final int MAX_ROOM_BYTES = 32 << 10;
+
+    final String address;
+    private final TransferRequest request;
+    private final Consumer<@Nullable PackedBatches> done;
+
+    Fetch(String address, TransferRequest request, Consumer<@Nullable PackedBatches> done) {
+      this.address = address;
+      this.request = request;
+      this.done = done;
+    }
+
+    void serve(Machine holder) {
+      Incarnation process = holder.process();
+      if (process == null) {
+        fail();
+        return;
+      }
+      int roomBytes = Math.min(PackedBatches.roomFor(request.getMaxBytes()), MAX_ROOM_BYTES);
+      PackedBatches answer = PackedBatches.in(ByteBuffer.allocate(roomBytes));
+      process.serve(request, answer, () -> reply(holder, answer.bytes()));
+    }
+
+    void fail() {
+      if (underWay.remove(this)) {
+        realm.trace().count("transfer: failed");
+        loop.soon(() -> done.accept(null));
+      }
+    }
+
+    private void reply(Machine holder, ByteBuffer bytes) {
+      Runnable arrival =
+          () -> {
+            if (underWay.remove(this)) {
+              realm.trace().count("transfer: answered");
+              loop.run(() -> done.accept(PackedBatches.read(bytes)));
+            }
+          };
+      realm.wires().sendApart(holder, machine, REPLY, bytes.limit(), arrival, this::fail);
+    }
+  }
+}
