@@ -2,9 +2,11 @@ package dev.baton.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Drives one partition of a store at random, and checks each answer against a map.
@@ -119,6 +122,7 @@ final class StoreModel {
   }
 
   private void add(int first, int count) {
+    var together = random.nextBoolean() ? new ArrayList<Batch>() : null;
     for (int i = first; i < Math.min(BATCHES, first + count); i++) {
       long offset = boundaries[i];
       var payload = Samples.payload(random.nextLong(), random.nextInt(i % 25 == 0 ? 3000 : 150));
@@ -128,7 +132,9 @@ final class StoreModel {
               (int) (boundaries[i + 1] - offset),
               offset + random.nextInt(-20, 20),
               payload);
-      if (random.nextBoolean()) {
+      if (together != null) {
+        together.add(batch);
+      } else if (random.nextBoolean()) {
         node.store().add(partition, batch);
       } else {
         Samples.append(appender, batch);
@@ -136,6 +142,9 @@ final class StoreModel {
       if (held.putIfAbsent(offset, batch) == null) {
         everAdded.computeIfAbsent(offset, _ -> new ArrayList<>()).add(batch);
       }
+    }
+    if (together != null) {
+      node.store().addAll(PackedBatches.of(together).batches(partition, 0, Long.MAX_VALUE));
     }
   }
 
@@ -186,25 +195,35 @@ final class StoreModel {
 
   private void read(long offset, int maxBytes) {
     unanswered++;
-    node.store()
-        .read(
-            partition,
-            offset,
-            maxBytes,
-            batches -> {
-              unanswered--;
-              assertThat(batches.isEmpty()).isEqualTo(firstMissing(offset) == offset);
-              long next = offset;
-              for (Batch batch : batches) {
-                assertThat(firstMissing(next)).isGreaterThan(next);
-                assertThat(batch).isEqualTo(held.floorEntry(next).getValue());
-                next = batch.getBaseOffset() + batch.getCount();
-              }
-              if (batches.size() > 1) {
-                assertThat(batches.stream().mapToInt(it -> it.getPayload().size()).sum())
-                    .isLessThanOrEqualTo(maxBytes);
-              }
-            });
+    Consumer<List<Batch>> check =
+        batches -> {
+          unanswered--;
+          assertThat(batches.isEmpty()).isEqualTo(firstMissing(offset) == offset);
+          long next = offset;
+          for (Batch batch : batches) {
+            assertThat(firstMissing(next)).isGreaterThan(next);
+            assertThat(batch).isEqualTo(held.floorEntry(next).getValue());
+            next = batch.getBaseOffset() + batch.getCount();
+          }
+          if (batches.size() > 1) {
+            assertThat(batches.stream().mapToInt(it -> it.getPayload().size()).sum())
+                .isLessThanOrEqualTo(maxBytes);
+          }
+        };
+    if (random.nextBoolean()) {
+      node.store().read(partition, offset, maxBytes, check);
+    } else {
+      var packed = PackedBatches.in(ByteBuffer.allocate(PackedBatches.roomFor(maxBytes)));
+      node.store().read(partition, offset, maxBytes, packed, () -> check.accept(unpack(packed)));
+    }
+  }
+
+  private List<Batch> unpack(PackedBatches packed) {
+    var batches = new ArrayList<Batch>();
+    for (var at = packed.batches(partition, 0, Long.MAX_VALUE); at.hasBatch(); at.next()) {
+      batches.add(at.copy(new byte[at.payloadBytes()]));
+    }
+    return batches;
   }
 
   private void skipOlder(long offset, long timestamp) {

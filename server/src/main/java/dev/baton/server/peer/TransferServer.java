@@ -18,7 +18,9 @@ public final class TransferServer {
   /** Each takes a buffer. The other requests wait, and there is at most one on a connection. */
   private static final int MAX_ANSWERS = 48;
 
-  private static final int MAX_PAYLOAD_BYTES = 1 << 20;
+  /** With its headers under a mebibyte, beyond which Netty pools no buffer. */
+  private static final int MAX_PAYLOAD_BYTES = 800 << 10;
+
   private static final int MAX_REQUEST_BYTES = 1 << 10;
 
   /** Called on the protocol loop. */
