@@ -89,7 +89,7 @@ public final class UsageCollector {
           || replica.isDropped()
           || replica.leadership() == null
           || !(replica.state().content() instanceof DataContent data)
-          || data.commits().all().isEmpty()) {
+          || data.commits().isEmpty()) {
         return Stream.empty();
       }
       var partition =

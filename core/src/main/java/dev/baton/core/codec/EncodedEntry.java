@@ -62,6 +62,12 @@ public final class EncodedEntry {
     return records.read(bytes(), bodyOffset, bodyLength);
   }
 
+  /** Likewise. */
+  public CommitView commit() {
+    check(body == Entry.BodyCase.COMMIT, "only the entry of a commit has one");
+    return records.commit.read(bytes(), bodyOffset, bodyLength);
+  }
+
   /** A copy, which may be kept. */
   public Entry parse() {
     return ProtoReader.parse(Entry.parser(), bytes(), offset, length);

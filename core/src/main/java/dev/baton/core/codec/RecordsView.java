@@ -27,6 +27,9 @@ public final class RecordsView {
 
   final ProtoReader in = new ProtoReader();
 
+  /** For the entries of commits that share this view. */
+  final CommitView commit = new CommitView();
+
   RecordsView() {}
 
   /** Holds the payload. */

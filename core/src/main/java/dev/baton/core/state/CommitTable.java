@@ -1,47 +1,101 @@
 package dev.baton.core.state;
 
+import com.google.protobuf.ByteString;
+import dev.baton.core.codec.CommitView;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Token;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The groups' committed offsets on one partition, and the fences against old coordinators. */
+/**
+ * The groups' committed offsets on one partition, and the fences against old coordinators. A commit
+ * stays encoded, and overwrites the last in place, so it leaves the collector nothing to copy.
+ */
 public final class CommitTable {
-  private static final Comparator<Token> TOKEN_ORDER =
-      Comparator.comparingInt(Token::getShardEpoch).thenComparingLong(Token::getCounter);
-
   /** Bounds the snapshot. A commit without metadata takes about 70 bytes. */
   private static final long MAX_BYTES = 64 << 20;
 
   /** What the objects of a commit take on top of that. */
   private static final int OVERHEAD_BYTES = 200;
 
-  private final Map<String, Commit> byGroup = new LinkedHashMap<>();
-  private final Map<Integer, Integer> fenceByShard = new TreeMap<>();
+  private static final int[] NO_FENCES = {};
+
+  /** A group's last commit, and what the next is judged by. */
+  private static final class Row {
+    byte[] encoded = {};
+    int groupStart;
+    int groupLength;
+    int metadataLength;
+    int shardEpoch;
+    long counter;
+    long groupCreation;
+    long committer;
+    long offset;
+
+    boolean isOfSameGroup(CommitView commit) {
+      int from = commit.groupStart;
+      return Arrays.equals(
+          encoded,
+          groupStart,
+          groupStart + groupLength,
+          commit.bytes(),
+          from,
+          from + commit.groupLength);
+    }
+
+    void overwrite(CommitView commit) {
+      if (encoded.length != commit.length) {
+        encoded = new byte[commit.length];
+      }
+      System.arraycopy(commit.bytes(), commit.start, encoded, 0, commit.length);
+      groupLength = commit.groupLength;
+      groupStart = groupLength == 0 ? 0 : commit.groupStart - commit.start;
+      metadataLength = commit.metadataLength;
+      shardEpoch = commit.shardEpoch;
+      counter = commit.counter;
+      groupCreation = commit.groupCreation;
+      committer = commit.committer;
+      offset = commit.offset;
+    }
+
+    Commit parse() {
+      return CommitView.parse(encoded, 0, encoded.length);
+    }
+  }
+
+  private final Map<ByteString, Row> byGroup = new LinkedHashMap<>();
+
+  /** Most partitions have one group, which this finds without a walk through cold memory. */
+  private @Nullable Row lastWritten;
+
+  private int[] fenceByShard = NO_FENCES;
   private long bytes;
 
   CommitTable(List<Commit> commits, List<Fence> fences) {
-    commits.forEach(this::put);
-    fences.forEach(fence -> fenceByShard.put(fence.getShard(), fence.getShardEpoch()));
+    commits.forEach(commit -> put(null, CommitView.of(commit)));
+    fences.forEach(this::raise);
   }
 
   public @Nullable Commit of(String group) {
-    return byGroup.get(group);
+    Row row = byGroup.get(ByteString.copyFromUtf8(group));
+    return row == null ? null : row.parse();
   }
 
-  public Collection<Commit> all() {
-    return Collections.unmodifiableCollection(byGroup.values());
+  public boolean isEmpty() {
+    return byGroup.isEmpty();
+  }
+
+  /** A copy. */
+  public List<Commit> all() {
+    return byGroup.values().stream().map(Row::parse).toList();
   }
 
   /** By group, without those whose offset was deleted. */
@@ -59,75 +113,107 @@ public final class CommitTable {
 
   /** About how much more heap the commit would take than the one that it replaces. */
   public long growthBy(Commit commit) {
-    Commit stored = byGroup.get(commit.getGroup());
+    Row stored = byGroup.get(commit.getGroupBytes());
     if (stored != null) {
-      return (long) commit.getMetadata().length() - stored.getMetadata().length();
+      return (long) commit.getMetadataBytes().size() - stored.metadataLength;
     }
     return commit.getDrop() ? 0 : (long) commit.getSerializedSize() + OVERHEAD_BYTES;
   }
 
   /** The lowest epoch of the shard that may still commit. */
   public int fence(int shard) {
-    return fenceByShard.getOrDefault(shard, 0);
+    return shard < fenceByShard.length ? fenceByShard[shard] : 0;
   }
 
-  Reply commit(Commit commit) {
-    if (commit.getDrop()) {
-      return drop(commit.getGroup(), commit.getGroupCreation());
+  Reply commit(CommitView commit) {
+    Row stored =
+        lastWritten != null && lastWritten.isOfSameGroup(commit)
+            ? lastWritten
+            : byGroup.get(groupOf(commit));
+    if (commit.drop) {
+      return drop(stored, commit);
     }
-    Token token = commit.getToken();
-    Commit stored = byGroup.get(commit.getGroup());
-    int order = stored == null ? 1 : TOKEN_ORDER.compare(token, stored.getToken());
+    int order = stored == null ? 1 : compareTokens(commit, stored);
     if (order <= 0) {
       return order == 0 ? Replies.OK : Replies.of(Status.SUPERSEDED);
     }
-    if (token.getShardEpoch() < fence(token.getShard())) {
+    if (commit.shardEpoch < fence(commit.shard)) {
       return Replies.of(Status.FENCED);
     }
-    if (stored != null && commit.getForbidRewind() && rewinds(commit, stored)) {
+    if (stored != null && commit.forbidRewind && rewinds(commit, stored)) {
       return Replies.of(Status.REWIND);
     }
-    if (bytes > MAX_BYTES
-        && (stored == null || commit.getMetadata().length() > stored.getMetadata().length())) {
+    if (bytes > MAX_BYTES && (stored == null || hasMoreMetadata(commit, stored))) {
       return Replies.refused(
           "the partition's committed offsets have reached their limit of 64 MiB");
     }
-    fenceByShard.put(token.getShard(), token.getShardEpoch());
-    put(commit);
+    raise(commit.shard, commit.shardEpoch);
+    put(stored, commit);
     return Replies.OK;
   }
 
   /** Needs no token: the creation id is void, so a late commit under it could only waste room. */
-  private Reply drop(String group, long creation) {
-    Commit stored = byGroup.get(group);
-    if (stored != null && stored.getGroupCreation() == creation) {
-      byGroup.remove(group);
-      bytes -= stored.getSerializedSize();
+  private Reply drop(@Nullable Row stored, CommitView drop) {
+    if (stored != null && stored.groupCreation == drop.groupCreation) {
+      byGroup.remove(groupOf(drop));
+      bytes -= stored.encoded.length;
+      lastWritten = null;
     }
     return Replies.OK;
   }
 
   Reply raise(Fence fence) {
-    fenceByShard.merge(fence.getShard(), fence.getShardEpoch(), Math::max);
+    raise(fence.getShard(), fence.getShardEpoch());
     return Replies.OK;
   }
 
   void writeTo(DataState.Builder state) {
-    state.addAllCommits(byGroup.values());
-    fenceByShard.forEach(
-        (shard, epoch) -> state.addFences(Fence.newBuilder().setShard(shard).setShardEpoch(epoch)));
+    byGroup.values().forEach(row -> state.addCommits(row.parse()));
+    for (int shard = 0; shard < fenceByShard.length; shard++) {
+      if (fenceByShard[shard] > 0) {
+        state.addFences(Fence.newBuilder().setShard(shard).setShardEpoch(fenceByShard[shard]));
+      }
+    }
   }
 
-  private void put(Commit commit) {
-    Commit replaced = byGroup.put(commit.getGroup(), commit);
-    bytes += commit.getSerializedSize() - (replaced == null ? 0 : replaced.getSerializedSize());
+  private void raise(int shard, int epoch) {
+    if (epoch > fence(shard)) {
+      fenceByShard = Arrays.copyOf(fenceByShard, PartitionId.GROUP_SHARDS);
+      fenceByShard[shard] = epoch;
+    }
   }
 
-  private static boolean rewinds(Commit commit, Commit stored) {
-    return commit.getCommitter() != 0
-        && commit.getCommitter() == stored.getCommitter()
-        && commit.getGroupCreation() == stored.getGroupCreation()
-        && commit.hasOffset()
-        && commit.getOffset() < stored.getOffset();
+  private void put(@Nullable Row stored, CommitView commit) {
+    Row row = stored == null ? new Row() : stored;
+    if (stored == null) {
+      byGroup.put(groupOf(commit), row);
+    }
+    bytes += commit.length - row.encoded.length;
+    row.overwrite(commit);
+    lastWritten = row;
+  }
+
+  private static ByteString groupOf(CommitView commit) {
+    return ByteString.copyFrom(commit.bytes(), commit.groupStart, commit.groupLength);
+  }
+
+  private static int compareTokens(CommitView commit, Row stored) {
+    return commit.shardEpoch == stored.shardEpoch
+        ? Long.compare(commit.counter, stored.counter)
+        : Integer.compare(commit.shardEpoch, stored.shardEpoch);
+  }
+
+  /** In characters, as every build must refuse the same commits. */
+  private static boolean hasMoreMetadata(CommitView commit, Row stored) {
+    String metadata = CommitView.parse(commit.bytes(), commit.start, commit.length).getMetadata();
+    return metadata.length() > stored.parse().getMetadata().length();
+  }
+
+  private static boolean rewinds(CommitView commit, Row stored) {
+    return commit.committer != 0
+        && commit.committer == stored.committer
+        && commit.groupCreation == stored.groupCreation
+        && commit.hasOffset
+        && commit.offset < stored.offset;
   }
 }

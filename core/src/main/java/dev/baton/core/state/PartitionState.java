@@ -67,18 +67,24 @@ public final class PartitionState {
     check(encoded.leg() == route.getLeg().getNumber(), "an entry belongs to the open leg", route);
     check(!route.getDeleted(), "nothing follows a final seal", route);
     terms.add(++index, encoded);
-    return encoded.body() == Entry.BodyCase.RECORDS
-        ? data()
-            .append(
-                encoded.records(), encoded.featureLevel(), route.getLeaderEpoch(), answered, store)
-        : fold(encoded.parse(), store);
+    return switch (encoded.body()) {
+      case RECORDS ->
+          data()
+              .append(
+                  encoded.records(),
+                  encoded.featureLevel(),
+                  route.getLeaderEpoch(),
+                  answered,
+                  store);
+      case COMMIT -> data().commits().commit(encoded.commit());
+      default -> fold(encoded.parse(), store);
+    };
   }
 
   private Reply fold(Entry entry, BatchSink store) {
     return switch (entry.getBodyCase()) {
       case FORGET_PRODUCERS -> data().producers().forget(entry.getForgetProducers());
       case DELIVER -> data().deliver(entry.getDeliver(), route.getLeaderEpoch(), store);
-      case COMMIT -> data().commits().commit(entry.getCommit());
       case FENCE -> data().commits().raise(entry.getFence());
       case WRITE_OFF -> data().writeOff(entry.getWriteOff());
       case TRIM -> data().trim(entry.getTrim());
@@ -90,7 +96,8 @@ public final class PartitionState {
       case SEAL -> seal(entry.getSeal());
       case WEIGH -> reroute(route.toBuilder().setWeight(entry.getWeigh().getWeight()));
       case RELEASE -> release();
-      case RECORDS, NO_OP, BODY_NOT_SET -> throw new IllegalStateException("cannot fold " + entry);
+      case RECORDS, COMMIT, NO_OP, BODY_NOT_SET ->
+          throw new IllegalStateException("cannot fold " + entry);
     };
   }
 

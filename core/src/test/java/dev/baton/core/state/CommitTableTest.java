@@ -3,13 +3,18 @@ package dev.baton.core.state;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.codec.CommitView;
+import dev.baton.core.codec.EntryPool;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.DataState;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -23,7 +28,8 @@ class CommitTableTest {
   void theHighestTokenWinsInAnyOrder(
       @ForAll @Size(min = 1) List<@IntRange(max = 29) Integer> tokens) {
     var subject = new CommitTable(List.of(), List.of());
-    tokens.forEach(token -> subject.commit(commit(token / 10, token % 10, token).build()));
+    tokens.forEach(
+        token -> subject.commit(CommitView.of(commit(token / 10, token % 10, token).build())));
 
     assertThat(requireNonNull(subject.of("group")).getOffset())
         .isEqualTo((long) Collections.max(tokens));
@@ -57,7 +63,8 @@ class CommitTableTest {
     var restored = new CommitTable(state.getCommitsList(), state.getFencesList());
 
     assertThat(restored.of("group")).isEqualTo(commit(3, 1, 10).build());
-    assertThat(restored.commit(commit(2, 9, 10).setGroup("other").build()).getStatus())
+    assertThat(
+            restored.commit(CommitView.of(commit(2, 9, 10).setGroup("other").build())).getStatus())
         .isEqualTo(Status.FENCED);
   }
 
@@ -92,8 +99,39 @@ class CommitTableTest {
     assertThat(table.all()).isEmpty();
   }
 
+  /** Through one pool, whose view each entry leaves to the next. */
+  @Property
+  void keepsEachGroupsLastCommitWhole(@ForAll long seed) {
+    var random = new Random(seed);
+    var pool = new EntryPool();
+    var subject = new CommitTable(List.of(), List.of());
+    var expected = new LinkedHashMap<String, Commit>();
+    for (int counter = 1; counter < 40; counter++) {
+      var commit =
+          commit(1, counter, random.nextLong() >> random.nextInt(64))
+              .setGroup(List.of("", "a", "b", "ab", "é").get(random.nextInt(5)))
+              .setGroupCreation(random.nextInt(2))
+              .setMetadata("ü".repeat(random.nextInt(2) * random.nextInt(100)))
+              .setConnection(random.nextLong())
+              .setDrop(random.nextInt(5) == 0);
+      Commit sent = random.nextInt(5) == 0 ? commit.clearOffset().build() : commit.build();
+      subject.commit(pool.encode(Entry.newBuilder().setCommit(sent).build()).commit());
+      if (sent.getDrop()) {
+        expected.computeIfPresent(
+            sent.getGroup(),
+            (_, last) -> last.getGroupCreation() == sent.getGroupCreation() ? null : last);
+      } else {
+        expected.put(sent.getGroup(), sent);
+      }
+
+      assertThat(subject.all()).containsExactlyElementsOf(expected.values());
+      assertThat(subject.heapBytes())
+          .isEqualTo(new CommitTable(subject.all(), List.of()).heapBytes());
+    }
+  }
+
   private Status send(Commit.Builder commit) {
-    return table.commit(commit.build()).getStatus();
+    return table.commit(CommitView.of(commit.build())).getStatus();
   }
 
   private static Commit.Builder commit(int shardEpoch, int counter, long offset) {
