@@ -39,6 +39,64 @@ final class CommitTest extends RealmFixture {
   }
 
   @Test
+  void aMembersUnchangedOffsetIsWrittenOnlyOnceForEachLeaderOfItsPartition() {
+    Member member = client.join();
+    client.commit(member, 5);
+    int calls = realm.one.dataCalls;
+
+    assertThat(client.commit(member, 5)).isEqualTo(Errors.NONE);
+    assertThat(realm.one.dataCalls).isEqualTo(calls);
+
+    realm.partitionEpoch++;
+    client.commit(member, 5);
+    client.commit(member, 5);
+    assertThat(realm.one.dataCalls).isEqualTo(calls + 1);
+  }
+
+  @Test
+  void anOffsetIsWrittenAgainWithOtherMetadataOrAfterAFailure() {
+    Member member = client.join();
+    var noted = Connection.commitRequest(member, 0, 5);
+    noted.topics().getFirst().partitions().getFirst().setCommittedMetadata("note");
+    client.commit(member, 5);
+    int calls = realm.one.dataCalls;
+
+    client.await(client.sendCommit(noted));
+    client.commit(member, 5);
+    assertThat(realm.one.dataCalls).isEqualTo(calls + 2);
+
+    realm.partitionsDown = true;
+    assertThat(client.commit(member, 6)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    realm.partitionsDown = false;
+    assertThat(client.commit(member, 6)).isEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(6);
+  }
+
+  @Test
+  void aDeposedCoordinatorDoesNotTakeAnOffsetForUnchanged() {
+    Member member = client.join();
+    client.commit(member, 5);
+    realm.one.staleTerm = shard.elect(realm.two);
+    new Connection(realm.two).commit(member, 9);
+
+    assertThat(client.commit(member, 5)).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
+  void aCommitOutlastsAHandoffOfThreeSeconds() {
+    Member member = client.join();
+    client.commit(member, 1);
+    realm.partitionsOpenAtMs = realm.clock.nowMs() + 3_000;
+    assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
+
+    realm.shardsDown = true;
+    var held = client.sendCommit(member, 3);
+    realm.clock.advance(1_999);
+    realm.shardsDown = false;
+    assertThat(client.await(held)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void aCoordinatorThatMissedATopicsReturnNeitherCallsItUnknownNorUsesTheOldOne() {
     client.commit(Member.NONE, 1);
     realm.one.lagging = true;

@@ -97,6 +97,10 @@ final class FakeNode implements Broker {
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     if (partition.isData()) {
       dataCalls++;
+      if (scheduler().nowMs() + 2_000 < realm.partitionsOpenAtMs) {
+        scheduler().after(2_000, () -> done.accept(Replies.of(Status.NO_LEADER)));
+        return;
+      }
       scheduler().after(dataDelayMs, () -> done.accept(realm.apply(partition, request)));
     } else if (realm.shardsDown || cutOff) {
       scheduler().after(2_000, () -> done.accept(Replies.of(Status.NO_LEADER)));
@@ -133,6 +137,9 @@ final class FakeNode implements Broker {
   public Route route(PartitionId shard) {
     if (api == null) {
       return null;
+    }
+    if (shard.isData()) {
+      return Route.newBuilder().setLeaderEpoch(realm.partitionEpoch).build();
     }
     FakeShard.Term term = term(shard);
     return Route.newBuilder()

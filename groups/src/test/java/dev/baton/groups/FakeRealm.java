@@ -25,6 +25,8 @@ final class FakeRealm {
   final List<FakeNode> serving = new ArrayList<>(List.of(one, two, three));
   final List<FakeNode> shedding = new ArrayList<>();
   long catalogVersion;
+  int partitionEpoch;
+  long partitionsOpenAtMs = Long.MIN_VALUE;
   boolean catalogDown;
   boolean partitionsDown;
   boolean partitionsFull;

@@ -18,6 +18,8 @@ import dev.baton.groups.request.Moment;
 public final class Committer {
   public static final long GUARD_MS = 10_000;
 
+  private static final int NOT_STORED = -1;
+
   /** Zero if nobody has written, or a coordinator of 0.1.0, which did not say. */
   long connection;
 
@@ -32,6 +34,12 @@ public final class Committer {
 
   /** A client of this node that is not known to have been alive since then may have been left. */
   Moment since = Moment.EARLIEST;
+
+  /** The partition's leader epoch as the last write was sent, once that has been acknowledged. */
+  private int storedInEpoch = NOT_STORED;
+
+  private long storedOffset;
+  private int storedLeaderEpoch;
 
   private long guardedUntilMs = Long.MIN_VALUE;
   private boolean forwarded;
@@ -83,7 +91,33 @@ public final class Committer {
     epoch = commit.getToken().getShardEpoch();
     counter = commit.getToken().getCounter();
     forwarded = !local;
+    storedInEpoch = NOT_STORED;
     return nowMs < guardedUntilMs;
+  }
+
+  /**
+   * Notes that a partition has acknowledged the write. Only a member's is remembered, which uses
+   * one connection for as long as its coordinator stays. Any other client's repeat must get a
+   * token, as it may be meant to undo a commit that is still on its way.
+   */
+  void stored(Commit.Builder commit, int partitionEpoch) {
+    if (commit.getToken().getCounter() == counter
+        && generation > 0
+        && !forwarded
+        && commit.getMetadata().isEmpty()) {
+      storedInEpoch = partitionEpoch;
+      storedOffset = commit.getOffset();
+      storedLeaderEpoch = commit.getLeaderEpoch();
+    }
+  }
+
+  /** Whether the partition holds just this. A new leader may have lost it, after a recovery. */
+  boolean holds(Commit.Builder commit, long identity, int partitionEpoch) {
+    return storedInEpoch == partitionEpoch
+        && identity == this.identity
+        && commit.getOffset() == storedOffset
+        && commit.getLeaderEpoch() == storedLeaderEpoch
+        && commit.getMetadata().isEmpty();
   }
 
   /** The client was told to try again, and may do so out of order. */

@@ -1,13 +1,16 @@
 package dev.baton.groups.offsets;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
 import dev.baton.groups.request.Exchange;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
@@ -24,6 +27,11 @@ public final class OffsetStore {
     PartitionId partition();
 
     Commit.Builder commit();
+
+    /**
+     * Whether the partition holds this very commit already, unless a later term has replaced it.
+     */
+    boolean isRepeat();
   }
 
   /** One request's writes, while some of them are unanswered. */
@@ -48,6 +56,8 @@ public final class OffsetStore {
       return readers;
     }
   }
+
+  private static final Reply FENCED = Replies.of(Status.FENCED);
 
   private final GroupShard shard;
   private final ShardLog log;
@@ -85,7 +95,7 @@ public final class OffsetStore {
   public void read(PartitionId partition, String group, Consumer<Reply> done) {
     var fence = Fence.newBuilder().setShard(shard.index()).setShardEpoch(shard.epoch());
     var read = Request.ReadCommit.newBuilder().setGroup(group).setFence(fence);
-    shard.broker().call(partition, Request.newBuilder().setReadCommit(read).build(), done);
+    call(partition, Request.newBuilder().setReadCommit(read).build(), done);
   }
 
   /** Frees a deleted group's room. Its commit is void already. */
@@ -101,18 +111,36 @@ public final class OffsetStore {
     }
     flight.unanswered = writes.size() + 1;
     for (Write write : writes) {
-      Request request = Requests.write(Entry.newBuilder().setCommit(write.commit()));
-      shard
-          .broker()
-          .call(
-              write.partition(),
-              request,
-              reply -> {
-                write.accept(reply);
-                countDown(flight);
-              });
+      Consumer<Reply> done =
+          reply -> {
+            write.accept(reply);
+            countDown(flight);
+          };
+      if (write.isRepeat()) {
+        log.proveWithOthers(current -> done.accept(current ? Replies.OK : FENCED));
+      } else {
+        call(write.partition(), Requests.write(Entry.newBuilder().setCommit(write.commit())), done);
+      }
     }
     countDown(flight);
+  }
+
+  /**
+   * A handoff may take 3 s, and a call is held for 2. A third try would keep the member's
+   * heartbeats waiting for as long as the shortest session.
+   */
+  private void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    Broker broker = shard.broker();
+    broker.call(
+        partition,
+        request,
+        reply -> {
+          if (reply.getStatus() == Status.NO_LEADER) {
+            broker.call(partition, request, done);
+          } else {
+            done.accept(reply);
+          }
+        });
   }
 
   private void countDown(Flight flight) {

@@ -9,6 +9,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.LedgerEntry;
@@ -275,6 +276,17 @@ public final class OffsetWriter {
       long nowMs = broker.scheduler().nowMs();
       Origin origin = exchange.origin();
       for (Write write : writes) {
+        Route route = broker.route(write.partition);
+        write.partitionEpoch = route == null ? 0 : route.getLeaderEpoch();
+        write.isRepeat =
+            request != null
+                && route != null
+                && !route.getDeleted()
+                && requireNonNull(write.last).connection == origin.getConnection()
+                && write.last.holds(write.commit, identity, write.partitionEpoch);
+        if (write.isRepeat) {
+          continue;
+        }
         write
             .commit
             .setGroup(group)
@@ -378,6 +390,8 @@ public final class OffsetWriter {
       final Result result;
       final Commit.Builder commit = Commit.newBuilder();
 
+      int partitionEpoch;
+      boolean isRepeat;
       boolean isFirst;
       boolean isDeleted;
 
@@ -401,12 +415,21 @@ public final class OffsetWriter {
       }
 
       @Override
+      public boolean isRepeat() {
+        return isRepeat;
+      }
+
+      @Override
       public void accept(Reply reply) {
         if (isFirst && HAD_NO_ROOM.contains(reply.getStatus())) {
           committers.of(group).dropIfLatest(partition, commit.getToken().getCounter());
         }
         switch (reply.getStatus()) {
-          case OK -> {}
+          case OK -> {
+            if (!isRepeat) {
+              requireNonNull(last).stored(commit, partitionEpoch);
+            }
+          }
           case SUPERSEDED -> superseded = true;
           case FENCED -> {
             fenced = true;

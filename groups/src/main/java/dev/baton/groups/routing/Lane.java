@@ -316,7 +316,10 @@ public final class Lane implements Exchange.Caller {
   private static boolean deservesAnotherTry(ClientCall call, Status status) {
     return switch (status) {
       case OUTCOME_UNKNOWN -> isRepeatable(call);
-      case NO_LEADER, OVERLOADED -> ClientCall.isFarewell(call.request());
+      // No client repeats a farewell, and Java does not repeat an asynchronous commit.
+      case NO_LEADER ->
+          ClientCall.isFarewell(call.request()) || call.key() == ApiKeys.OFFSET_COMMIT;
+      case OVERLOADED -> ClientCall.isFarewell(call.request());
       default -> false;
     };
   }

@@ -34,6 +34,8 @@ public final class ShardLog {
 
   private final GroupShard shard;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final Queue<Consumer<Boolean>> unproven = new ArrayDeque<>();
+  private boolean proving;
   private long appended;
   private long committed;
   private long catalogVersion;
@@ -124,6 +126,28 @@ public final class ShardLog {
       done.accept(false);
     } else {
       shard.barrier(reply -> done.accept(Replies.isOk(reply)));
+    }
+  }
+
+  /** The same for what is asked all day: those that come during one round share the next. */
+  public void proveWithOthers(Consumer<Boolean> done) {
+    unproven.add(done);
+    if (!proving) {
+      proveUnproven();
+    }
+  }
+
+  private void proveUnproven() {
+    int asked = unproven.size();
+    proving = asked > 0;
+    if (proving) {
+      prove(
+          current -> {
+            for (int left = asked; left > 0; left--) {
+              unproven.remove().accept(current);
+            }
+            proveUnproven();
+          });
     }
   }
 
