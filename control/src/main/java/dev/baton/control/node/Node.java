@@ -25,6 +25,7 @@ import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.Operator;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.call.Detours;
 import dev.baton.core.call.SharedState;
 import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.codec.AckMessage;
@@ -191,6 +192,7 @@ public final class Node {
             replicas,
             calls,
             new UnsequencedWrites(host, calls),
+            new Detours(host, calls),
             catalog,
             new TopicAdmin(host, catalog),
             reader,

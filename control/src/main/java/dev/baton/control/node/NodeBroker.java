@@ -9,6 +9,7 @@ import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.call.Detours;
 import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
@@ -40,6 +41,7 @@ record NodeBroker(
     Replicas replicas,
     Calls calls,
     UnsequencedWrites unsequenced,
+    Detours detours,
     CatalogCopy catalog,
     Broker.Topics topics,
     Reader reader,
@@ -159,6 +161,8 @@ record NodeBroker(
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     if (UnsequencedWrites.isUnsequenced(request)) {
       unsequenced.call(partition, request, done);
+    } else if (Detours.takes(request)) {
+      detours.call(partition, request, done);
     } else {
       calls.call(partition, request, done);
     }

@@ -106,6 +106,11 @@ public final class Calls {
     }
   }
 
+  /** Leaves it to another node, which must be up, to take the request to the leader. */
+  void callThrough(int node, Route route, Request request, Consumer<Reply> done) {
+    forward(new Pending(++lastId, Routes.partition(route), request, done), route, node);
+  }
+
   /** The longest that a producer's batch has waited to be stored, since this was last asked. */
   public long takeLongestWriteMs() {
     long ms = longestWriteMs;
@@ -212,16 +217,14 @@ public final class Calls {
         || !host.directory().isUp(route.getLeader())) {
       return false;
     }
-    forward(pending, route);
+    forward(pending, route, route.getLeader());
     return true;
   }
 
-  private void forward(Pending pending, Route route) {
+  private void forward(Pending pending, Route route, int node) {
     host.observer().on(Observer.Event.CALL_FORWARDED, pending.partition);
 
-    forwarded
-        .computeIfAbsent(route.getLeader(), _ -> new LinkedHashMap<>())
-        .put(pending.id, pending);
+    forwarded.computeIfAbsent(node, _ -> new LinkedHashMap<>()).put(pending.id, pending);
     Call.Builder call =
         Call.newBuilder()
             .setId(pending.id)
@@ -237,7 +240,7 @@ public final class Calls {
     }
     host.peers()
         .send(
-            route.getLeader(),
+            node,
             PeerMessage.newBuilder().setPartition(route.getPartition()).setCall(call).build());
   }
 

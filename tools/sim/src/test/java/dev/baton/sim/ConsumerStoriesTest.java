@@ -144,6 +144,32 @@ class ConsumerStoriesTest extends Stories {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aCommitGoesRoundASlowLinkToItsLeader(boolean answersAreSlow) {
+    start(3, 3);
+    Committer committer = committerWhoseCoordinatorDoesNotLead();
+    Machine coordinator = scenario.leader(committer.shard());
+    Connection connection = scenario.clients().connectTo(coordinator.process());
+    var results = new ArrayList<Committer.Result>();
+    committer.commit(connection, _ -> {});
+    scenario.runFor(100);
+    wires.stall(
+        List.of(answersAreSlow ? leader() : coordinator),
+        List.of(answersAreSlow ? coordinator : leader()),
+        500);
+
+    committer.commit(connection, result -> result.ifPresent(results::add));
+    scenario.runFor(320);
+    committer.commit(connection, result -> result.ifPresent(results::add));
+    scenario.runFor(60);
+
+    assertThat(results).hasSize(2).allMatch(Committer.Result::isOk);
+    scenario.runFor(1_000);
+    assertThat(scenario.insist("fetch", committer::fetch, Committer.Result::isOk).offset())
+        .isEqualTo(results.getLast().offset());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aCommitThatIsReadOnlyAfterAMoveDoesNotUndoANewerOne(boolean nodeIsPaused) {
     start(3, 3);
     Committer committer = committerWhoseCoordinatorDoesNotLead();
