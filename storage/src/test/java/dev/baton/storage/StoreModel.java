@@ -3,6 +3,7 @@ package dev.baton.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
@@ -128,10 +129,13 @@ final class StoreModel {
       var payload = Samples.payload(random.nextLong(), random.nextInt(i % 25 == 0 ? 3000 : 150));
       Batch batch =
           Samples.batch(
-              offset,
-              (int) (boundaries[i + 1] - offset),
-              offset + random.nextInt(-20, 20),
-              payload);
+                  offset,
+                  (int) (boundaries[i + 1] - offset),
+                  offset + random.nextInt(-20, 20),
+                  payload)
+              .toBuilder()
+              .setChecksum(Digests.checksum(payload))
+              .build();
       if (together != null) {
         together.add(batch);
       } else if (random.nextBoolean()) {

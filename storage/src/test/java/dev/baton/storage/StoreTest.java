@@ -3,6 +3,8 @@ package dev.baton.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.DiskFile;
@@ -63,6 +65,26 @@ class StoreTest {
     restart();
     assertThat(digest(0, 12)).isEqualTo(Samples.digest(batches(0, 12)));
     assertThat(damaged).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReadForAnotherStoreStopsBeforeAWrongPayload(StoreFormat format) throws IOException {
+    start(format);
+    Batch right = Samples.batch(0, 100);
+    node.store()
+        .add(
+            PARTITION, right.toBuilder().setChecksum(Digests.checksum(right.getPayload())).build());
+    node.store().add(PARTITION, Samples.batch(1, 100));
+    node.store().flush(() -> {});
+    node.settle();
+    restart();
+
+    var answer = PackedBatches.in(ByteBuffer.allocate(1_000));
+    node.store().read(PARTITION, 0, 1_000, answer, () -> {});
+    node.settle();
+
+    assertThat(answer.payloadBytes()).isEqualTo(100);
   }
 
   @ParameterizedTest
