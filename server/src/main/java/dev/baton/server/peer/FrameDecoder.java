@@ -1,7 +1,7 @@
 package dev.baton.server.peer;
 
+import dev.baton.core.codec.ProtoWriter;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
@@ -10,17 +10,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a connection's bytes into envelopes, or fires a {@link PeerException}.
  *
- * <p>A body that arrives in pieces is gathered in a pooled buffer of its own size. Netty's
+ * <p>A body that arrives in pieces is gathered in a pooled array of its own size. Netty's
  * length-field decoder would copy a large one again each time its buffer grew. As the length may be
  * damaged, a very large buffer is made only as the bytes do arrive.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final int TRUSTED_BYTES = 4 << 20;
-  private static final int GROWTH = 4;
 
   private final Frames frames;
   private int checksum;
-  private @Nullable ByteBuf partial;
+  private int length;
+  private @Nullable ProtoWriter partial;
   private boolean failed;
 
   FrameDecoder(Frames frames) {
@@ -33,9 +33,9 @@ final class FrameDecoder extends ByteToMessageDecoder {
       if (failed) {
         in.skipBytes(in.readableBytes());
       } else if (partial != null) {
-        gather(partial, in, out);
+        gather(context, partial, in);
       } else if (in.readableBytes() >= Frames.HEADER_BYTES) {
-        begin(context.alloc(), in, out);
+        begin(in, out);
       }
     } catch (PeerException e) {
       failed = true;
@@ -43,14 +43,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
     }
   }
 
-  @Override
-  protected void handlerRemoved0(ChannelHandlerContext context) {
-    dropPartial();
-  }
-
-  private void begin(ByteBufAllocator allocator, ByteBuf in, List<Object> out)
-      throws PeerException {
-    int length = in.readInt();
+  private void begin(ByteBuf in, List<Object> out) throws PeerException {
+    length = in.readInt();
     checksum = in.readInt();
     if (length < 0 || length > Frames.MAX_BODY_BYTES) {
       throw new PeerException("a frame is larger than " + Frames.MAX_BODY_BYTES + " bytes");
@@ -58,27 +52,19 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (length <= in.readableBytes()) {
       out.add(frames.decode(in, length, checksum));
     } else {
-      partial = allocator.ioBuffer(Math.min(length, TRUSTED_BYTES), length);
+      partial = frames.partial.take(Math.min(length, TRUSTED_BYTES));
     }
   }
 
-  private void gather(ByteBuf body, ByteBuf in, List<Object> out) throws PeerException {
-    body.writeBytes(in, Math.min(in.readableBytes(), body.writableBytes()));
-    if (body.maxWritableBytes() == 0) {
-      try {
-        out.add(frames.decode(body, body.readableBytes(), checksum));
-      } finally {
-        dropPartial();
-      }
-    } else if (!body.isWritable()) {
-      body.capacity(Math.min(body.maxCapacity(), GROWTH * body.capacity()));
-    }
-  }
-
-  private void dropPartial() {
-    if (partial != null) {
-      partial.release();
+  private void gather(ChannelHandlerContext context, ProtoWriter body, ByteBuf in)
+      throws PeerException {
+    int bytes = Math.min(in.readableBytes(), length - body.size());
+    int at = body.skip(bytes);
+    in.readBytes(body.array(), at, bytes);
+    if (body.size() == length) {
       partial = null;
+      context.fireChannelRead(frames.decode(body.array(), length, checksum));
+      frames.partial.giveBack(body);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.server.peer;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.baton.core.codec.EncodedEnvelope;
+import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -22,6 +23,10 @@ final class Frames {
   private static final int MAX_SCRATCH_BYTES = 16 << 20;
 
   private byte[] scratch = new byte[256 << 10];
+
+  /** For bodies that arrive in pieces. */
+  final WriterPool partial = new WriterPool(MAX_SCRATCH_BYTES);
+
   private final CRC32C crc = new CRC32C();
 
   ByteBuf encode(EncodedEnvelope envelope, ByteBufAllocator allocator) {
@@ -43,6 +48,11 @@ final class Frames {
   EncodedEnvelope decode(ByteBuf in, int length, int checksum) throws PeerException {
     byte[] body = arrayFor(length);
     in.readBytes(body, 0, length);
+    return decode(body, length, checksum);
+  }
+
+  /** The envelope is a view of the body. */
+  EncodedEnvelope decode(byte[] body, int length, int checksum) throws PeerException {
     crc.reset();
     crc.update(body, 0, length);
     if ((int) crc.getValue() != checksum) {
