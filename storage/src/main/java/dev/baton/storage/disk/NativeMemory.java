@@ -1,9 +1,8 @@
 package dev.baton.storage.disk;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
-/** Buffers off the heap, which the collector frees. */
+/** Buffers off the heap, which the collector frees. They may hold anything at first. */
 public final class NativeMemory {
   /** Every buffer starts at a multiple of this, as writes past the page cache need. */
   static final int PAGE_BYTES = 4 << 10;
@@ -18,14 +17,10 @@ public final class NativeMemory {
    * device is given one range in place of hundreds.
    */
   public static ByteBuffer allocate(int bytes) {
-    int alignment = LINUX && bytes >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : PAGE_BYTES;
-    ByteBuffer padded = ByteBuffer.allocateDirect(bytes + alignment);
-    ByteBuffer buffer = padded.slice(alignment - padded.alignmentOffset(0, alignment), bytes);
-    if (alignment == HUGE_PAGE_BYTES) {
-      Syscalls.madvise(MemorySegment.ofBuffer(buffer.alignedSlice(alignment)), Syscalls.HUGE_PAGES);
-      // The JDK's zeroing has mapped it all in small pages, the padding too.
-      Syscalls.madvise(MemorySegment.ofBuffer(padded.alignedSlice(64 << 10)), Syscalls.DROP_PAGES);
+    if (LINUX && bytes >= HUGE_PAGE_BYTES) {
+      return Syscalls.allocateInHugePages(bytes, HUGE_PAGE_BYTES).asByteBuffer();
     }
-    return buffer;
+    ByteBuffer padded = ByteBuffer.allocateDirect(bytes + PAGE_BYTES);
+    return padded.slice(PAGE_BYTES - padded.alignmentOffset(0, PAGE_BYTES), bytes);
   }
 }

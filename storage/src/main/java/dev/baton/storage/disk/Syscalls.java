@@ -19,15 +19,15 @@ final class Syscalls {
   static final int WAIT_BEFORE = 1;
   static final int WRITE = 2;
 
-  // The advice of madvise.
-  static final int DROP_PAGES = 4;
-  static final int HUGE_PAGES = 14;
-
+  private static final int MADV_HUGEPAGE = 14;
   private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
 
   private static final MethodHandle OPEN = link("open", ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = link("close", JAVA_INT);
   private static final MethodHandle SYNCFS = link("syncfs", JAVA_INT);
+  private static final MethodHandle MEMALIGN =
+      link("posix_memalign", ADDRESS, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle FREE = link("free", ADDRESS);
   private static final MethodHandle MADVISE = link("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
   private static final MethodHandle SYNC_FILE_RANGE =
       link("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
@@ -65,9 +65,26 @@ final class Syscalls {
         (_, errno) -> (int) SYNC_FILE_RANGE.invokeExact(errno, descriptor, from, bytes, flags));
   }
 
-  /** A refusal costs only speed. */
-  static void madvise(MemorySegment pages, int advice) {
-    var _ = result((_, errno) -> (int) MADVISE.invokeExact(errno, pages, pages.byteSize(), advice));
+  /**
+   * The JDK would zero the memory, and so map it in small pages before any advice could be given.
+   */
+  @SuppressWarnings("restricted")
+  static MemorySegment allocateInHugePages(long bytes, long pageBytes) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment start = arena.allocate(ADDRESS);
+      if (result((_, errno) -> (int) MEMALIGN.invokeExact(errno, start, pageBytes, bytes)) != 0) {
+        throw new OutOfMemoryError("cannot allocate " + bytes + " bytes of native memory");
+      }
+      MemorySegment memory =
+          start.get(ADDRESS, 0).reinterpret(bytes, Arena.ofAuto(), Syscalls::free);
+      // A refusal costs only speed.
+      var _ = result((_, errno) -> (int) MADVISE.invokeExact(errno, memory, bytes, MADV_HUGEPAGE));
+      return memory;
+    }
+  }
+
+  private static void free(MemorySegment memory) {
+    var _ = result((_, errno) -> (int) FREE.invokeExact(errno, memory));
   }
 
   private static int checked(String verb, Path file, Call call) throws IOException {
