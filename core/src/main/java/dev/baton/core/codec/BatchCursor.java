@@ -149,6 +149,11 @@ public abstract class BatchCursor {
     return payloadChecksum() == buffer.getInt(position + CHECKSUM);
   }
 
+  /** A view of the batch, with its header. */
+  public final ByteBuffer slice() {
+    return buffer.slice(position, bytes());
+  }
+
   public final void copyTo(ByteBuffer out, int at) {
     out.put(at, buffer, position, bytes());
   }

@@ -23,13 +23,16 @@ public final class CompressionPolicy {
     return new CompressionPolicy(blockBytes / 16);
   }
 
+  /** Whether the next block of this size is to be stored as it is. If so, it counts as stored. */
+  boolean skips(int plainBytes) {
+    return plainBytes < minBytes || blocksToSkip-- > 0;
+  }
+
   /** Replaces a native buffer's bytes and lowers its limit, or leaves it as it is. */
   void apply(ByteBuffer body) {
     int plainBytes = body.limit();
-    if (plainBytes >= minBytes && blocksToSkip-- <= 0) {
-      Compression.ofThisThread().compressInPlace(body);
-      boolean paid = body.limit() < plainBytes - plainBytes / 8;
-      blocksToSkip = paid ? 0 : BLOCKS_SKIPPED_AFTER_FAILURE;
-    }
+    Compression.ofThisThread().compressInPlace(body);
+    boolean paid = body.limit() < plainBytes - plainBytes / 8;
+    blocksToSkip = paid ? 0 : BLOCKS_SKIPPED_AFTER_FAILURE;
   }
 }

@@ -55,12 +55,11 @@ public final class RunWriter {
   /** Adds the batch that the cursor is at. */
   public void add(BatchCursor batch) throws IOException {
     Invariants.check(batch.offset() == endOffset, "a run has no gaps", start);
-    int at = Block.HEADER_BYTES + openBlockBytes;
-    openBlock = scratch.grow(openBlock, at, at + batch.bytes());
-    batch.copyTo(openBlock, at);
-    openBlockBytes += batch.bytes();
-    openMaxTimestamp = Math.max(openMaxTimestamp, batch.maxTimestamp());
-    endOffset = batch.endOffset();
+    if (batch.bytes() >= blockBytes) {
+      addAlone(batch);
+      return;
+    }
+    gather(batch);
     if (openBlockBytes >= blockBytes) {
       closeBlock();
     }
@@ -105,21 +104,61 @@ public final class RunWriter {
     indexFile.write(indexPosition + (long) start.indexEntries() * Mark.BYTES, entries.flip());
   }
 
+  /**
+   * A batch that fills a block by itself is written from where it lies, unless it is compressed.
+   */
+  private void addAlone(BatchCursor batch) throws IOException {
+    closeBlock();
+    if (!compression.skips(batch.bytes())) {
+      gather(batch);
+      writeOpenBlock(true);
+      return;
+    }
+    ByteBuffer body = batch.slice();
+    var header =
+        new Block.Header(
+            end.offset(),
+            batch.endOffset(),
+            batch.maxTimestamp(),
+            body.limit(),
+            body.limit(),
+            Checksums.of(body));
+    header.encode(openBlock.limit(Block.HEADER_BYTES), start.partition());
+    file.write(end.position(), openBlock);
+    file.write(end.position() + Block.HEADER_BYTES, body);
+    advanceOver(header);
+  }
+
+  private void gather(BatchCursor batch) {
+    int at = Block.HEADER_BYTES + openBlockBytes;
+    openBlock = scratch.grow(openBlock, at, at + batch.bytes());
+    batch.copyTo(openBlock, at);
+    openBlockBytes += batch.bytes();
+    openMaxTimestamp = Math.max(openMaxTimestamp, batch.maxTimestamp());
+    endOffset = batch.endOffset();
+  }
+
   private void closeBlock() throws IOException {
     if (openBlockBytes > 0) {
-      ByteBuffer body = openBlock.slice(Block.HEADER_BYTES, openBlockBytes);
-      compression.apply(body);
-      write(
-          new Block.Header(
-              end.offset(),
-              endOffset,
-              openMaxTimestamp,
-              openBlockBytes,
-              body.limit(),
-              Checksums.of(body)));
-      openBlockBytes = 0;
-      openMaxTimestamp = Long.MIN_VALUE;
+      writeOpenBlock(!compression.skips(openBlockBytes));
     }
+  }
+
+  private void writeOpenBlock(boolean compress) throws IOException {
+    ByteBuffer body = openBlock.slice(Block.HEADER_BYTES, openBlockBytes);
+    if (compress) {
+      compression.apply(body);
+    }
+    write(
+        new Block.Header(
+            end.offset(),
+            endOffset,
+            openMaxTimestamp,
+            openBlockBytes,
+            body.limit(),
+            Checksums.of(body)));
+    openBlockBytes = 0;
+    openMaxTimestamp = Long.MIN_VALUE;
   }
 
   private void write(Block.Header header) throws IOException {
