@@ -37,6 +37,9 @@ final class Balancer {
   /** Gaps within this share of the larger load are left alone. */
   private static final int TOLERANCE_PERCENT = 10;
 
+  /** Leads move with no copy, and the hottest loop sets the worst wait. */
+  private static final int LEAD_TOLERANCE_PERCENT = 4;
+
   /**
    * For each pass of a round, how many more of the topic's partitions the giver must have than the
    * taker: the step spreads the topic, leaves it as it was, or is needed all the same.
@@ -156,8 +159,8 @@ final class Balancer {
     // A busy partition must narrow the gap, and not just turn it round.
     int extraWeight = Routes.weight(item.route()) - 1;
     boolean swap =
-        isGap(placer.leads(leader), placer.leads(lightest) + extraWeight, TOLERANCE_PERCENT)
-            && isDue(sharesOf(item).leads(leader) - sharesOf(item).leads(lightest));
+        isGap(placer.leads(leader), placer.leads(lightest) + extraWeight, LEAD_TOLERANCE_PERCENT)
+            && isDue(item, sharesOf(item).leads(leader) - sharesOf(item).leads(lightest));
     if (swap) {
       replan(item, members, lightest, placer);
     }
@@ -180,6 +183,11 @@ final class Balancer {
     relief.count(leader, heir.get(), weight);
     replan(item, members, heir.get(), placer);
     return true;
+  }
+
+  /** A shard's members must all find it again, so it goes only to spread the shards. */
+  private boolean isDue(Survey.Item item, int topicGap) {
+    return item.id().isData() ? isDue(topicGap) : topicGap >= TOPIC_GAPS[0];
   }
 
   private boolean isDue(int topicGap) {

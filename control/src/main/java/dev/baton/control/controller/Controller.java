@@ -35,6 +35,9 @@ public final class Controller {
   /** A move's own steady changes of route call for a round only this much less often. */
   private static final int INTERVALS_IN_A_MOVE = 8;
 
+  /** Rounds, floors and watching every node cost what leading one in so many partitions does. */
+  private static final int PARTITIONS_PER_OWN_WEIGHT = 400;
+
   private static final long NODE_CHECK_INTERVAL_MS = 500;
 
   private final Host host;
@@ -51,6 +54,10 @@ public final class Controller {
   private @Nullable Round round;
   private Scheduler.@Nullable Timer nextRound;
   private boolean nextRoundIsLate;
+
+  /** Whether more has happened since the last round began than steps of a move. */
+  private boolean hasOwnWork;
+
   private Scheduler.@Nullable Timer nodeCheck;
 
   public Controller(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
@@ -65,7 +72,7 @@ public final class Controller {
     this.standIns = new StandIns(host, steering);
     this.upgrade = new UpgradeWatch(host, catalog);
     this.purger = new Purger(host, catalog, calls, this::lookAgain);
-    host.routes().onChange(_ -> lookAgain());
+    host.routes().onChange(this::onRouteChanged);
   }
 
   /** Call this when the catalog, a link or the control leader has changed. */
@@ -73,18 +80,37 @@ public final class Controller {
     mover.halt();
     if (round != null) {
       round.woken = true;
-    } else if (nextRound != null && nextRoundIsLate) {
-      nextRound.cancel();
-      nextRound = null;
     }
     lookAgain();
   }
 
+  private void onRouteChanged(Route route) {
+    String cluster = host.cluster();
+    boolean leaving =
+        route.hasPlanned()
+            ? !Routes.isPlannedOn(route, cluster)
+            : !route.getLeg().getCluster().equals(cluster);
+    if (leaving && !route.getDeleted()) {
+      scheduleRound();
+    } else {
+      lookAgain();
+    }
+  }
+
   private void lookAgain() {
+    hasOwnWork = true;
+    if (nextRound != null && nextRoundIsLate && !mover.isStepping()) {
+      nextRound.cancel();
+      nextRound = null;
+    }
+    scheduleRound();
+  }
+
+  private void scheduleRound() {
     if (round != null) {
       round.anotherIsDue = true;
     } else if (nextRound == null && isInCharge()) {
-      nextRoundIsLate = mover.isStepping() && !isBehind();
+      nextRoundIsLate = (mover.isStepping() || !hasOwnWork) && !isBehind();
       long delayMs = intervalMs() * (nextRoundIsLate ? INTERVALS_IN_A_MOVE : 1);
       nextRound = host.scheduler().after(delayMs, this::reconcile);
     }
@@ -107,6 +133,7 @@ public final class Controller {
 
   private void reconcile() {
     nextRound = null;
+    hasOwnWork = false;
     if (isInCharge()) {
       round = new Round();
       round.start();
@@ -132,6 +159,7 @@ public final class Controller {
     private boolean restsForUpgrade;
 
     void start() {
+      placer.burden(host.node(), host.routes().all().size() / PARTITIONS_PER_OWN_WEIGHT);
       Survey.control(host.cluster(), host.routes()).forEach(this::survey);
       Iterator<Survey.Item> items = Survey.lazily(catalog.content(), host.routes());
       Slices.run(host.scheduler(), items, this::survey, this::tendAll);
@@ -164,7 +192,7 @@ public final class Controller {
       // A move that was paused during the round must not be taken up again.
       boolean current = isInCharge() && move.equals(catalog.content().move());
       if (!current || mover.advance(backlog, placer) || isBehind()) {
-        anotherIsDue = true;
+        lookAgain();
         end();
       } else if (isBalancingInVain(move)) {
         end();
@@ -205,7 +233,7 @@ public final class Controller {
         mover.halt();
       }
       if (anotherIsDue) {
-        lookAgain();
+        scheduleRound();
       }
       wakeLaterIf(restsForUpgrade || balancer.isRelieving() || isAnyNodeUnsettled());
     }

@@ -191,7 +191,7 @@ final class Mover {
             .setCopyFirst(copyFirst)
             .setWave(move.getWave())
             .setHold(move.getHold()),
-        placer.seat(nodes));
+        placer.seatNewcomer(item.route(), nodes));
     return true;
   }
 

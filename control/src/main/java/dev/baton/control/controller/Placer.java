@@ -20,9 +20,11 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +32,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The nodes stand in a ring in which the zones take turns, and a leg's members are neighbours in
  * it. So a node replicates to a handful of peers however large the cluster is, and one send carries
- * many partitions.
+ * many partitions. Among equals it takes those that share least so far. Fixed sets of three would
+ * leave all of a failed node's work to two others.
  */
 public final class Placer {
   static final int DEFAULT_REPLICAS = 3;
   private static final int CONTROL_REPLICAS = 5;
 
-  private static final int NEIGHBOURS_EACH_WAY = 4;
+  /** Where zones differ in size, the next node of another zone may be this far away. */
+  private static final int REACH_IN_AN_UNEVEN_RING = 4;
+
+  /** A node with so many more seats than a chosen one is as good, which leaves a choice. */
+  private static final int SPARE_SEATS = 2;
 
   // What speaks against a node, beyond its seats. Each outweighs all that are below it.
   private static final long COST_OF_SHARED_ZONE = 1L << 48;
@@ -54,6 +61,9 @@ public final class Placer {
   private final Int2IntHashMap ringPlaces = new Int2IntHashMap(-1);
   private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
+
+  /** How many partitions each two nodes share. */
+  private final Long2LongCounterMap shared = new Long2LongCounterMap(0);
 
   /** What a partition that is seated here adds to a node's counts. */
   private int step = 1;
@@ -135,8 +145,11 @@ public final class Placer {
     var chosen =
         new ArrayList<>(nodes.stream().filter(node -> kept.contains(node.getId())).toList());
     var ids = new ArrayList<>(kept);
+    // Neighbours in a row give a node the fewest peers that can share its work: four, with three
+    // replicas. Each further peer would cost it a send in every turn of its loop.
+    int reach = Math.max(count - 1, spread.areZonesEven() ? 0 : REACH_IN_AN_UNEVEN_RING);
     while (ids.size() < count) {
-      NodeInfo best = best(chosen, ids, perZone, preferred, fit);
+      NodeInfo best = best(chosen, ids, reach, perZone, preferred, fit);
       if (best == null) {
         break;
       }
@@ -186,10 +199,22 @@ public final class Placer {
     return leg.build();
   }
 
+  /** Seats a partition that comes from another cluster, with the weight that it has there. */
+  Seats seatNewcomer(Route route, List<Integer> chosen) {
+    Seats seated = seat(chosen);
+    burden(seated.getNodes(0), Routes.weight(route) - 1);
+    return seated;
+  }
+
+  /** Counts other work as the leading of so many light partitions. */
+  void burden(int node, int weight) {
+    leads.addAndGet(node, weight);
+  }
+
   /** Seats a partition that was counted on its present members. */
   Seats reseat(Route route, List<Integer> chosen, int leader) {
     count(Routes.nodes(route.getLeg()), route.getLeader(), -1, Routes.weight(route));
-    leads.addAndGet(leader, Routes.weight(route) - 1);
+    burden(leader, Routes.weight(route) - 1);
     return seat(chosen, leader);
   }
 
@@ -221,6 +246,7 @@ public final class Placer {
   private @Nullable NodeInfo best(
       List<NodeInfo> chosen,
       List<Integer> ids,
+      int reach,
       int perZone,
       Collection<Integer> preferred,
       IntPredicate fit) {
@@ -229,13 +255,23 @@ public final class Placer {
     holders.addAll(preferred);
     NodeInfo best = null;
     long bestCost = Long.MAX_VALUE;
+    long bestTie = 0;
+    long evenUpTo =
+        ids.stream()
+            .mapToLong(id -> seats(id) / step + (spread.areZonesEven() ? SPARE_SEATS : 0))
+            .min()
+            .orElse(0);
     for (NodeInfo node : nodes) {
       int id = node.getId();
       long cost =
-          seats.get(id)
-              + (isNeighbour(places, id) ? 0 : COST_OF_DISTANCE)
+          Math.max(seats.get(id) / step, evenUpTo)
+              + (distance(places, id) <= reach ? 0 : COST_OF_DISTANCE)
               + (holders.contains(id) ? 0 : COST_OF_COPYING);
-      if (cost >= bestCost) {
+      if (cost > bestCost) {
+        continue;
+      }
+      long tie = (sharedWith(ids, id) << Integer.SIZE) + seats.get(id);
+      if (cost == bestCost && tie >= bestTie) {
         continue;
       }
       int inZone = Spread.sharing(chosen, node, NodeInfo::getZone);
@@ -247,22 +283,36 @@ public final class Placer {
                   : 0)
               + (directory.isSlow(id) ? COST_OF_BEING_SLOW : 0)
               + (directory.isUp(id) && !directory.isStopping(id) ? 0 : COST_OF_BEING_DOWN);
-      if (cost < bestCost && inZone < perZone && !ids.contains(id) && fit.test(id)) {
+      boolean better = cost < bestCost || (cost == bestCost && tie < bestTie);
+      if (better && inZone < perZone && !ids.contains(id) && fit.test(id)) {
         best = node;
         bestCost = cost;
+        bestTie = tie;
       }
     }
     return best;
   }
 
-  private boolean isNeighbour(int[] places, int node) {
+  private long sharedWith(List<Integer> others, int node) {
+    long sum = 0;
+    for (int other : others) {
+      sum += shared.get(pair(other, node));
+    }
+    return sum;
+  }
+
+  private static long pair(int a, int b) {
+    return Hashing.compoundKey(Math.min(a, b), Math.max(a, b));
+  }
+
+  /** The steps round the ring to the furthest of the places. */
+  private int distance(int[] places, int node) {
+    int furthest = 0;
     for (int place : places) {
       int steps = Math.abs(place - ringPlaces.get(node));
-      if (Math.min(steps, nodes.size() - steps) > NEIGHBOURS_EACH_WAY) {
-        return false;
-      }
+      furthest = Math.max(furthest, Math.min(steps, nodes.size() - steps));
     }
-    return true;
+    return furthest;
   }
 
   private void replaceByRanks(Int2IntCounterMap counts) {
@@ -275,7 +325,14 @@ public final class Placer {
   }
 
   private void count(Collection<Integer> members, int leader, int change, int weight) {
-    members.forEach(node -> seats.addAndGet(node, change));
+    for (int node : members) {
+      seats.addAndGet(node, change);
+      for (int other : members) {
+        if (node < other) {
+          shared.addAndGet(pair(node, other), Integer.signum(change));
+        }
+      }
+    }
     leads.addAndGet(leader, change * weight);
   }
 }

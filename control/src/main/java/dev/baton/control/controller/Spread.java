@@ -5,6 +5,7 @@ import dev.baton.core.proto.NodeInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -14,16 +15,25 @@ final class Spread {
   private final Directory directory;
   private final Map<String, Integer> zoneSizes = new HashMap<>();
   private final long hosts;
+  private final boolean evenZones;
+
+  /** A round asks for every partition, and few sets of members differ. */
+  private final Map<List<Integer>, Boolean> crowded = new HashMap<>();
 
   Spread(String cluster, Directory directory, List<NodeInfo> nodes) {
     this.cluster = cluster;
     this.directory = directory;
     this.hosts = hostsOf(nodes);
     nodes.forEach(node -> zoneSizes.merge(node.getZone(), 1, Integer::sum));
+    this.evenZones = Set.copyOf(zoneSizes.values()).size() == 1;
   }
 
   int zoneSize(String zone) {
     return zoneSizes.getOrDefault(zone, 0);
+  }
+
+  boolean areZonesEven() {
+    return evenZones;
   }
 
   /** Whether the taker is of this cluster, and leaves the members spread as well as the giver. */
@@ -45,8 +55,12 @@ final class Spread {
 
   /** Whether a zone has more of the members than it need have, or some share a host needlessly. */
   boolean isCrowded(List<Integer> members) {
-    List<NodeInfo> known = known(members);
-    return crowdAZone(known) || hostsOf(known) < Math.min(known.size(), hosts);
+    return crowded.computeIfAbsent(
+        members,
+        _ -> {
+          List<NodeInfo> known = known(members);
+          return crowdAZone(known) || hostsOf(known) < Math.min(known.size(), hosts);
+        });
   }
 
   /** Zones come first, so the best choice may still share a host, and be no better than before. */

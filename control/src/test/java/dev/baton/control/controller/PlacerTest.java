@@ -40,7 +40,7 @@ class PlacerTest {
               .filter(node -> zones.get(node - 1) == zone)
               .map(placer::seats)
               .summaryStatistics();
-      assertThat(seats.getMax() - seats.getMin()).isLessThanOrEqualTo(1);
+      assertThat(seats.getMax() - seats.getMin()).isLessThanOrEqualTo(3);
     }
   }
 
@@ -67,7 +67,45 @@ class PlacerTest {
     assertThat(Routes.nodes(legs.getFirst())).containsExactlyInAnyOrder(4, 5, 6);
     assertThat(legs.stream().collect(groupingBy(leg -> leg.getMembers(0), counting())).values())
         .hasSize(zones.size())
-        .containsOnly(10L);
+        .allMatch(leads -> Math.abs(leads - 10) <= 1);
+  }
+
+  @Test
+  void aNodeSharesItsPartitionsEvenlyWithAllNodesOfTheOtherZones() {
+    Placer placer = placer(realm, List.of(0, 1, 2, 0, 1, 2));
+    placer.dealEvenly();
+
+    var shared =
+        IntStream.range(0, 120)
+            .mapToObj(_ -> Routes.nodes(requireNonNull(placer.firstLeg(3, Samples::member))))
+            .filter(nodes -> nodes.contains(1))
+            .flatMap(List::stream)
+            .filter(node -> node != 1)
+            .collect(groupingBy(node -> node, counting()));
+
+    assertThat(shared).containsOnlyKeys(2, 3, 5, 6);
+    assertThat(shared.values()).allMatch(count -> Math.abs(count - 30) <= 2);
+  }
+
+  @Test
+  void inALargeClusterEachNodeHasFourPeersAndSharesNoMoreThanTwoThirdsWithAny() {
+    Placer placer = placer(realm, IntStream.range(0, 30).mapToObj(node -> node % 3).toList());
+
+    List<List<Integer>> legs =
+        IntStream.range(0, 3_000)
+            .mapToObj(_ -> Routes.nodes(requireNonNull(placer.firstLeg(3, Samples::member))))
+            .toList();
+
+    for (int node : IntStream.rangeClosed(1, 30).toArray()) {
+      var shared =
+          legs.stream()
+              .filter(nodes -> nodes.contains(node))
+              .flatMap(List::stream)
+              .filter(peer -> peer != node)
+              .collect(groupingBy(peer -> peer, counting()));
+      assertThat(shared.values()).hasSize(4).allMatch(count -> count <= 205);
+      assertThat(placer.leads(node)).isBetween(98, 102);
+    }
   }
 
   @Test

@@ -84,7 +84,7 @@ final class DataService implements Service {
   }
 
   private void produce(Records records, Consumer<Reply> done) {
-    scales.onProduced(records.getPayload().size());
+    scales.onRequest(records.getPayload().size());
     boolean needsMore = minInSync.exceedsMajority() && !records.getAnyQuorum();
     Reply stored = replica.state().data().acknowledgeRetry(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;

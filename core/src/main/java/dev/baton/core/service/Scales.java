@@ -49,7 +49,7 @@ final class Scales {
         });
   }
 
-  void onProduced(int bytes) {
+  void onRequest(int bytes) {
     cost += REQUEST_COST + bytes;
     if (cost >= LEAST_BUSY_WEIGHT * UNIT_COST && windowEnd == null) {
       long leftMs = sinceMs + WINDOW_MS - host.scheduler().nowMs();

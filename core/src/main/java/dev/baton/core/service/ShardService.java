@@ -27,6 +27,7 @@ public final class ShardService implements Service, GroupShard {
   private final Broker broker;
   private final GroupBudget budget;
   private final LogService log;
+  private final Scales scales;
   private @Nullable Coordinator coordinator;
   private int epoch;
 
@@ -37,6 +38,7 @@ public final class ShardService implements Service, GroupShard {
     this.term = term;
     this.broker = broker;
     this.log = new LogService(term);
+    this.scales = new Scales(host, replica, term);
   }
 
   /**
@@ -48,7 +50,9 @@ public final class ShardService implements Service, GroupShard {
     term.whenEnded(coordinator::close);
   }
 
+  /** Each call stands for one request in the shard's weight. */
   public Coordinator coordinator() {
+    scales.onRequest(0);
     return requireNonNull(coordinator);
   }
 
