@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Route;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Hands over all that this node leads, while it is drained or about to stop. Each handoff is a
@@ -39,6 +41,17 @@ public final class Drainer {
 
   /** Nodes that drain together share these, as a whole zone at this pace would swamp the rest. */
   private static final int HANDOFFS_PER_TURN = 4;
+
+  /** Unless the node is about to end. Clients follow seconds later, too late to steer by alone. */
+  private static final long UNHURRIED_TURN_MS = 40;
+
+  /** A group shard sends hundreds of members looking for their coordinator. */
+  private static final long AFTER_A_SHARD_MS = 100;
+
+  /** Unless it is about to end, a node slows down while writes wait longer on a neighbour. */
+  private static final double EASY_WAIT_MS = 150;
+
+  private static final double MAX_SLOWDOWN = 5;
 
   /** A node that leads very many partitions goes faster, to be done in this time. */
   private static final long LONGEST_ROUND_MS = 5_000;
@@ -119,6 +132,7 @@ public final class Drainer {
       return;
     }
     long nowMs = host.scheduler().nowMs();
+    long pauseMs = isStopping() ? TURN_MS : UNHURRIED_TURN_MS;
     for (int i = 0;
         i < perTurn && !led.isEmpty() && led.firstEntry().getValue().nextTryMs() <= nowMs;
         i++) {
@@ -126,6 +140,10 @@ public final class Drainer {
       Leadership term = led.firstEntry().getValue().term();
       led.putLast(replica, new Lead(term, nowMs + RETRY_MS));
       term.handOverTo(chooseHeir(replica, placer));
+      if (replica.id().topic() == PartitionId.GROUPS_TOPIC && !isStopping()) {
+        pauseMs = AFTER_A_SHARD_MS;
+        break;
+      }
     }
     boolean shed =
         nowMs - ledAtMs >= MIN_SHEDDING_MS
@@ -135,7 +153,23 @@ public final class Drainer {
       awaitingStop.forEach(Runnable::run);
       awaitingStop.clear();
     }
-    host.scheduler().after(led.isEmpty() ? IDLE_TURN_MS : TURN_MS, () -> turn(placer, perTurn));
+    long nextMs = led.isEmpty() ? IDLE_TURN_MS : (long) (pauseMs * slowdown());
+    host.scheduler().after(nextMs, () -> turn(placer, perTurn));
+  }
+
+  private double slowdown() {
+    int waitMs =
+        host.directory().neighbours().stream()
+            .flatMap(node -> Stream.ofNullable(host.directory().standing(node)))
+            .mapToInt(Standing::getWriteWaitMs)
+            .max()
+            .orElse(0);
+    double excess = waitMs / EASY_WAIT_MS;
+    return isStopping() ? 1 : Math.clamp(excess * excess, 1, MAX_SLOWDOWN);
+  }
+
+  private boolean isStopping() {
+    return host.directory().isStopping(host.node());
   }
 
   /** Zero if no member may lead. */
@@ -178,8 +212,7 @@ public final class Drainer {
   }
 
   private boolean isWanted() {
-    return host.directory().isStopping(host.node())
-        || host.directory().duties().of(host.node()) != Duty.IN_SERVICE;
+    return isStopping() || host.directory().duties().of(host.node()) != Duty.IN_SERVICE;
   }
 
   private Drain drain() {

@@ -75,14 +75,15 @@ class DrainStoriesTest extends MaintenanceStories {
     start(9, 0, 900);
     scenario.runFor(20_000);
     List<Machine> zone = Stream.of(0, 3, 6).map(realm.machines()::get).toList();
-    long renewed = count(Event.RENEWED);
+    long before = count(Event.RENEWED);
 
     drain(zone.toArray(Machine[]::new));
-    scenario.runUntil("the handoffs begin", () -> count(Event.RENEWED) > renewed);
+    scenario.runUntil("the shards have gone", () -> count(Event.RENEWED) > before + 30);
+    long renewed = count(Event.RENEWED);
     scenario.runFor(400);
 
-    // Each alone would have handed over 80 by now.
-    assertThat(count(Event.RENEWED) - renewed).isBetween(60L, 140L);
+    // Each alone would have handed over 40 by now.
+    assertThat(count(Event.RENEWED) - renewed).isBetween(30L, 70L);
   }
 
   @Test
