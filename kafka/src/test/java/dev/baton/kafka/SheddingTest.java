@@ -60,6 +60,30 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
+  void refusesNoBatchBehindAForwardedOneUntilItsProducerIsOverdue() throws Exception {
+    realm.stopClock();
+    realm.move(TOPIC, 0);
+    var replies = new ArrayList<Runnable>();
+    realm.run(() -> realm.old.heldReplies = replies);
+    client.send(produce(0, idempotentBatch(0)), 10);
+    realm.await(() -> replies.size() == 1);
+
+    realm.skipMs(2_100);
+    client.send(produce(0, idempotentBatch(1)), 10);
+    realm.await(() -> replies.size() == 2);
+    realm.skipMs(2_000);
+    int calls = realm.get(() -> realm.old.calls);
+    client.send(produce(0, idempotentBatch(2)), 10);
+    realm.run(() -> replies.forEach(Runnable::run));
+
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(realm.get(() -> realm.old.calls)).isEqualTo(calls);
+  }
+
+  @Test
   void forwardsAnIdempotentProducerAndThenPointsItToTheLeader() throws Exception {
     realm.stopClock();
     realm.move(TOPIC, 0);

@@ -38,6 +38,9 @@ public final class ProducerTraffic {
   /** How often a misdirected producer is looked at, until it has gone. */
   private static final long CHECK_MS = 250;
 
+  /** Batches that were sent behind a refused one would only meet a gap. */
+  private static final long REFUSING_MS = 250;
+
   private record Arrival(Client client, PartitionId partition) {}
 
   private final Mirror broker;
@@ -94,13 +97,29 @@ public final class ProducerTraffic {
     profile.recognize(records.getPayload().asReadOnlyByteBuffer());
     boolean takesHint = records.hasProducerId() && !profile.hasProducedWithoutHints();
     if (answered && (takesHint || profile.library().redirection() == Redirection.REFUSE)) {
-      return true;
+      return refusesNow(client, partition);
     }
     if (!profile.isMisdirected()) {
       profile.misdirected(scheduler.nowMs());
       scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
     }
     return false;
+  }
+
+  /**
+   * Answers keep their order, so a refusal would wait for the forwarded requests before it. The
+   * producer would meanwhile send more, and then retry each of them in a round trip of its own.
+   */
+  private boolean refusesNow(Client client, PartitionId partition) {
+    long nowMs = scheduler.nowMs();
+    boolean refuses =
+        client.requestsInFlight() == 1
+            || nowMs - client.profile().refusedAtMs() < REFUSING_MS
+            || redirects.isProducerOverdue(partition, client);
+    if (refuses) {
+      client.profile().refused(nowMs);
+    }
+    return refuses;
   }
 
   /** The throttle time for an answer. If there is one, the connection is closed during it. */

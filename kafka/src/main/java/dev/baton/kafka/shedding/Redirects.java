@@ -20,6 +20,8 @@ public final class Redirects {
   /** Forwarding lasts as long as we like, so producers are spread widely. */
   private static final long PRODUCER_SPREAD_MS = 2_000;
 
+  private static final long GOOD_MOMENT_MS = 2_000;
+
   /** Consumers read from this node's shadow replica, which may be released within a second. */
   private static final long CONSUMER_SPREAD_MS = 400;
 
@@ -56,6 +58,12 @@ public final class Redirects {
 
   public boolean isProducerDue(PartitionId partition, Client client) {
     return leaderAgeMs(partition) >= turnMs(client, PRODUCER_SPREAD_MS);
+  }
+
+  /** Whether a producer has been due for too long to wait for a good moment. */
+  boolean isProducerOverdue(PartitionId partition, Client client) {
+    return broker.isSlow()
+        || leaderAgeMs(partition) >= turnMs(client, PRODUCER_SPREAD_MS) + GOOD_MOMENT_MS;
   }
 
   /** Zero or less once the consumer's turn has come. */

@@ -138,6 +138,10 @@ public final class Client {
     return requestsInFlight > 0 ? 0 : clients.nowMs() - lastBusyMs;
   }
 
+  public int requestsInFlight() {
+    return requestsInFlight;
+  }
+
   public boolean isClosed() {
     return closed;
   }

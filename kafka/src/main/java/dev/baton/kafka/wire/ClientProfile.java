@@ -41,6 +41,7 @@ public final class ClientProfile {
   private short produceVersion = -1;
   private boolean producedWithoutIdempotence;
   private long misdirectedAtMs = NEVER;
+  private long refusedAtMs = NEVER;
   private boolean knowsSuccessor;
 
   private boolean usesGroups;
@@ -195,6 +196,15 @@ public final class ClientProfile {
 
   public long misdirectedAtMs() {
     return misdirectedAtMs;
+  }
+
+  /** A batch was refused, to send its producer to another node. */
+  public void refused(long nowMs) {
+    refusedAtMs = nowMs;
+  }
+
+  public long refusedAtMs() {
+    return refusedAtMs;
   }
 
   public boolean knowsSuccessor() {
