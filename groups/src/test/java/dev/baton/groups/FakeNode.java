@@ -245,6 +245,11 @@ final class FakeNode implements Broker {
   }
 
   @Override
+  public boolean isStarved() {
+    return false;
+  }
+
+  @Override
   public void onUrgentChange(Runnable listener) {}
 
   @Override

@@ -14,12 +14,10 @@ import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.ClientKinds;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -42,7 +40,7 @@ public final class KafkaListener implements AutoCloseable {
   private final Publisher publisher;
   private final Map<EventLoop, Services> services;
   private final Acceptor acceptor;
-  private final Channel port;
+  private final Port port;
   private final ChannelGroup sockets;
 
   private KafkaListener(
@@ -50,7 +48,7 @@ public final class KafkaListener implements AutoCloseable {
       Publisher publisher,
       Map<EventLoop, Services> services,
       Acceptor acceptor,
-      Channel port,
+      Port port,
       ChannelGroup sockets) {
     this.protocolLoop = protocolLoop;
     this.publisher = publisher;
@@ -97,26 +95,19 @@ public final class KafkaListener implements AutoCloseable {
     }
     var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
     var acceptor = new Acceptor(handlers, protocolLoop, sockets, encrypt);
-    ChannelFuture bound =
-        server
-            .handler(new AcceptTime(broker.scheduler()::nowMs))
-            .childHandler(acceptor)
-            .bind(bind)
-            .awaitUninterruptibly();
-    var listener =
-        new KafkaListener(protocolLoop, publisher, services, acceptor, bound.channel(), sockets);
-    if (!bound.isSuccess()) {
-      listener.closeServices();
-      String cause = bound.cause().getMessage();
-      throw new UncheckedIOException(
-          "cannot listen for Kafka clients on " + bind + ": " + cause,
-          new IOException(bound.cause()));
+    server.handler(new AcceptTime(broker.scheduler()::nowMs)).childHandler(acceptor);
+    try {
+      var port = new Port(broker, server, bind);
+      protocolLoop.execute(() -> publisher.onStarved(port::pause));
+      return new KafkaListener(protocolLoop, publisher, services, acceptor, port, sockets);
+    } catch (UncheckedIOException e) {
+      closeServices(protocolLoop, publisher, services);
+      throw e;
     }
-    return listener;
   }
 
   public InetSocketAddress address() {
-    return (InetSocketAddress) port.localAddress();
+    return port.address();
   }
 
   /** Answered on the protocol loop. */
@@ -139,12 +130,13 @@ public final class KafkaListener implements AutoCloseable {
   /** Drops all clients. Call it off the event loops, while they still run. */
   @Override
   public void close() {
-    port.close().awaitUninterruptibly();
+    port.close();
     sockets.close().awaitUninterruptibly();
-    closeServices();
+    closeServices(protocolLoop, publisher, services);
   }
 
-  private void closeServices() {
+  private static void closeServices(
+      EventLoop protocolLoop, Publisher publisher, Map<EventLoop, Services> services) {
     services.forEach((loop, own) -> loop.execute(own::close));
     protocolLoop.execute(publisher::close);
   }

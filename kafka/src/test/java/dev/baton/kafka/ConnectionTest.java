@@ -158,6 +158,23 @@ class ConnectionTest extends OnFakeRealm {
   }
 
   @Test
+  void aStarvedNodeStopsListeningUntilItIsWell() throws Exception {
+    realm.run(() -> realm.old.starved = true);
+    realm.await(() -> !isListening());
+
+    realm.run(() -> realm.old.starved = false);
+    realm.await(this::isListening);
+  }
+
+  private boolean isListening() {
+    try (var _ = new RawClient(realm.old)) {
+      return true;
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+
+  @Test
   void aFailureInsideTheCoreHaltsTheNode() throws Exception {
     var bug = new ArithmeticException("half way through a change");
     realm.run(() -> realm.old.callFailure = bug);

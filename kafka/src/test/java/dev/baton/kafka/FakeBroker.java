@@ -39,6 +39,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean shedding;
   boolean vacating;
   boolean cutOff;
+  boolean starved;
   Set<Integer> silentNodes = Set.of();
   boolean hasReplicas = true;
 
@@ -155,6 +156,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public boolean isSilent(int node) {
     return silentNodes.contains(node);
+  }
+
+  @Override
+  public boolean isStarved() {
+    return starved;
   }
 
   @Override

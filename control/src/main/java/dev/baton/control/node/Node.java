@@ -182,6 +182,7 @@ public final class Node {
     directory.onFitnessChanged(
         () -> {
           slowPeers.reconsider();
+          historyPeers.passOverStarved();
           controller.wake();
         });
     lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);

@@ -116,13 +116,18 @@ record NodeBroker(
   }
 
   @Override
+  public boolean isStarved() {
+    return host.directory().starvation().isOn();
+  }
+
+  @Override
   public void onUrgentChange(Runnable listener) {
     watches.setUrgentListener(listener);
   }
 
   @Override
   public boolean isCutOff() {
-    if (host.directory().starvation().isOn()) {
+    if (isStarved()) {
       return true;
     }
     List<NodeInfo> cluster = host.directory().nodesOf(host.cluster());

@@ -83,6 +83,11 @@ public interface Broker extends RealmView {
    */
   void onUrgentChange(Runnable listener);
 
+  /**
+   * Whether it is cut off for want of CPU or network, and so too slow even to turn clients away.
+   */
+  boolean isStarved();
+
   /** An id that the realm has never issued, or none while this node waits for a new block. */
   OptionalLong nextProducerId();
 

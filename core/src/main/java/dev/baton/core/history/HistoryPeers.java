@@ -10,6 +10,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Awaited;
+import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
@@ -145,6 +146,14 @@ public final class HistoryPeers {
     replies.onReset(node);
   }
 
+  /**
+   * A starved node keeps its links up, yet takes seconds to answer, so the next holder is asked.
+   */
+  public void passOverStarved() {
+    SlowNodes slow = host.directory().slowNodes();
+    slow.all().stream().filter(slow::isStarved).forEach(this::onReset);
+  }
+
   private <T> void askInTurn(
       Iterator<Integer> holders,
       Question<T> question,
@@ -217,7 +226,10 @@ public final class HistoryPeers {
     return holders;
   }
 
-  /** The leader comes first, so that history crosses between clusters only once. */
+  /**
+   * The leader comes first, so that history crosses between clusters only once. Slow nodes come
+   * last.
+   */
   private Set<Integer> holders(Replica replica) {
     Route route = replica.route();
     var holders = new LinkedHashSet<Integer>();
@@ -231,6 +243,11 @@ public final class HistoryPeers {
     holders.addAll(Routes.nodes(route.getLeg()));
     holders.addAll(route.getStandbys().getNodesList());
     holders.remove(host.node());
+    for (int slow : host.directory().slowNodes().all()) {
+      if (holders.contains(slow)) {
+        holders.addLast(slow);
+      }
+    }
     return holders;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Ack;
@@ -146,13 +147,19 @@ final class Election {
   }
 
   void deposeIfSlow() {
-    long slowForMs = leader == null ? -1 : host.directory().slowNodes().slowForMs(leader.getNode());
-    if (slowForMs < HANDOVER_MS || !replica.mayTakePart() || replica.leadership() != null) {
+    SlowNodes slow = host.directory().slowNodes();
+    if (leader == null || !slow.contains(leader.getNode())) {
+      return;
+    }
+    // A starved leader would take seconds to hand over.
+    long overdueMs =
+        slow.slowForMs(leader.getNode()) - (slow.isStarved(leader.getNode()) ? 0 : HANDOVER_MS);
+    if (overdueMs < 0 || !replica.mayTakePart() || replica.leadership() != null) {
       return;
     }
     int place = successors().indexOf(host.node());
     if (place >= 0
-        && slowForMs >= HANDOVER_MS + place * SLOW_TURN_MS
+        && overdueMs >= place * SLOW_TURN_MS
         && Quorum.isReached(
             ledger.leg(), node -> isPrompt(node) ? replica.participant(node) : null)) {
       replica.report(Observer.Event.DEPOSED);

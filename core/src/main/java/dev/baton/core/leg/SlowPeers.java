@@ -40,6 +40,7 @@ public final class SlowPeers {
         replica -> {
           if (!replica.isDropped() && changed.stream().anyMatch(replica::concerns)) {
             replica.retarget();
+            replica.election().deposeIfSlow();
           }
         },
         this::sweepLater);

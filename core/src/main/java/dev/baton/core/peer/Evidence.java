@@ -14,6 +14,9 @@ enum Evidence {
   /** It has little to do, and so has its heir. Its disk or its link is to blame. */
   IDLE(120, 3),
 
+  /** It has work, and its loop keeps up with that. Its disk or its link does not. */
+  OBSTRUCTED(400, 4),
+
   /** It or its heir is busy, or cold. Only a long and lasting wait is worth a handoff. */
   WORKING(1_000, 1),
 
@@ -21,9 +24,11 @@ enum Evidence {
   LOADED(Long.MAX_VALUE, 0);
 
   private static final int WORKING_PERCENT = 25;
+  private static final int UNHURRIED_PERCENT = 35;
+  private static final int PUNCTUAL_LAG_MS = 20;
   private static final int LOADED_PERCENT = 50;
   private static final int FULL_PERCENT = 90;
-  private static final long FALLING_BEHIND_MS = 400;
+  static final long FALLING_BEHIND_MS = 400;
 
   /** A wait up to this long is not late. */
   final long allowedMs;
@@ -43,15 +48,20 @@ enum Evidence {
   /**
    * The judge shares partitions with the peer, so it may inherit up to half of the peer's work.
    *
+   * @param diskMs how long the peer's syncs take
    * @param inherited whether the peer may be carrying another node's leaders
    */
-  static Evidence against(Standing peer, Standing judge, boolean inherited) {
+  static Evidence against(Standing peer, Standing judge, int diskMs, boolean inherited) {
     int busy = peer.getBusyPercent();
     if (Starvation.isShortOfCpu(peer)) {
       return STARVED;
     }
     if (Math.max(busy, judge.getBusyPercent()) < WORKING_PERCENT) {
       return IDLE;
+    }
+    if (peer.getLagMs() < PUNCTUAL_LAG_MS
+        && (busy < UNHURRIED_PERCENT || diskMs >= OBSTRUCTED.allowedMs)) {
+      return OBSTRUCTED;
     }
     boolean hasRoom = judge.getBusyPercent() + busy / 2 <= FULL_PERCENT;
     return busy < LOADED_PERCENT || (hasRoom && !inherited) ? WORKING : LOADED;

@@ -10,7 +10,7 @@ final class Lateness {
   private long behindMs;
   private double lagMs;
   private long sampledAtMs;
-  private boolean sampledBetweenBeats;
+  private int samplesSinceBeat;
 
   void start(long nowMs) {
     beatDueMs = nowMs;
@@ -24,11 +24,11 @@ final class Lateness {
     long lateMs = Math.max(0, nowMs - beatDueMs);
     beatDueMs = nowMs + HEARTBEAT_MS;
     // A pause that has been counted already must not count twice.
-    if (!sampledBetweenBeats || nowMs - sampledAtMs >= HEARTBEAT_MS) {
+    if (samplesSinceBeat == 0 || nowMs - sampledAtMs >= HEARTBEAT_MS) {
       sample(nowMs);
     }
     sampledAtMs = nowMs;
-    sampledBetweenBeats = false;
+    samplesSinceBeat = 0;
     behindMs += lateMs;
     int missed = (int) (behindMs / HEARTBEAT_MS);
     behindMs %= HEARTBEAT_MS;
@@ -40,13 +40,18 @@ final class Lateness {
    * taken in passing, if a beat is well overdue. Returns whether it was.
    */
   boolean sampleIfOverdue(long nowMs) {
-    if (nowMs - sampledAtMs < 2 * HEARTBEAT_MS - HEARTBEAT_MS / 4) {
+    if (nowMs - sampledAtMs < HEARTBEAT_MS + HEARTBEAT_MS / 2) {
       return false;
     }
     sample(nowMs);
     sampledAtMs = nowMs;
-    sampledBetweenBeats = true;
+    samplesSinceBeat++;
     return true;
+  }
+
+  /** Whether one turn has outlasted two long pauses, where a collector or a busy host makes one. */
+  boolean isStuckInATurn() {
+    return samplesSinceBeat > 1;
   }
 
   private void sample(long nowMs) {

@@ -14,7 +14,6 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
-import dev.baton.core.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -309,22 +308,29 @@ public final class Peers {
   }
 
   private void publishLoad() {
-    Standing before = directory.standing();
     directory.setStanding(
-        before.toBuilder()
+        directory.standing().toBuilder()
             .setLagMs(lateness.lagMs())
             .setBusyPercent(busyShare.percent(scheduler.nowMs(), scheduler.cpuMs())));
-    if (Starvation.isDire(directory.standing())
-        && !Starvation.isDire(before)
+  }
+
+  /** A turn may last for seconds. Neighbours must hear meanwhile whether it is busy or starved. */
+  private void publishLoadIfOverdue() {
+    if (!lateness.sampleIfOverdue(scheduler.nowMs())) {
+      return;
+    }
+    publishLoad();
+    for (int node : directory.neighbours()) {
+      Link link = directory.link(node);
+      if (link != null && link.up) {
+        link.outbox.send(envelopeFor(link), network, link.info.getPeerAddress());
+      }
+    }
+    if (lateness.isStuckInATurn()
+        && Starvation.isDire(directory.standing())
         && !directory.isSlow(self.getNode())
         && areNeighboursBetterOff()) {
       directory.starvation().begin();
-    }
-  }
-
-  private void publishLoadIfOverdue() {
-    if (lateness.sampleIfOverdue(scheduler.nowMs())) {
-      publishLoad();
     }
   }
 

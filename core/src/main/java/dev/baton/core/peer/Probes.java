@@ -160,12 +160,17 @@ public final class Probes {
       long limitMs = Math.max(MIN_LATE_MS, TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
       Throttle throttle = peer.link.throttle;
       Evidence evidence =
-          Evidence.against(peer.link.standing, directory.standing(), mayHaveInherited(peer));
-      if (peer.trips.waitMs() > Math.max(limitMs, evidence.allowedMs)) {
+          Evidence.against(
+              peer.link.standing,
+              directory.standing(),
+              peer.trips.diskMs(),
+              mayHaveInherited(peer));
+      boolean plain = isPlainlyStarved(peer);
+      if (peer.trips.waitMs() > Math.max(plain ? 0 : limitMs, evidence.allowedMs)) {
         // While the others are late too there is less to gain.
         peer.suspicion.onLate(
             peer.heardSequence != peer.link.receivedSequence,
-            usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS
+            plain || usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS
                 ? evidence.points(peer.trips.waitMs())
                 : 1,
             nowMs);
@@ -186,6 +191,14 @@ public final class Probes {
         activeUntilMs = nowMs + ACTIVE_FOR_MS;
       }
     }
+  }
+
+  /** Busy peers make waits of 100 ms or more, and four times theirs would be found out too late. */
+  private boolean isPlainlyStarved(Peer peer) {
+    return Starvation.isDire(peer.link.standing)
+        && !Starvation.isShortOfCpu(directory.standing())
+        && Starvation.isFarShorterOfCpu(peer.link.standing, directory.standing())
+        && (peer.suspicion.isSuspected() || peer.trips.waitMs() >= Evidence.FALLING_BEHIND_MS);
   }
 
   private boolean mayHaveInherited(Peer heir) {

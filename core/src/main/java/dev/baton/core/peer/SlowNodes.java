@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that their peers find slow. Every node counts the same standings, so all come to agree
@@ -27,6 +28,9 @@ public final class SlowNodes {
 
   /** One peer alone may have a bad link, or be the slow one. */
   private static final int MIN_ACCUSERS = 2;
+
+  /** A link that is this far behind is full, and forwarding clients' requests would keep it so. */
+  private static final int CHOKED_MS = 700;
 
   private final Directory directory;
   private final Scheduler scheduler;
@@ -45,10 +49,19 @@ public final class SlowNodes {
   }
 
   /**
-   * Whether the node is slow, and gets so little CPU that it may take seconds to tell its clients.
+   * Whether the node is slow, and gets so little CPU or network that it may take seconds to tell
+   * its clients.
    */
   public boolean isStarved(int node) {
-    return contains(node) && Starvation.isShortOfCpu(directory.lastStanding(node));
+    return contains(node)
+        && (Starvation.isShortOfCpu(directory.lastStanding(node)) || isChoked(slow.get(node)));
+  }
+
+  private static boolean isChoked(@Nullable Suspect charge) {
+    return charge != null
+        && charge.getCause() == Suspect.Cause.LINK
+        && charge.getWaitMs() >= CHOKED_MS
+        && !charge.getOnProbation();
   }
 
   public Set<Integer> all() {
@@ -92,6 +105,10 @@ public final class SlowNodes {
   boolean recount() {
     Map<Integer, Suspect> before = slow;
     slow = verdicts();
+    int self = directory.self().getNode();
+    if (isChoked(slow.get(self)) && !isChoked(before.get(self))) {
+      directory.starvation().begin();
+    }
     for (int node : slow.keySet()) {
       if (!before.containsKey(node)) {
         changedAtMs.put(node, scheduler.nowMs());

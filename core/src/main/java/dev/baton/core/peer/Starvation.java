@@ -15,9 +15,6 @@ public final class Starvation {
   /** A late loop that gets more than this is busy, and still serves its clients. */
   private static final int CPU_PERCENT = 20;
 
-  /** Takes about four long pauses running, where a collector or a busy host makes one or two. */
-  private static final int DIRE_LAG_MS = 65;
-
   private static final int DIRE_CPU_PERCENT = 10;
 
   /** Long enough for its peers to depose it, and for its clients to hear of that. */
@@ -47,9 +44,9 @@ public final class Starvation {
     return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT;
   }
 
-  /** Such a node does not wait for its peers' charges, which lie behind all that it has to read. */
+  /** Such a node, if it has a backlog, does not wait for the charges that lie behind that. */
   static boolean isDire(Standing node) {
-    return node.getLagMs() >= DIRE_LAG_MS && node.getBusyPercent() < DIRE_CPU_PERCENT;
+    return isShortOfCpu(node) && node.getBusyPercent() < DIRE_CPU_PERCENT;
   }
 
   /** If a peer is as short of CPU, clients have nowhere better to go. */

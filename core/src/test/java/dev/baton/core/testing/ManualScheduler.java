@@ -18,10 +18,15 @@ public final class ManualScheduler implements Scheduler {
     long endMs = nowMs + durationMs;
     while (!tasks.isEmpty() && tasks.element().atMs() <= endMs) {
       Task task = tasks.remove();
-      nowMs = task.atMs();
+      nowMs = Math.max(nowMs, task.atMs());
       task.action().run();
     }
     nowMs = endMs;
+  }
+
+  /** Lets time pass within one turn of the loop, so that no task runs. */
+  public void stall(long durationMs) {
+    nowMs += durationMs;
   }
 
   @Override

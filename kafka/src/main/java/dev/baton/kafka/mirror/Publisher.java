@@ -91,6 +91,7 @@ public final class Publisher implements AutoCloseable {
   private NodesSnapshot nodes;
   private final List<Route> routes = new ArrayList<>();
   private Scheduler.Timer nextLook = () -> {};
+  private Runnable starvationListener = () -> {};
   private boolean newsForAll;
   private boolean due;
   private volatile long published;
@@ -101,7 +102,7 @@ public final class Publisher implements AutoCloseable {
     this.catalog = CatalogSnapshot.of(broker.catalog());
     this.nodes = NodesSnapshot.of(broker, Set.of());
     this.routeWatch = broker.watchRoutes(this::onRouteChanged);
-    broker.onUrgentChange(this::look);
+    broker.onUrgentChange(this::onUrgentChange);
     keepLooking();
   }
 
@@ -116,6 +117,11 @@ public final class Publisher implements AutoCloseable {
         toProtocol,
         new Update(published, catalog, nodes, List.copyOf(broker.routes()), List.of()),
         catchUp -> subscribe(() -> Lane.offer(loop, catchUp)));
+  }
+
+  /** The one listener hears before the mirrors do that the node is starved. */
+  public void onStarved(Runnable listener) {
+    starvationListener = listener;
   }
 
   @Override
@@ -134,6 +140,13 @@ public final class Publisher implements AutoCloseable {
     routes.add(requireNonNull(broker.route(partition)));
     newsForAll = true;
     publishSoon();
+  }
+
+  private void onUrgentChange() {
+    if (broker.isStarved()) {
+      starvationListener.run();
+    }
+    look();
   }
 
   private void keepLooking() {

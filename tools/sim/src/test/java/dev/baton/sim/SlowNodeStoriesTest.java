@@ -84,6 +84,30 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aBusyNodeLosesItsLeadsSoonIfItsDiskIsAllButStuck() {
+    startBusy(3, 0, PARTITIONS);
+    Machine slow = leader();
+    realm.machines().forEach(machine -> keepWorking(machine, () -> 7, 3));
+    scenario.runFor(1_000);
+
+    slow.drive().slowDownEvenly(800);
+
+    assertThat(realm.timeline().runUntil(() -> leads(slow) == 0, 2_000)).isTrue();
+  }
+
+  @Test
+  void aNodeWhoseLinkIsFullDropsItsClients() {
+    startBusy(3, 0, PARTITIONS);
+    Broker choked = leader().process().broker();
+    var told = new AtomicBoolean();
+    choked.onUrgentChange(() -> told.compareAndSet(false, choked.isCutOff()));
+
+    wires.narrow(leader(), 8_000);
+
+    assertThat(realm.timeline().runUntil(told::get, 5_000)).isTrue();
+  }
+
+  @Test
   void aLeaderThatHearsOfItsSlownessTooLateIsDeposed() {
     startBusy(3, 0, PARTITIONS);
     Machine slow = leader();
@@ -209,6 +233,18 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aStarvedNodeIsDeposedWithinASecondAlsoAmongBusyPeers() {
+    startBusy(3, 0, PARTITIONS);
+    Machine starved = leader();
+    realm.allBut(List.of(starved)).forEach(peer -> keepWorking(peer, () -> 60, 30));
+    scenario.runFor(2_000);
+
+    afflict(starved, Ailment.CPU);
+
+    assertThat(realm.timeline().runUntil(() -> leads(starved) == 0, 1_500)).isTrue();
+  }
+
+  @Test
   void aColdTargetIsNotJudgedForWaitsOfAFewHundredMilliseconds() {
     startBusy(3, 3, 200);
     Machine cold = realm.cluster(NEW).getFirst();
@@ -248,6 +284,18 @@ class SlowNodeStoriesTest extends MaintenanceStories {
                 .timeline()
                 .runUntil(() -> heirs.stream().anyMatch(SlowNodeStoriesTest::isSlow), 20_000))
         .isFalse();
+  }
+
+  @Test
+  void aSlowNodesLeadersAreSharedAmongAllNodesOfTheOtherZones() {
+    startBusy(6, 0, 240);
+    Machine starved = leader();
+
+    afflict(starved, Ailment.CPU);
+    scenario.runFor(2_000);
+
+    assertThat(leads(starved)).isZero();
+    assertThat(realm.machines()).allSatisfy(each -> assertThat(leads(each)).isLessThan(56));
   }
 
   @ParameterizedTest
@@ -341,15 +389,20 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   @Test
   void aMoveWaitsAndSaysWhyWhileWritesPassTheOperatorsLimit() {
     startBusy(3, 3, PARTITIONS);
-    realm.cluster(OLD).forEach(machine -> afflict(machine, Ailment.CPU));
+    // They run at different times, or a write would find them all awake.
+    for (Machine machine : realm.cluster(OLD)) {
+      afflict(machine, Ailment.CPU);
+      scenario.runFor(67);
+    }
     scenario.runFor(3_000);
     var request =
         new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, false, List.of(), 150);
 
+    long sealed = count(Event.SEALED);
     scenario.order("start move", (operator, done) -> operator.startMove(request, done));
     scenario.runFor(5_000);
 
-    assertThat(count(Event.SEALED)).isZero();
+    assertThat(count(Event.SEALED)).isEqualTo(sealed);
     Optional<MoveStatus> status =
         scenario.insist(
             "move status",

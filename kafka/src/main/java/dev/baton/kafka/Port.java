@@ -1,0 +1,84 @@
+package dev.baton.kafka;
+
+import dev.baton.core.api.Broker;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The socket that listens for clients. A starved node closes it for a while. The kernel then
+ * refuses clients at once, where the node would take seconds to accept and drop them all.
+ */
+final class Port {
+  private static final long CHECK_MS = 250;
+  private static final Logger LOG = LoggerFactory.getLogger(Port.class);
+
+  private final Broker broker;
+  private final ServerBootstrap server;
+  private final InetSocketAddress address;
+  private ChannelFuture listening;
+  private boolean active = true;
+  private boolean paused;
+  private boolean closed;
+
+  /** Call it off the event loops. */
+  Port(Broker broker, ServerBootstrap server, InetSocketAddress bind) {
+    this.broker = broker;
+    this.server = server;
+    listening = server.bind(bind).awaitUninterruptibly();
+    if (!listening.isSuccess()) {
+      throw new UncheckedIOException(failure(bind), new IOException(listening.cause()));
+    }
+    address = (InetSocketAddress) listening.channel().localAddress();
+  }
+
+  InetSocketAddress address() {
+    return address;
+  }
+
+  /** For the protocol loop. The port listens again once the node is no longer starved. */
+  synchronized void pause() {
+    var _ = listening.channel().close();
+    active = false;
+    if (!paused) {
+      paused = true;
+      broker.scheduler().after(CHECK_MS, this::resumeIfWell);
+    }
+  }
+
+  /** Call it off the event loops. */
+  void close() {
+    ChannelFuture last;
+    synchronized (this) {
+      closed = true;
+      last = listening;
+    }
+    last.awaitUninterruptibly().channel().close().awaitUninterruptibly();
+  }
+
+  private synchronized void resumeIfWell() {
+    if (closed) {
+      return;
+    }
+    if (!broker.isStarved() && listening.isDone()) {
+      if (active && listening.isSuccess()) {
+        paused = false;
+        return;
+      }
+      if (!listening.isSuccess()) {
+        LOG.warn("Trying again: {}", failure(address));
+      }
+      listening = server.bind(address);
+      active = true;
+    }
+    broker.scheduler().after(CHECK_MS, this::resumeIfWell);
+  }
+
+  private String failure(InetSocketAddress bind) {
+    return "cannot listen for Kafka clients on " + bind + ": " + listening.cause().getMessage();
+  }
+}
