@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -47,6 +48,12 @@ public final class Simulate implements Callable<Integer> {
 
   @ArgGroup(multiplicity = "1")
   Seeds seeds;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "Make every run one of storms, wipes, abandon or recover.")
+  Simulation.@Nullable Kind kind;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
@@ -81,7 +88,7 @@ public final class Simulate implements Callable<Integer> {
           new BufferedWriter(new OutputStreamWriter(System.out, StandardCharsets.UTF_8)));
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Simulate()).execute(args));
+    System.exit(new CommandLine(new Simulate()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
   }
 
   @Override
@@ -102,7 +109,7 @@ public final class Simulate implements Callable<Integer> {
 
   private void replay(long seed, Tally tally) {
     var log = new Trace.Log(out::println, nodes, partitions, !noEnvelopes, heartbeats);
-    Outcome outcome = Simulation.run(seed, trace ? log : null);
+    Outcome outcome = Simulation.run(seed, kind, trace ? log : null);
     Violation violation = outcome.violation();
     if (violation != null) {
       (violation.getCause() == null ? violation : violation.getCause()).printStackTrace(out);
@@ -124,7 +131,7 @@ public final class Simulate implements Callable<Integer> {
     Runnable worker =
         () -> {
           for (long seed = next.getAndIncrement(); seed <= last; seed = next.getAndIncrement()) {
-            tally.add(Simulation.run(seed, null));
+            tally.add(Simulation.run(seed, kind, null));
             if (failFast && !tally.allPassed()) {
               return;
             }

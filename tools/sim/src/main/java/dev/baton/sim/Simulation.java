@@ -33,6 +33,14 @@ public final class Simulation {
       long events,
       SortedMap<String, Long> counts) {}
 
+  /** What a run is about. The seed picks it, unless the caller does. */
+  public enum Kind {
+    STORMS,
+    WIPES,
+    ABANDON,
+    RECOVER
+  }
+
   /** How long a realm that has lost too many disks is watched for a fork. */
   private static final long AFTERMATH_MS = 6_000;
 
@@ -55,10 +63,14 @@ public final class Simulation {
   }
 
   public static Outcome run(long seed, Trace.@Nullable Log log) {
+    return run(seed, null, log);
+  }
+
+  public static Outcome run(long seed, @Nullable Kind kind, Trace.@Nullable Log log) {
     var simulation = new Simulation(seed, log);
     Violation violation = null;
     try {
-      simulation.play();
+      simulation.play(kind);
     } catch (Violation e) {
       violation = e;
     } catch (RuntimeException e) {
@@ -74,21 +86,29 @@ public final class Simulation {
         realm.trace().counts());
   }
 
-  private void play() {
+  private void play(@Nullable Kind wanted) {
     realm.boot();
     scenario.createTopic("a", dice.between(1, 3));
+    Kind drawn = drawKind();
+    switch (wanted == null ? drawn : wanted) {
+      case STORMS -> stayWithinTheBound();
+      case WIPES -> goBeyondTheBound();
+      case ABANDON -> new Disaster(scenario, dice).play();
+      case RECOVER -> new DiskLoss(scenario, dice).play();
+    }
+  }
+
+  private Kind drawKind() {
     if (dice.chance(0.1)) {
-      goBeyondTheBound();
-      return;
+      return Kind.WIPES;
     }
     if (dice.chance(0.05)) {
-      new Disaster(scenario, dice).play();
-      return;
+      return Kind.ABANDON;
     }
-    if (dice.chance(0.06)) {
-      new DiskLoss(scenario, dice).play();
-      return;
-    }
+    return dice.chance(0.06) ? Kind.RECOVER : Kind.STORMS;
+  }
+
+  private void stayWithinTheBound() {
     var bound = new FaultBound(realm, dice.fork(), false);
     boolean mayRetire = dice.chance(0.3);
     Soak soak = dice.chance(0.1) ? new Soak(scenario) : null;
