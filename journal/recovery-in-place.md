@@ -36,8 +36,22 @@ now cuts the chunk to the batch, with digests from the disks that hold each part
 
 Each attempt raises the floor afresh. Reusing one that stands would save a write, but it may belong to a recovered leg that was then lost whole.
 
+## A store that is ahead of its journal
+
+Others can commit a batch before this node's journal has synced it, and the store writes it regardless. One seed in 100,000 crashed the only survivor in that
+window, and `recover` gave up a record that its disk held.
+
+| Option | Verdict |
+|---|---|
+| The store waits for the journal before each write | Ten lines, and the usual rule. But it keeps no more: the record is lost all the same, only honestly. And it ties the store to the journal's queue. With every disk slowed to 200 ms, nodes were shuffled in 10 of 30 seeds, against 5 |
+| Erase what the log does not explain | The same loss, and nothing to pay |
+| Read the store beyond the state, and keep what is there | Chosen. It costs nothing until a recovery. It also shows where a deposed leader's tail was overruled. The producer table does not know these batches, so a retry of one is stored again, as a retry of a lost batch is |
+
 ## Wrong guesses
 
+- That a replica may vanish for one sync while its recovered state goes to disk. Without control the node had no floors, and took a seal as a shadow would. Without the
+  catalog it had no topics. The old state now lasts until the new one is durable.
+- That the recovered snapshot should vouch for the tail. A replay then folded it in as if it had committed.
 - That the survivor's committed state is the best copy. A follower hears of a commit after the producer does, so the last acknowledged write is nearly always in
   its tail. The tail is kept, which has a cost: if the survivor was a deposed leader, an old disk holds other records there. That one case still erases.
 - That a node's status would show the trouble. On real processes the command asked a blank node, which said "0 partitions, 0 unavailable".

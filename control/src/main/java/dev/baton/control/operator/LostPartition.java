@@ -96,7 +96,7 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
 
   RecoveryPlan.Partition describe(boolean recovered) {
     boolean hasCopy = best.getLast().getIndex() > 0;
-    long end = best.getLastOffset();
+    long end = best.getCommittedOffset();
     String atRisk =
         switch (id().topic()) {
           case PartitionId.CONTROL_TOPIC -> "nothing that clients see";

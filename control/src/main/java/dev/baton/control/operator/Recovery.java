@@ -6,7 +6,7 @@ import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.salvage.Inventory;
-import dev.baton.control.salvage.RecoveredState;
+import dev.baton.control.salvage.SurvivingLog;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
@@ -19,6 +19,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.peer.Directory;
+import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlChange;
@@ -163,12 +164,16 @@ final class Recovery {
             failed);
   }
 
-  /** With no leader, this node cannot know that the last changes of its copy have committed. */
+  /** The catalog as it would be if it were recovered from this node's copy. */
   private CatalogContent latestCatalog() {
-    Replica copy = requireNonNull(replicas.get(PartitionId.CATALOG));
-    return copy.leader() != null
+    Replica copy = replicas.get(PartitionId.CATALOG);
+    return copy == null
         ? catalog.content()
-        : (CatalogContent) RecoveredState.withTail(copy, (_, _) -> {}).content();
+        : (CatalogContent)
+            SurvivingLog.of(copy)
+                .withoutOverruled(requireNonNull(host.routes().get(PartitionId.CATALOG)))
+                .fold(BatchSink.NONE)
+                .content();
   }
 
   /** A list from any copy of a lost catalog but the best could leave topics out. */

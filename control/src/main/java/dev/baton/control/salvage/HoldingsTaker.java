@@ -12,7 +12,6 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.History;
-import dev.baton.core.state.PartitionState;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -30,15 +29,10 @@ record HoldingsTaker(Host host, Replicas replicas) {
               .setNode(host.node())
               .setRoute(replica.route())
               .setIndex(replica.state().index())
-              .setBelowFloor(isBelowFloor(replica));
-      // A fenced replica may still name a leader, which will never commit its tail.
-      PartitionState last =
-          replica.leader() == null || copy.getBelowFloor()
-              ? RecoveredState.withTail(replica, (_, _) -> {})
-              : replica.state();
-      copy.setLast(RecoveredState.lastEntryOf(last))
-          .setLeading(replica.leadership() != null)
-          .setLastOffset(replica.id().isData() ? last.data().endOffset() : 0);
+              .setBelowFloor(isBelowFloor(replica))
+              .setLast(SurvivingLog.lastEntryOf(replica))
+              .setLeading(replica.leadership() != null)
+              .setCommittedOffset(replica.id().isData() ? replica.state().data().endOffset() : 0);
       replica
           .state()
           .content()

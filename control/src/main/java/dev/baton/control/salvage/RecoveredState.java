@@ -1,14 +1,13 @@
 package dev.baton.control.salvage;
 
-import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.CatalogState;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ControlState;
 import dev.baton.core.proto.DataState;
-import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.KeyedWrite;
@@ -40,13 +39,15 @@ public final class RecoveredState {
   private static final int PRODUCER_BLOCK_LEAP = 10_000;
 
   private final Inquiry.Recover order;
+  private final Snapshot committed;
   private final Snapshot.Builder next;
   private final long leaps;
 
-  private RecoveredState(Snapshot copy, Inquiry.Recover order) {
+  private RecoveredState(Snapshot committed, Snapshot kept, Inquiry.Recover order) {
     this.order = order;
-    this.next = copy.toBuilder();
-    this.leaps = leapsBetween(copy.getRoute(), order.getNext().getNumber());
+    this.committed = committed;
+    this.next = kept.toBuilder();
+    this.leaps = leapsBetween(committed.getRoute(), order.getNext().getNumber());
   }
 
   /** Whether a recovery has raised the floor over this leg, and then failed to start the next. */
@@ -60,31 +61,17 @@ public final class RecoveredState {
   }
 
   /**
-   * The replica's state with its tail folded in. A member hears of a commit only after the producer
-   * does, so its last entries were most likely acknowledged. A seal is left out, as it may not be.
+   * The records of the log's tail go to the store.
+   *
+   * @param stored the records that the store holds beyond the log
    */
-  public static PartitionState withTail(Replica replica, BatchSink store) {
-    List<Entry> tail = replica.tail().stream().takeWhile(entry -> !entry.hasSeal()).toList();
-    if (tail.isEmpty()) {
-      return replica.state();
+  static Snapshot of(SurvivingLog log, List<Chunk> stored, Inquiry.Recover order, BatchSink store) {
+    PartitionState folded = log.fold(store);
+    Snapshot.Builder kept = folded.snapshot().toBuilder();
+    if (!stored.isEmpty()) {
+      append(stored, kept.getDataBuilder(), folded.data().records().nextOffset());
     }
-    var state = new PartitionState(replica.state().snapshot());
-    tail.forEach(entry -> state.apply(entry, store));
-    return state;
-  }
-
-  static Snapshot.TermStart lastEntryOf(PartitionState state) {
-    return Snapshot.TermStart.newBuilder()
-        .setLeg(state.ballot().leg())
-        .setTerm(state.ballot().term())
-        .setIndex(state.index())
-        .build();
-  }
-
-  /** The records of the replica's tail go to the store. */
-  static Snapshot of(Replica replica, Inquiry.Recover order, BatchSink store) {
-    return new RecoveredState(withTail(replica, store).snapshot(), order)
-        .build(replica.state().snapshot().getData());
+    return new RecoveredState(log.committed(), kept.build(), order).build();
   }
 
   /** For a data partition or a group shard of which no copy is left. */
@@ -95,23 +82,25 @@ public final class RecoveredState {
     } else {
       empty.setKeyed(KeyedWrite.getDefaultInstance());
     }
-    return new RecoveredState(empty.build(), order).build(DataState.getDefaultInstance());
+    return new RecoveredState(empty.build(), empty.build(), order).build();
   }
 
-  private Snapshot build(DataState committed) {
+  private Snapshot build() {
     if (next.hasData()) {
-      leaveGaps(next.getDataBuilder(), committed);
+      leaveGaps(next.getDataBuilder(), committed.getData());
     } else if (next.hasCatalog()) {
       leap(next.getCatalogBuilder());
     } else if (next.hasControl()) {
       ControlState.Builder control = next.getControlBuilder();
       control.setNextProducerBlock(control.getNextProducerBlock() + leaps * PRODUCER_BLOCK_LEAP);
     }
-    // No entry has this ballot, so the snapshot vouches for no tail beyond the surviving one.
-    next.addTermsBuilder()
+    // No entry has this ballot, so no replica takes its own tail to have committed.
+    next.clearTerms()
+        .addAllTerms(committed.getTermsList())
+        .addTermsBuilder()
         .setLeg(order.getNext().getNumber() - 1)
         .setTerm(Ballot.FIRST_TERM)
-        .setIndex(next.getIndex() + 1);
+        .setIndex(committed.getIndex() + 1);
     long index = Math.max(next.getIndex(), order.getLost().getVersion()) + leaps * INDEX_LEAP;
     return next.setRoute(route().setVersion(index)).setIndex(index).build();
   }
@@ -131,13 +120,23 @@ public final class RecoveredState {
   }
 
   /** The lost disks may have used lanes that the survivor never did, so every lane gets a gap. */
-  private void leaveGaps(DataState.Builder data, DataState committed) {
+  private void leaveGaps(DataState.Builder data, DataState before) {
     data.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
-    data.addGaps(gap(data.getEndOffset(), committed.getEndOffset()));
+    data.addGaps(gap(data.getEndOffset(), before.getEndOffset()));
     for (int number = 0; number < PartitionId.LANES; number++) {
       ScheduleLane.Builder lane = laneOf(data, number);
       lane.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
-      lane.addGaps(gap(lane.getEndOffset(), laneOf(committed.toBuilder(), number).getEndOffset()));
+      lane.addGaps(gap(lane.getEndOffset(), laneOf(before.toBuilder(), number).getEndOffset()));
+    }
+  }
+
+  private static void append(List<Chunk> chunks, DataState.Builder data, long nextOffset) {
+    for (Chunk chunk : chunks) {
+      if (chunk.getFirstOffset() > nextOffset) {
+        data.addGapsBuilder().setFrom(nextOffset).setTo(chunk.getFirstOffset());
+      }
+      nextOffset = chunk.getEndOffset();
+      data.addChunks(chunk).setEndOffset(nextOffset);
     }
   }
 
@@ -155,7 +154,7 @@ public final class RecoveredState {
         .setTo(resumeOffset(endOffset, leg))
         .setLeg(leg)
         .setUnconfirmedFrom(committedEndOffset)
-        .setLeaderEpoch(next.getRoute().getLeaderEpoch());
+        .setLeaderEpoch(committed.getRoute().getLeaderEpoch());
   }
 
   private void leap(CatalogState.Builder catalog) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A surviving node's part in {@code abandon} and {@code recover}: it says what it holds, and if it
@@ -98,15 +99,33 @@ public final class Salvager {
   /** Goes on from this node's copy, unless that has changed since the copies were compared. */
   public void recover(
       PartitionId partition, Inquiry.Recover order, Consumer<Finding.Builder> done) {
+    Replica replica = replicas.get(partition);
+    if (replica == null) {
+      adopt(partition, order, () -> RecoveredState.empty(order), done);
+      return;
+    }
+    new StoreSurvey(
+            host,
+            SurvivingLog.of(replica).withoutOverruled(order.getLost()),
+            (log, stored) ->
+                adopt(
+                    partition,
+                    order,
+                    () -> RecoveredState.of(log, stored, order, host.store()),
+                    done))
+        .run();
+  }
+
+  private void adopt(
+      PartitionId partition,
+      Inquiry.Recover order,
+      Supplier<Snapshot> state,
+      Consumer<Finding.Builder> done) {
     if (!isCurrent(partition, order)) {
       done.accept(complied(false));
       return;
     }
-    Replica replica = replicas.get(partition);
-    Snapshot recovered =
-        replica == null
-            ? RecoveredState.empty(order)
-            : RecoveredState.of(replica, order, host.store());
+    Snapshot recovered = state.get();
     // No journal will replay the tail's records once the state has passed them.
     host.store()
         .flush(
@@ -124,7 +143,7 @@ public final class Salvager {
     Snapshot.TermStart last =
         replica == null
             ? Snapshot.TermStart.getDefaultInstance()
-            : RecoveredState.lastEntryOf(RecoveredState.withTail(replica, (_, _) -> {}));
+            : SurvivingLog.lastEntryOf(replica);
     return claim.equals(order.getRound()) && last.equals(order.getCopy().getLast());
   }
 

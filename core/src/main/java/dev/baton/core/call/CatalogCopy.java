@@ -2,7 +2,6 @@ package dev.baton.core.call;
 
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
-import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
@@ -12,6 +11,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
 import dev.baton.core.state.ControlContent;
+import dev.baton.core.state.PartitionState;
 import java.util.Collection;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +29,8 @@ public final class CatalogCopy implements Catalog {
   }
 
   public CatalogContent content() {
-    Replica replica = replicas.get(PartitionId.CATALOG);
-    return replica == null ? NONE : (CatalogContent) replica.state().content();
+    PartitionState state = replicas.state(PartitionId.CATALOG);
+    return state == null ? NONE : (CatalogContent) state.content();
   }
 
   /** The lowest leg that this node's cluster may take part in, as far as the node knows. */

@@ -17,6 +17,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.state.ControlContent;
+import dev.baton.core.state.PartitionState;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -31,13 +32,16 @@ import org.jspecify.annotations.Nullable;
  * when a committed route, at least as late as its own, no longer names this node.
  */
 public final class Replicas {
+  /** A state on its way to the disk, and the one that it replaces. */
+  private record Adoption(Snapshot next, @Nullable PartitionState replaced) {}
+
   private final Host host;
   private final Relaying relaying;
   private final PartitionId control;
   private final ReplicaListener listener;
   private final PartitionMap<Replica> replicas = new PartitionMap<>();
   private final Map<PartitionId, Route> tombstones = new HashMap<>();
-  private final Map<PartitionId, Snapshot> adopting = new HashMap<>();
+  private final Map<PartitionId, Adoption> adopting = new HashMap<>();
   private final EntryPool pool = new EntryPool();
   private final AppendMessage outgoing = new AppendMessage();
   private final Flusher flusher;
@@ -73,8 +77,21 @@ public final class Replicas {
 
   /** This node's copy of its cluster's control state, once it has one. */
   public @Nullable ControlContent control() {
-    Replica replica = replicas.get(control);
-    return replica == null ? null : (ControlContent) replica.state().content();
+    PartitionState state = state(control);
+    return state == null ? null : (ControlContent) state.content();
+  }
+
+  /**
+   * The latest state that this node has. One that is being replaced lasts until its successor is on
+   * disk, as the node's other work needs its floors and its catalog at every moment.
+   */
+  public @Nullable PartitionState state(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    if (replica != null) {
+      return replica.state();
+    }
+    Adoption adoption = adopting.get(partition);
+    return adoption == null ? null : adoption.replaced();
   }
 
   public void replay(JournalRecord record) {
@@ -138,6 +155,7 @@ public final class Replicas {
    */
   public void adopt(Snapshot snapshot) {
     PartitionId partition = Routes.partition(snapshot.getRoute());
+    adopting.put(partition, new Adoption(snapshot, state(partition)));
     Replica replaced = replicas.get(partition);
     if (replaced != null) {
       replicas.remove(partition);
@@ -145,8 +163,8 @@ public final class Replicas {
       listener.onDropped(partition);
     }
     tombstones.remove(partition);
-    adopting.put(partition, snapshot);
     checkpoint(partition);
+    host.observer().on(Observer.Event.SNAPSHOT_INSTALLED, partition);
     host.journal()
         .whenDurable(
             () -> {
@@ -239,13 +257,13 @@ public final class Replicas {
 
   void checkpoint(PartitionId partition) {
     Replica replica = replicas.get(partition);
-    Snapshot adopted = adopting.get(partition);
+    Adoption adoption = adopting.get(partition);
     Route tombstone = tombstones.get(partition);
     JournalRecord.Builder record = JournalRecord.newBuilder().setPartition(partition.packed());
     if (replica != null) {
       replica.ledger().checkpoint();
-    } else if (adopted != null) {
-      record.getCheckpointBuilder().setSnapshot(adopted);
+    } else if (adoption != null) {
+      record.getCheckpointBuilder().setSnapshot(adoption.next());
       host.journal().append(record.build());
     } else if (tombstone != null) {
       host.journal().append(record.setTombstone(tombstone).build());

@@ -88,7 +88,8 @@ public final class Simulate implements Callable<Integer> {
           new BufferedWriter(new OutputStreamWriter(System.out, StandardCharsets.UTF_8)));
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new Simulate()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+    System.exit(
+        new CommandLine(new Simulate()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
   }
 
   @Override

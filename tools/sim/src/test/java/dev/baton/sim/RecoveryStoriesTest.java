@@ -10,11 +10,13 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
@@ -29,11 +31,14 @@ import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Wires.Mend;
+import dev.baton.sim.world.Witness;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +58,7 @@ class RecoveryStoriesTest extends Stories {
     var committer = new Committer(scenario.clients(), partition, 0);
     long committed = scenario.insist("commit", committer::commit, Committer.Result::isOk).offset();
     write(10);
+    scenario.runFor(1_000);
     List<Batch> before = clients.readFrom(partition, 0);
     Machine survivor = follower(0);
     lose(List.of(leader(), follower(1)));
@@ -226,32 +232,142 @@ class RecoveryStoriesTest extends Stories {
     demandThatAllIsWhole();
   }
 
-  /** The survivor was cut off as the leader, and its successor used the offsets of its tail. */
   @Test
   void aDiskThatTurnsUpDropsTheRecordsThatOverruledTheSurvivorsTail() {
     begin(3, 0);
     write(2);
-    List<Machine> others = scenario.followers(partition);
-    Incarnation survivor = leader().process();
-    depose(
-        machine -> {
-          isolate(machine);
-          for (int i = 0; i < 4; i++) {
-            survivor.run(() -> clients.write(survivor, partition, check::acknowledged, _ -> {}));
+    List<Machine> others = overrule(leader());
+    lose(others);
+
+    demandThatAnOldDiskFallsInLine(others.getFirst());
+  }
+
+  /** Both it and its successor count the same leader epoch, as its own never began. */
+  @Test
+  void soDoesItIfTheSurvivorWasCutOffAsItWasElected() {
+    begin(3, 0);
+    write(2);
+    Mend appends = drop(PeerMessage::hasAppend);
+    Mend cut = isolate(leader());
+    var elected = new ArrayList<Machine>();
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void leading(Member leader, PartitionId led, long leg, long term) {
+            if (led.equals(partition)) {
+              elected.add(realm.machine(leader.getNode()));
+            }
           }
         });
+    scenario.runUntil("another is elected", () -> !elected.isEmpty());
+    Machine survivor = elected.getFirst();
+    cutOffWithATail(survivor);
+    appends.mend();
+    cut.mend();
     write(6);
     scenario.runFor(1_000);
+    List<Machine> others = realm.allBut(List.of(survivor));
     lose(others);
-    scenario.recoverLostDisks();
-    awaitRelease();
 
-    restore(others.getFirst());
+    demandThatAnOldDiskFallsInLine(others.getFirst());
+  }
+
+  /** No disk that is left knows that other records were acknowledged at the tail's offsets. */
+  @Test
+  void aTailThatMayHaveBeenOverruledIsListedAsAtRiskAndNeverReplayedAsCommitted() {
+    begin(3, 0);
+    write(2);
+    Machine survivor = leader();
+    long confirmedEnd = endOf(clients.readFrom(partition, 0));
+    lose(overrule(survivor));
+
+    assertThat(scenario.recoverLostDisks().getLast().atRiskFrom()).isEqualTo(confirmedEnd);
+    survivor.powerOff();
     realm.heal();
-    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
 
-    new Recovery(scenario).demandThatAllVerifies();
-    assertThat(count(Event.DIGEST_MISMATCH)).isZero();
+    demandThatAllIsWhole();
+  }
+
+  @Test
+  void aTailIsDroppedIfAnyRouteShowsThatItWasOverruled() {
+    begin(3, 1);
+    write(2);
+    List<Batch> confirmed = clients.readFrom(partition, 0);
+    Machine survivor = leader();
+    lose(overrule(survivor));
+
+    realm.demand(
+        "the recovery ends",
+        Scenario.STEP_LIMIT_MS,
+        () -> {
+          Object answer = scenario.askToRecover(realm.cluster(NEW).getFirst(), true);
+          return answer instanceof RecoveryPlan plan && plan.done() ? null : answer;
+        });
+
+    assertThat(clients.readFrom(partition, 0))
+        .filteredOn(it -> it.getBaseOffset() < GAP_END)
+        .allMatch(it -> it.getBaseOffset() < endOf(confirmed));
+    demandThatAllIsWhole();
+  }
+
+  /** The batches are put there by hand, as a crash leaves them only within a very short window. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatReachedTheSurvivorsStoreBeforeItsJournalAreKept(boolean overItsOwnTail) {
+    begin(3, 0);
+    write(2);
+    Machine survivor = leader();
+    List<Machine> others = scenario.followers(partition);
+    depose(overItsOwnTail ? this::cutOffWithATail : this::isolate);
+    write(6);
+    List<Batch> all = clients.readFrom(partition, 0);
+    // One is left out, as when a snapshot is all that a follower gets of some entries.
+    var kept = new ArrayList<>(all);
+    kept.remove(all.size() - 2);
+    Incarnation process = survivor.process();
+    process.run(() -> kept.forEach(batch -> process.store().add(partition, batch)));
+    scenario.runFor(200);
+    lose(others);
+
+    scenario.recoverLostDisks();
+
+    assertThat(clients.readFrom(partition, 0)).isEqualTo(kept);
+    demandThatAllIsWhole();
+  }
+
+  /** Its partition has a quorum throughout, and the leader never sends an entry twice unasked. */
+  @Test
+  void aFollowerConfirmsWritesWhileItsRecoveredControlGoesToDisk() {
+    begin(5, 0);
+    List<Machine> survivors = List.of(leader(), follower(0));
+    Machine follower = follower(0);
+    Incarnation leader = leader().process();
+    // The leader's node is then behind on control, so the follower has the best copy.
+    wires.drop((_, to, message) -> to == leader().id() && isOf(PartitionId.control(OLD), message));
+    Machine restarted = realm.allBut(members()).getFirst();
+    restarted.kill();
+    restarted.start();
+    scenario.runFor(2_000);
+    lose(realm.allBut(survivors));
+
+    awaitAdoption(PartitionId.control(OLD), follower);
+    realm.allBut(survivors).forEach(Machine::powerOff);
+    var replies = new ArrayList<Reply>();
+    leader.run(() -> clients.write(leader, partition, check::acknowledged, replies::add));
+    scenario.runUntil("the write is answered", () -> !replies.isEmpty());
+
+    assertThat(replies.getFirst().getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aNodeKnowsItsTopicsWhileItsRecoveredCatalogGoesToDisk() {
+    begin(3, 0);
+    Machine survivor = leader();
+    lose(scenario.followers(partition));
+
+    awaitAdoption(PartitionId.CATALOG, survivor);
+
+    assertThat(survivor.process().broker().catalog().topic("orders")).isNotNull();
   }
 
   /** The survivor was away, came back by a snapshot, and had yet to copy what it had missed. */
@@ -360,6 +476,57 @@ class RecoveryStoriesTest extends Stories {
                 _ -> {},
                 next),
         Replies::isOk);
+  }
+
+  /** Cuts the leader off with a tail, and gives the others once they have used its offsets. */
+  private List<Machine> overrule(Machine leader) {
+    List<Machine> others = scenario.followers(partition);
+    depose(_ -> cutOffWithATail(leader));
+    write(6);
+    scenario.runFor(1_000);
+    return others;
+  }
+
+  private void cutOffWithATail(Machine leader) {
+    isolate(leader);
+    Incarnation process = leader.process();
+    for (int i = 0; i < 4; i++) {
+      process.run(() -> clients.write(process, partition, check::acknowledged, _ -> {}));
+    }
+  }
+
+  private void demandThatAnOldDiskFallsInLine(Machine found) {
+    scenario.recoverLostDisks();
+    awaitRelease();
+
+    restore(found);
+    realm.heal();
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+
+    new Recovery(scenario).demandThatAllVerifies();
+    assertThat(count(Event.DIGEST_MISMATCH)).isZero();
+  }
+
+  /** Starts a recovery, and returns while the node's journal syncs the partition's new state. */
+  private void awaitAdoption(PartitionId lost, Machine keeper) {
+    keeper.drive().slowDownEvenly(100);
+    var adopted = new AtomicBoolean();
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void on(Member at, Event event, PartitionId id) {
+            if (event == Event.SNAPSHOT_INSTALLED && id.equals(lost) && !adopted.get()) {
+              assertThat(at.getNode()).isEqualTo(keeper.id());
+              adopted.set(true);
+            }
+          }
+        });
+    clients.repeat(200, () -> true, via -> via.operator().recover(true, _ -> {}, _ -> {}));
+    scenario.runUntil("the state is adopted", adopted::get);
+  }
+
+  private static boolean isOf(PartitionId partition, PeerMessage message) {
+    return message.hasAppend() && message.getPartition() == partition.packed();
   }
 
   /** The machines start again at once, blank. */

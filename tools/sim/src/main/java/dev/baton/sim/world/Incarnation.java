@@ -14,6 +14,7 @@ import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
@@ -42,6 +43,7 @@ public final class Incarnation {
   private final Machine machine;
   private final Loop loop;
   private final Member member;
+  private final RecordStore store;
   private final Node node;
   private Stage stage = Stage.STARTING;
   private boolean diskSpaceIsFaked;
@@ -59,6 +61,7 @@ public final class Incarnation {
             .setIncarnation(id)
             .build();
     int checkpointBytes = realm.layout().checkpointBytes();
+    store = new TappedStore(storage.store(), realm, machine.drive(), member);
     node =
         new Node(
             new Node.Config(
@@ -76,7 +79,7 @@ public final class Incarnation {
                 this::send,
                 new SimulatedTransfers(realm, machine, loop),
                 storage.journal(),
-                new TappedStore(storage.store(), realm, machine.drive(), member),
+                store,
                 new Coordinators(),
                 new Reporter()));
   }
@@ -165,6 +168,10 @@ public final class Incarnation {
   /** Passes each later task of the loop to the wrapper, which must run it at once. */
   public void wrapTasks(Executor wrapper) {
     loop.wrapTasks(wrapper);
+  }
+
+  public RecordStore store() {
+    return store;
   }
 
   public Broker broker() {

@@ -1,0 +1,61 @@
+package dev.baton.control.salvage;
+
+import dev.baton.core.leg.Replica;
+import dev.baton.core.port.BatchSink;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.PartitionState;
+import java.util.List;
+
+/**
+ * What a recovery takes from one replica: its committed state, and the tail of entries beyond it. A
+ * member hears of a commit only after the producer does, so its last entries were most likely
+ * acknowledged. A seal is left out, as it may not have been.
+ */
+public record SurvivingLog(Snapshot committed, List<Entry> tail) {
+  public static SurvivingLog of(Replica replica) {
+    return new SurvivingLog(replica.state().snapshot(), tailOf(replica));
+  }
+
+  /** Copies are ranked by this. */
+  static Snapshot.TermStart lastEntryOf(Replica replica) {
+    PartitionState state = replica.state();
+    List<Entry> tail = tailOf(replica);
+    return Snapshot.TermStart.newBuilder()
+        .setLeg(tail.isEmpty() ? state.ballot().leg() : tail.getLast().getLeg())
+        .setTerm(tail.isEmpty() ? state.ballot().term() : tail.getLast().getTerm())
+        .setIndex(state.index() + tail.size())
+        .build();
+  }
+
+  /**
+   * A route's version is the index of the committed entry that made it. If the tail has another
+   * there, it is a deposed leader's from that index on, and none of that was acknowledged.
+   */
+  public SurvivingLog withoutOverruled(Route known) {
+    long place = known.getVersion() - committed.getIndex();
+    if (place < 1 || place > tail.size()) {
+      return this;
+    }
+    Route own = first((int) place).fold(BatchSink.NONE).route();
+    return own.getVersion() == known.getVersion() && own.getLeader() == known.getLeader()
+        ? this
+        : first((int) place - 1);
+  }
+
+  /** The state with the tail folded in. The tail's records go to the store. */
+  public PartitionState fold(BatchSink store) {
+    var state = new PartitionState(committed);
+    tail.forEach(entry -> state.apply(entry, store));
+    return state;
+  }
+
+  SurvivingLog first(int entries) {
+    return new SurvivingLog(committed, tail.subList(0, entries));
+  }
+
+  private static List<Entry> tailOf(Replica replica) {
+    return replica.tail().stream().takeWhile(entry -> !entry.hasSeal()).toList();
+  }
+}
