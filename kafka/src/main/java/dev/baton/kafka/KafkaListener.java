@@ -9,15 +9,12 @@ import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
 import dev.baton.kafka.shedding.SharedByLoops;
-import dev.baton.kafka.wire.AcceptTime;
+import dev.baton.kafka.socket.TlsPort;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.ClientKinds;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -41,28 +38,24 @@ public final class KafkaListener implements AutoCloseable {
   private final Map<EventLoop, Services> services;
   private final Acceptor acceptor;
   private final Port port;
-  private final ChannelGroup sockets;
 
   private KafkaListener(
       EventLoop protocolLoop,
       Publisher publisher,
       Map<EventLoop, Services> services,
       Acceptor acceptor,
-      Port port,
-      ChannelGroup sockets) {
+      Port port) {
     this.protocolLoop = protocolLoop;
     this.publisher = publisher;
     this.services = services;
     this.acceptor = acceptor;
     this.port = port;
-    this.sockets = sockets;
   }
 
   /**
    * Binds the port. Call it off the protocol loop, once the node may serve.
    *
-   * @param server names the client loops, the transport and its options
-   * @param encrypt puts TLS on an accepted socket, if the port has it
+   * @param server names the client loops, which must use epoll
    * @param sasl how clients log in, if they must
    * @throws UncheckedIOException if the address cannot be bound
    */
@@ -71,7 +64,7 @@ public final class KafkaListener implements AutoCloseable {
       EventLoop protocolLoop,
       ServerBootstrap server,
       InetSocketAddress bind,
-      Consumer<Channel> encrypt,
+      Optional<TlsPort> tls,
       Optional<SaslSettings> sasl) {
     Invariants.check(!protocolLoop.inEventLoop(), "the listener starts off the protocol loop");
     List<EventLoop> loops =
@@ -93,13 +86,13 @@ public final class KafkaListener implements AutoCloseable {
       services.put(loop, own);
       handlers.put(loop, own.handlers());
     }
-    var sockets = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
-    var acceptor = new Acceptor(handlers, protocolLoop, sockets, encrypt);
-    server.handler(new AcceptTime(broker.scheduler()::nowMs)).childHandler(acceptor);
+    var acceptor = new Acceptor(handlers, protocolLoop, broker.scheduler()::nowMs, tls);
+    // Netty insists on a handler for the accepted channels, though the acceptor passes none on.
+    server.handler(acceptor).childHandler(new ChannelInboundHandlerAdapter());
     try {
       var port = new Port(broker, server, bind);
       protocolLoop.execute(() -> publisher.onStarved(port::pause));
-      return new KafkaListener(protocolLoop, publisher, services, acceptor, port, sockets);
+      return new KafkaListener(protocolLoop, publisher, services, acceptor, port);
     } catch (UncheckedIOException e) {
       closeServices(protocolLoop, publisher, services);
       throw e;
@@ -131,7 +124,7 @@ public final class KafkaListener implements AutoCloseable {
   @Override
   public void close() {
     port.close();
-    sockets.close().awaitUninterruptibly();
+    acceptor.closeSockets();
     closeServices(protocolLoop, publisher, services);
   }
 

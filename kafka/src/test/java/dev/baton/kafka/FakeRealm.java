@@ -22,13 +22,12 @@ import dev.baton.core.proto.Vitals;
 import dev.baton.core.state.AccessTable;
 import dev.baton.kafka.login.SaslSettings;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -78,7 +77,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   long nextProducerId;
   private int nextTopic = PartitionId.FIRST_USER_TOPIC;
   private final EventLoopGroup clientLoops =
-      new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+      new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
   private final EventLoop loop;
   private final List<KafkaListener> listeners = new ArrayList<>();
   final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -102,12 +101,8 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     loop = protocolLoopServesClients ? clientLoops.next() : new HaltingLoop();
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     for (FakeBroker broker : List.of(old, fresh)) {
-      var server =
-          new ServerBootstrap()
-              .group(clientLoops)
-              .channel(NioServerSocketChannel.class)
-              .childOption(ChannelOption.TCP_NODELAY, true);
-      var listener = KafkaListener.start(broker, loop, server, anyPort, _ -> {}, sasl);
+      var server = new ServerBootstrap().group(clientLoops).channel(EpollServerSocketChannel.class);
+      var listener = KafkaListener.start(broker, loop, server, anyPort, Optional.empty(), sasl);
       listeners.add(listener);
       run(() -> broker.listenOn(listener.address()));
     }

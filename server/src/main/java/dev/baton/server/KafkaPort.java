@@ -5,8 +5,8 @@ import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.Vitals;
 import dev.baton.kafka.KafkaListener;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Address;
-import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
 import dev.baton.server.net.Sockets;
 import dev.baton.server.signpost.Signpost;
@@ -31,7 +31,7 @@ final class KafkaPort {
 
   private final InetSocketAddress address;
   private final String advertised;
-  private final Encryption encryption;
+  private final Optional<TlsPort> tls;
   private final Optional<SaslSettings> sasl;
   private final ProtocolLoop protocolLoop;
   private final EventLoopGroup clientLoops;
@@ -40,13 +40,13 @@ final class KafkaPort {
 
   KafkaPort(
       NodeConfig.Endpoint config,
-      Encryption encryption,
+      Optional<TlsPort> tls,
       Optional<SaslSettings> sasl,
       ProtocolLoop protocolLoop,
       EventLoopGroup clientLoops) {
     this.address = config.listen();
     this.advertised = config.advertise().toString();
-    this.encryption = encryption;
+    this.tls = tls;
     this.sasl = sasl;
     this.protocolLoop = protocolLoop;
     this.clientLoops = clientLoops;
@@ -67,7 +67,7 @@ final class KafkaPort {
               protocolLoop,
               Sockets.server(clientLoops, protocolLoop::fail),
               address,
-              encryption::accepted,
+              tls,
               sasl);
     } catch (UncheckedIOException e) {
       throw new StartupException(String.valueOf(e.getMessage()));

@@ -1,7 +1,9 @@
 package dev.baton.server;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.Secret;
 import dev.baton.server.security.Caller;
@@ -30,7 +32,7 @@ final class NodeSecurity implements AutoCloseable {
   private static final String SECRET_HOLDER = "(realm secret)";
 
   private final Secret secret;
-  private final Map<Port, Encryption> encryption = new EnumMap<>(Port.class);
+  private final Map<Port, Tls> encryption = new EnumMap<>(Port.class);
   private final ScheduledExecutorService watcher =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("security-files", /* daemon= */ true));
@@ -61,7 +63,11 @@ final class NodeSecurity implements AutoCloseable {
   }
 
   Encryption on(Port port) {
-    return encryption.getOrDefault(port, Encryption.NONE);
+    return requireNonNullElse(encryption.get(port), Encryption.NONE);
+  }
+
+  Optional<TlsPort> onKafkaPort() {
+    return Optional.ofNullable(encryption.get(Port.KAFKA));
   }
 
   /** In epoch seconds, or NaN without TLS. */

@@ -84,12 +84,16 @@ final class RunningNode implements AutoCloseable {
         config.clientThreads() == 0 ? loop : Sockets.newLoops("clients", config.clientThreads());
     kafka =
         new KafkaPort(
-            config.kafka(), security.on(Port.KAFKA), config.security().sasl(), loop, clientLoops);
+            config.kafka(), security.onKafkaPort(), config.security().sasl(), loop, clientLoops);
   }
 
   /** Returns once the journal is replayed, and the peer and admin ports are open. */
   static RunningNode start(NodeConfig config, Consumer<Throwable> fatal) throws StartupException {
     // These come first, so that a mistake shows at once and before the node has said anything.
+    Optional<String> noEpoll = Sockets.whyUnavailable();
+    if (noEpoll.isPresent()) {
+      throw new StartupException(noEpoll.get());
+    }
     checkFree("kafka.listen", config.kafka().listen());
     checkFree("peer.listen", config.peer().listen());
     checkFree("admin.listen", config.admin().listen());
@@ -217,14 +221,13 @@ final class RunningNode implements AutoCloseable {
     InetSocketAddress adminAddress = config.admin().listen();
     awaitBound("admin.listen", adminAddress, admin.bind(adminAddress, loop::fail));
     LOG.info(
-        "Started node {} of cluster {}: {} in {}, peers at {}, admin at {}, using {}",
+        "Started node {} of cluster {}: {} in {}, peers at {}, admin at {}",
         config.nodeId(),
         config.cluster(),
         config.store(),
         config.dataDir(),
         config.peer().advertise(),
-        config.admin().advertise(),
-        Sockets.transportName());
+        config.admin().advertise());
   }
 
   private Node recover(Recovery recovery) throws IOException {

@@ -1,38 +1,45 @@
 package dev.baton.kafka.wire;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.baton.groups.request.Moment;
 import dev.baton.kafka.mirror.Mirror;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
+import dev.baton.kafka.socket.TlsPort;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** Sets up each accepted socket, and holds what all connections share. */
-public final class Acceptor extends ChannelInitializer<Channel> {
+/**
+ * The port's handler. It takes each socket out of the channel that Netty has made for it, and gives
+ * it to the next client loop.
+ */
+@ChannelHandler.Sharable
+public final class Acceptor extends ChannelInboundHandlerAdapter {
   /** What serves the connections of one client loop. */
   public record Handlers(Mirror broker, Map<ApiKeys, Api> apis, Clients clients) {}
 
-  private final ChannelGroup sockets;
-  private final Consumer<Channel> encrypt;
-  private final Map<EventLoop, ClientLoop> loops = new HashMap<>();
+  private final Optional<TlsPort> tls;
+  private final AcceptTime acceptTime;
+  private final List<ClientLoop> loops = new ArrayList<>();
   private final NodeRoom room = new NodeRoom();
-  private final Headcount headcount = Headcount.ofThisProcess();
   private final RefusalLog log = new RefusalLog(Acceptor.class);
+  private int turn;
 
   public Acceptor(
       Map<EventLoop, Handlers> handlers,
       EventLoop protocolLoop,
-      ChannelGroup sockets,
-      Consumer<Channel> encrypt) {
-    this.sockets = sockets;
-    this.encrypt = encrypt;
+      LongSupplier nowMs,
+      Optional<TlsPort> tls) {
+    this.tls = tls;
+    this.acceptTime = new AcceptTime(nowMs);
     int shares = Math.min(handlers.size(), Limits.WORK_SHARES);
     handlers.forEach(
         (loop, own) -> {
@@ -40,32 +47,36 @@ public final class Acceptor extends ChannelInitializer<Channel> {
               loop.equals(protocolLoop)
                   ? Limits.SHARED_LOOP_QUEUED_WORK
                   : Limits.QUEUED_WORK / shares;
-          loops.put(loop, ClientLoop.of(loop, own, queuedWork, Limits.WRITING_WORK / shares, room));
+          loops.add(ClientLoop.of(loop, own, queuedWork, Limits.WRITING_WORK / shares, room));
         });
   }
 
   public long deferredRequests() {
-    return loops.values().stream().mapToLong(loop -> loop.admission().deferrals()).sum();
+    return loops.stream().mapToLong(loop -> loop.admission().deferrals()).sum();
   }
 
+  /** Call it off the event loops, once the port is closed. */
+  public void closeSockets() {
+    loops.forEach(loop -> loop.events().submit(loop.sockets()::closeAll).awaitUninterruptibly());
+  }
+
+  /** A port that is bound again may be on another loop. */
   @Override
-  protected void initChannel(Channel socket) {
-    if (!(socket.remoteAddress() instanceof InetSocketAddress remote)) {
-      var _ = socket.close();
-      return;
-    }
-    InetAddress address = remote.getAddress();
-    if (!headcount.enter(address)) {
+  public synchronized void channelRead(ChannelHandlerContext port, Object socket)
+      throws IOException {
+    var channel = (EpollSocketChannel) socket;
+    InetAddress address = channel.remoteAddress().getAddress();
+    if (!room.headcount.enter(address)) {
       log.warn(
           "Refusing a client on %s: too many connections. Open files and heap allow %d in all"
-              .formatted(address.getHostAddress(), headcount.limit()));
-      var _ = socket.close();
+              .formatted(address.getHostAddress(), room.headcount.limit()));
+      channel.fd().close();
       return;
     }
-    var _ = socket.closeFuture().addListener(_ -> headcount.leave(address));
-    sockets.add(socket);
-    encrypt.accept(socket);
-    ClientLoop loop = requireNonNull(loops.get(socket.eventLoop()));
-    socket.pipeline().addLast(new Connection(socket, address, loop));
+    Moment accepted = acceptTime.next();
+    int fd = channel.fd().intValue();
+    turn = (turn + 1) % loops.size();
+    ClientLoop loop = loops.get(turn);
+    loop.events().execute(() -> new Connection(fd, address, loop).open(accepted, tls.orElse(null)));
   }
 }

@@ -2,7 +2,9 @@ package dev.baton.kafka.wire;
 
 import dev.baton.kafka.mirror.Lane;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.socket.SocketLoop;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -12,6 +14,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * turn's requests together, which keeps their code in the cache and lets answers share a write.
  */
 record ClientLoop(
+    EventLoop events,
+    SocketLoop sockets,
     Map<ApiKeys, Api> apis,
     Clients clients,
     NodeRoom room,
@@ -44,6 +48,8 @@ record ClientLoop(
             maxQueuedWork,
             maxWritingWork);
     return new ClientLoop(
+        loop,
+        new SocketLoop((IoEventLoop) loop),
         handlers.apis(),
         handlers.clients(),
         room,

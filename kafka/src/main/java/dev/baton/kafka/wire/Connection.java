@@ -1,22 +1,19 @@
 package dev.baton.kafka.wire;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.groups.request.Moment;
 import dev.baton.kafka.mirror.Lane;
+import dev.baton.kafka.socket.ClientSocket;
+import dev.baton.kafka.socket.TlsPort;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
+import io.netty.buffer.ByteBufAllocator;
 import java.net.InetAddress;
-import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.Queue;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's socket, on its client loop. Requests start as {@link Admission} lets them, and are
@@ -34,8 +31,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * sender will not repeat them. It drops the others unstarted, so that repeating them cannot store
  * anything twice.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection implements ClientSocket.Owner {
   private enum State {
     OPEN,
     FINISHING,
@@ -45,91 +41,111 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private static final RefusalLog LOG = new RefusalLog(Connection.class);
 
-  /** While it waits for its turn it reads this far, as pausing a socket costs two system calls. */
+  /** While it waits for its turn it reads this far, so that the turn has requests to start. */
   private static final int READ_AHEAD_BYTES = 8 << 10;
 
   /** Closing at once with bytes unread would reset the socket, and could destroy last answers. */
   private static final int LINGER_MS = 2_000;
 
-  private final Channel socket;
+  /** A request gets this much memory on its word, and the rest as it arrives. */
+  private static final int TRUSTED_BYTES = 2 << 20;
+
+  private final ClientSocket socket;
+  private final ClientLoop loop;
   private final Map<ApiKeys, Api> apis;
   private final NodeRoom room;
   private final Allowance allowance;
-  private final SlowTransfers slowTransfers;
   private final Clients clients;
   private final Lane toHandlers;
   private final Admission admission;
   private final Runnable resume = this::startRequests;
   private final Admission.Flow flow = new Admission.Flow(resume);
   private final Client client;
-  private final Queue<Exchange> inFlight = new ArrayDeque<>(4);
   private State state = State.OPEN;
-  private ByteBuf unread = Unpooled.EMPTY_BUFFER;
+
+  /** The ends of the list of requests in flight. */
+  private @Nullable Exchange oldest;
+
+  private @Nullable Exchange newest;
+
+  /** What has been read, and could not start at once. */
+  private @Nullable ByteBuf unread;
+
+  /** Most connections never need it. */
+  private @Nullable SlowTransfers slowTransfers;
+
   private String clientId = "";
   private long requestsStarted;
   private boolean resting;
 
-  /** The size of the first request in {@code unread}, once the allowance has granted it. */
+  /** The size of the next request, once the allowance has granted it. */
   private int reservedBytes;
 
-  Connection(Channel socket, InetAddress address, ClientLoop loop) {
-    this.socket = socket;
+  Connection(int fd, InetAddress address, ClientLoop loop) {
+    this.socket = new ClientSocket(fd, loop.sockets(), this);
+    this.loop = loop;
     this.apis = loop.apis();
     this.room = loop.room();
     this.allowance = new Allowance(room, loop, resume);
-    this.slowTransfers = new SlowTransfers(socket, room, this::drop);
     this.clients = loop.clients();
     this.toHandlers = loop.toHandlers();
     this.admission = loop.admission();
     this.client = new Client(clients, this, loop.toSockets(), address);
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    toHandlers.execute(() -> clients.add(client, AcceptTime.of(socket)));
+  void open(Moment accepted, @Nullable TlsPort tls) {
+    socket.start(client.address(), tls);
+    toHandlers.execute(() -> clients.add(client, accepted));
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object bytes) {
-    unread =
-        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), unread, (ByteBuf) bytes);
-    startRequests();
-  }
-
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (socket.isWritable()) {
-      slowTransfers.countUnsent();
-      socket.eventLoop().execute(resume);
+  public void received(ByteBuffer bytes) {
+    while (unread != null && bytes.hasRemaining()) {
+      // A large request is completed by itself, so that its buffer need not grow for the next.
+      int missing = reservedBytes > 0 ? Math.max(missingBytes(), 0) : 0;
+      int taken = missing > 0 ? Math.min(missing, bytes.remaining()) : bytes.remaining();
+      unread.discardSomeReadBytes().ensureWritable(Math.min(missing, TRUSTED_BYTES));
+      unread.writeBytes(bytes.slice(bytes.position(), taken));
+      bytes.position(bytes.position() + taken);
+      startRequests();
+    }
+    if (bytes.hasRemaining()) {
+      startRequests(bytes);
     }
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    slowTransfers.countUnsent();
+  public void drained() {
+    countUnsent();
+    startRequests();
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    drop(cause.toString());
+  }
+
+  @Override
+  public void closed() {
+    room.headcount.leave(client.address());
+    countUnsent();
     if (state != State.GONE) {
       state = State.MUTE;
       startRequests();
     }
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException) {
-      socket.close();
-    } else {
-      drop(cause.toString());
-    }
-  }
-
   /** Writes every answer whose turn has come, with one flush. */
   void writeAnswers() {
-    if (inFlight.isEmpty() || !inFlight.peek().isFinished()) {
+    if (oldest == null || !oldest.isFinished()) {
       return;
     }
     long gatheredBytes = 0;
-    while (!inFlight.isEmpty() && inFlight.peek().isFinished()) {
-      Exchange exchange = inFlight.remove();
+    while (oldest != null && oldest.isFinished()) {
+      Exchange exchange = oldest;
+      oldest = exchange.next;
+      exchange.next = null;
+      newest = oldest == null ? null : newest;
       allowance.answered(exchange.header().apiKey());
       allowance.release(exchange.requestBytes);
       if (exchange.writingWork > 0) {
@@ -142,18 +158,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     socket.flush();
-    slowTransfers.countUnsent();
+    countUnsent();
     if (gatheredBytes > 0) {
       room.gatheredBytes.addAndGet(-gatheredBytes);
     }
-    if (state == State.FINISHING && inFlight.isEmpty()) {
+    if (state == State.FINISHING && oldest == null) {
       shutOutput();
     }
     startRequests();
   }
 
   void closeIfQuiet(long requestsSeen) {
-    if (requestsSeen == requestsStarted && inFlight.isEmpty() && !unread.isReadable()) {
+    if (requestsSeen == requestsStarted && oldest == null && unread == null) {
       closeAfterAnswers();
     }
   }
@@ -161,7 +177,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void closeAfterAnswers() {
     if (state == State.OPEN) {
       state = State.FINISHING;
-      if (inFlight.isEmpty()) {
+      if (oldest == null) {
         shutOutput();
         startRequests();
       }
@@ -177,72 +193,113 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (reservedBytes > 0) {
       allowance.release(takeReservation());
     }
-    unread.release();
-    unread = Unpooled.EMPTY_BUFFER;
+    releaseUnread();
     socket.close();
     toHandlers.execute(() -> clients.remove(client));
   }
 
   private void startRequests() {
+    if (unread != null) {
+      startRequests(unread.nioBuffer());
+    } else if (!socket.isOpen()) {
+      closeNow();
+    }
+  }
+
+  /** Takes fresh bytes, or else a view of those that are unread. */
+  private void startRequests(ByteBuffer bytes) {
+    int start = bytes.position();
     boolean wantsBytes = true;
-    while (state != State.GONE && unread.readableBytes() >= Frames.HEAD_BYTES) {
-      int size = unread.getInt(unread.readerIndex());
+    while (state != State.GONE && bytes.remaining() >= Frames.HEAD_BYTES) {
+      int size = bytes.getInt(bytes.position());
+      short apiKey = bytes.getShort(bytes.position() + Frames.PREFIX_BYTES);
       Phase phase = client.phase();
-      if (resting || (phase != Phase.OPEN && !inFlight.isEmpty())) {
+      if (resting || (phase != Phase.OPEN && oldest != null)) {
         wantsBytes = false;
         break;
       } else if (size <= 0 || size > phase.requestBytes()) {
         drop("a request of " + size + " bytes, where the limit is " + phase.requestBytes());
-      } else if (state == State.FINISHING || (reservedBytes == 0 && !reserve(size))) {
+      } else if (state == State.FINISHING || (reservedBytes == 0 && !reserve(size, apiKey))) {
         wantsBytes = false;
         break;
-      } else if (unread.readableBytes() < Frames.PREFIX_BYTES + size) {
-        awaitRemainder();
+      } else if (bytes.remaining() < Frames.PREFIX_BYTES + size) {
         break;
-      } else if (!admission.admits(flow, isWrite(nextApiKey()))) {
-        slowTransfers.endArrival();
-        wantsBytes = socket.isActive() && unread.readableBytes() < READ_AHEAD_BYTES;
+      } else if (!admission.admits(flow, isWrite(apiKey))) {
+        endArrival();
+        wantsBytes = socket.isOpen() && bytes.remaining() < READ_AHEAD_BYTES;
         break;
       } else {
-        startRequest(phase);
+        int limit = bytes.limit();
+        int end = bytes.position() + Frames.PREFIX_BYTES + size;
+        startRequest(phase, bytes.position(end - size).limit(end));
+        bytes.limit(limit).position(end);
       }
     }
-    if (unread.isReadable() && state != State.GONE) {
-      unread.discardSomeReadBytes();
-    } else {
-      unread.release();
-      unread = Unpooled.EMPTY_BUFFER;
-    }
-    if (wantsBytes && !socket.isActive()) {
+    keepRest(bytes, start);
+    if (wantsBytes && !socket.isOpen()) {
       closeNow();
-    } else if (socket.config().isAutoRead() != wantsBytes) {
-      socket.config().setAutoRead(wantsBytes);
+    } else {
+      socket.setReading(wantsBytes);
     }
   }
 
-  private short nextApiKey() {
-    return unread.getShort(unread.readerIndex() + Frames.PREFIX_BYTES);
+  private void keepRest(ByteBuffer bytes, int start) {
+    if (state == State.GONE || !bytes.hasRemaining()) {
+      releaseUnread();
+      return;
+    }
+    if (unread == null) {
+      unread = ByteBufAllocator.DEFAULT.directBuffer(bytes.remaining()).writeBytes(bytes);
+    } else {
+      unread.skipBytes(bytes.position() - start);
+    }
+    if (reservedBytes > 0 && missingBytes() > 0 && !slowTransfers().isWatchingArrival()) {
+      slowTransfers().watchArrival(reservedBytes, this::missingBytes);
+    }
+  }
+
+  private int missingBytes() {
+    return Frames.PREFIX_BYTES + reservedBytes - requireNonNull(unread).readableBytes();
+  }
+
+  private void releaseUnread() {
+    if (unread != null) {
+      unread.release();
+      unread = null;
+    }
   }
 
   private static boolean isWrite(short apiKey) {
     return apiKey == ApiKeys.PRODUCE.id || apiKey == ApiKeys.OFFSET_COMMIT.id;
   }
 
-  private boolean reserve(int size) {
+  private boolean reserve(int size, short apiKey) {
     if (allowance.isConnectionFull() || (state == State.OPEN && !socket.isWritable())) {
       return false;
     }
-    if (allowance.reserve(size, nextApiKey())) {
+    if (allowance.reserve(size, apiKey)) {
       reservedBytes = size;
       return true;
     }
     return false;
   }
 
-  private void awaitRemainder() {
-    if (!slowTransfers.isWatchingArrival()) {
-      slowTransfers.watchArrival(
-          reservedBytes, () -> Frames.PREFIX_BYTES + reservedBytes - unread.readableBytes());
+  private SlowTransfers slowTransfers() {
+    if (slowTransfers == null) {
+      slowTransfers = new SlowTransfers(socket, loop.events(), room, this::drop);
+    }
+    return slowTransfers;
+  }
+
+  private void countUnsent() {
+    if (slowTransfers != null || !socket.isWritable()) {
+      slowTransfers().countUnsent();
+    }
+  }
+
+  private void endArrival() {
+    if (slowTransfers != null) {
+      slowTransfers.endArrival();
     }
   }
 
@@ -253,20 +310,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
           resting = false;
           startRequests();
         };
-    socket.eventLoop().schedule(endRest, restMs, MILLISECONDS);
+    var _ = loop.events().schedule(endRest, restMs, MILLISECONDS);
   }
 
   private int takeReservation() {
-    slowTransfers.endArrival();
+    endArrival();
     int size = reservedBytes;
     reservedBytes = 0;
     return size;
   }
 
-  private void startRequest(Phase phase) {
+  private void startRequest(Phase phase, ByteBuffer frame) {
     int size = takeReservation();
-    var frame = unread.internalNioBuffer(unread.readerIndex() + Frames.PREFIX_BYTES, size);
-    unread.skipBytes(Frames.PREFIX_BYTES + size);
     Exchange exchange;
     int work;
     try {
@@ -292,7 +347,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       allowance.overdraw(exchange.requestBytes - size);
     }
     allowance.expectAnswer(exchange.header().apiKey());
-    inFlight.add(exchange);
+    if (newest == null) {
+      oldest = exchange;
+    } else {
+      newest.next = exchange;
+    }
+    newest = exchange;
     requestsStarted++;
     toHandlers.execute(() -> client.received(exchange));
     boolean write = isWrite(exchange.header().apiKey().id);
@@ -306,8 +366,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     try {
-      ByteBuf frame = Frames.encode(exchange.header(), exchange.layOut(response), socket.alloc());
-      socket.write(frame, socket.voidPromise());
+      Response layout = Frames.layOut(exchange.header(), exchange.layOut(response));
+      Frames.encode(exchange.header(), layout, socket.outgoing(Frames.maxBytes(layout)));
     } catch (RuntimeException | Error e) {
       drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
     }
@@ -316,10 +376,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void shutOutput() {
     client.closing = true;
     state = State.MUTE;
-    SslHandler tls = socket.pipeline().get(SslHandler.class);
-    var written = tls == null ? socket.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound();
-    written.addListener(_ -> ((DuplexChannel) socket).shutdownOutput());
-    socket.eventLoop().schedule(() -> socket.close(), LINGER_MS, MILLISECONDS);
+    socket.finishOutput();
+    var _ = loop.events().schedule(socket::close, LINGER_MS, MILLISECONDS);
   }
 
   private void drop(String cause) {

@@ -28,6 +28,10 @@ public final class Exchange {
   int gatheredBytes;
   int writingWork;
   Runnable work = () -> {};
+
+  /** The connection's next request, while both are in flight. */
+  @Nullable Exchange next;
+
   private CatalogCheck catalogCheck = CatalogCheck.NOT_ASKED;
   private @Nullable Censor censor;
 

@@ -3,8 +3,6 @@ package dev.baton.kafka.wire;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.groups.request.ClientCall;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -74,33 +72,38 @@ final class Frames {
   }
 
   @SuppressWarnings("ReferenceEquality") // A client could send an equal header.
-  static ByteBuf encode(Header request, Object answer, ByteBufAllocator allocator) {
-    if (request == BARE_TOKEN) {
-      byte[] token = ((SaslAuthenticateResponseData) answer).authBytes();
-      return allocator.ioBuffer().writeInt(token.length).writeBytes(token);
+  private static boolean isBareToken(Header request) {
+    return request == BARE_TOKEN;
+  }
+
+  static Response layOut(Header request, Object answer) {
+    if (answer instanceof Response own) {
+      return own;
     }
+    return isBareToken(request)
+        ? new BareToken(((SaslAuthenticateResponseData) answer).authBytes())
+        : Generated.of((ApiMessage) answer, request.version());
+  }
+
+  static int maxBytes(Response response) {
+    return PREFIX_BYTES + MAX_RESPONSE_HEADER_BYTES + response.maxBytes();
+  }
+
+  /** Adds a frame to the buffer, which must have room for {@link #maxBytes}. */
+  static void encode(Header request, Response response, ByteBuffer bytes) {
     ApiKeys key = request.apiKey();
     short version = request.version();
-    Response response =
-        answer instanceof Response own ? own : Generated.of((ApiMessage) answer, version);
-    int maxBytes = PREFIX_BYTES + MAX_RESPONSE_HEADER_BYTES + response.maxBytes();
-    ByteBuf frame = allocator.ioBuffer(maxBytes);
-    try {
-      ByteBuffer bytes = frame.internalNioBuffer(0, maxBytes);
-      int start = bytes.position();
-      var out = new ResponseWriter(bytes.position(start + PREFIX_BYTES), isFlexible(key, version));
+    int start = bytes.position();
+    var out = new ResponseWriter(bytes.position(start + PREFIX_BYTES), isFlexible(key, version));
+    if (!isBareToken(request)) {
       out.writeInt(request.correlationId());
       // ApiVersions has the old header in every version, so that any client can read it.
       if (key.responseHeaderVersion(version) > 0) {
         out.endStruct();
       }
-      response.writeTo(out, version);
-      int size = bytes.position() - start;
-      return frame.setInt(0, size - PREFIX_BYTES).writerIndex(size);
-    } catch (RuntimeException e) {
-      frame.release();
-      throw e;
     }
+    response.writeTo(out, version);
+    bytes.putInt(start, bytes.position() - start - PREFIX_BYTES);
   }
 
   /** A client opens with its newest ApiVersions, and expects a refusal in the oldest layout. */
@@ -114,6 +117,19 @@ final class Frames {
                 .setMinVersion(api.minVersion())
                 .setMaxVersion(api.maxVersion()));
     return Api.of(0, 0, ApiMessage.class, (exchange, _) -> exchange.answer(refusal));
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor changed.
+  private record BareToken(byte[] token) implements Response {
+    @Override
+    public int maxBytes() {
+      return token.length;
+    }
+
+    @Override
+    public void writeTo(ResponseWriter out, short version) {
+      out.writeByteArray(token);
+    }
   }
 
   /** A response in Kafka's own class. */

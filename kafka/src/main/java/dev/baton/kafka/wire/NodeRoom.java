@@ -2,8 +2,12 @@ package dev.baton.kafka.wire;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory that all of a node's connections share, in each direction. Any loop may use it. */
+/**
+ * What all of a node's connections share: their number, and memory in each direction. Any loop may
+ * use it.
+ */
 final class NodeRoom {
+  final Headcount headcount = Headcount.ofThisProcess();
   final SharedBytes requests = new SharedBytes(Limits.NODE_BYTES_IN_FLIGHT);
 
   /** Answers that wait for their clients to read them. */

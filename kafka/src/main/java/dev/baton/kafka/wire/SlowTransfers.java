@@ -2,7 +2,8 @@ package dev.baton.kafka.wire;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.Channel;
+import dev.baton.kafka.socket.ClientSocket;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -15,15 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class SlowTransfers {
   private static final int CHECK_MS = 500;
 
-  private final Channel socket;
+  private final ClientSocket socket;
+  private final EventLoop loop;
   private final NodeRoom room;
   private final Consumer<String> drop;
   private @Nullable Future<?> arrivalCheck;
   private @Nullable Future<?> unsentCheck;
   private long countedUnsentBytes;
 
-  SlowTransfers(Channel socket, NodeRoom room, Consumer<String> drop) {
+  SlowTransfers(ClientSocket socket, EventLoop loop, NodeRoom room, Consumer<String> drop) {
     this.socket = socket;
+    this.loop = loop;
     this.room = room;
     this.drop = drop;
   }
@@ -67,7 +70,7 @@ final class SlowTransfers {
     if (countedUnsentBytes == 0 && socket.isWritable()) {
       return;
     }
-    long unsent = unsentBytes();
+    long unsent = socket.isWritable() ? 0 : socket.unsentBytes();
     room.unsent.add(unsent - countedUnsentBytes);
     countedUnsentBytes = unsent;
     if (unsent > 0 && unsentCheck == null) {
@@ -86,20 +89,12 @@ final class SlowTransfers {
     }
   }
 
-  /** Netty's own count drops only when a whole answer has gone. */
-  private long unsentBytes() {
-    var outbound = socket.unsafe().outboundBuffer();
-    return outbound == null || socket.isWritable()
-        ? 0
-        : outbound.totalPendingWriteBytes() - outbound.currentProgress();
-  }
-
   private static boolean isTooSlow(long bytesLeftBefore, long bytesLeft) {
     return bytesLeft > 0
         && (bytesLeftBefore - bytesLeft) * (Limits.CROWDED_TRANSFER_MS / CHECK_MS) < bytesLeft;
   }
 
   private Future<?> repeat(Runnable check) {
-    return socket.eventLoop().scheduleWithFixedDelay(check, CHECK_MS, CHECK_MS, MILLISECONDS);
+    return loop.scheduleWithFixedDelay(check, CHECK_MS, CHECK_MS, MILLISECONDS);
   }
 }

@@ -1,8 +1,6 @@
 package dev.baton.kafka.wire;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.UnpooledByteBufAllocator;
+import java.nio.ByteBuffer;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -24,12 +22,9 @@ public final class Layouts {
   /** With its header, as a client gets it. */
   public static byte[] written(ApiKeys key, short version, Response response) {
     var request = new Header(key, version, CORRELATION_ID, "");
-    ByteBuf frame = Frames.encode(request, response, UnpooledByteBufAllocator.DEFAULT);
-    try {
-      return ByteBufUtil.getBytes(frame, Frames.PREFIX_BYTES, frame.getInt(0));
-    } finally {
-      frame.release();
-    }
+    var frame = ByteBuffer.allocate(Frames.maxBytes(response));
+    Frames.encode(request, response, frame);
+    return Utils.toArray(frame.slice(Frames.PREFIX_BYTES, frame.getInt(0)));
   }
 
   public static byte[] writtenByKafka(short version, ApiMessage response) {

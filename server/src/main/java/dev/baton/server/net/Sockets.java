@@ -21,26 +21,29 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
-/** The one place that knows which of Netty's transports is in use: epoll, or else NIO. */
+/** Event loops, ports and outgoing connections, on Netty's epoll transport. */
 public final class Sockets {
-  private static final boolean EPOLL = Epoll.isAvailable();
   private static final int KEEPALIVE_SECONDS = 5;
   private static final int ACCEPTS_PER_TURN = 1_000;
 
   private Sockets() {}
 
-  public static String transportName() {
-    return EPOLL ? "epoll" : "NIO";
+  /** Why Netty's native library cannot be used, if so. Nothing else here works then. */
+  public static Optional<String> whyUnavailable() {
+    return Optional.ofNullable(Epoll.unavailabilityCause())
+        .map(
+            cause ->
+                "a node needs Linux on x86-64 or AArch64, and a java.io.tmpdir from which it may"
+                    + " load libraries: "
+                    + cause);
   }
 
   public static EventLoopGroup newLoops(String name, int threads) {
@@ -63,8 +66,7 @@ public final class Sockets {
   public static ServerBootstrap server(EventLoopGroup loops, Consumer<Throwable> fatal) {
     ChannelFactory<ServerChannel> ports =
         () -> {
-          ServerChannel port =
-              EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+          ServerChannel port = new EpollServerSocketChannel();
           port.pipeline().addLast(new AcceptFailures(fatal));
           return port;
         };
@@ -76,8 +78,7 @@ public final class Sockets {
         .group(loops)
         .channelFactory(ports)
         .option(ChannelOption.SO_REUSEADDR, true)
-        .option(ChannelOption.RECVBUF_ALLOCATOR, acceptMany)
-        .childOption(ChannelOption.TCP_NODELAY, true);
+        .option(ChannelOption.RECVBUF_ALLOCATOR, acceptMany);
   }
 
   public static ChannelFuture listen(
@@ -97,23 +98,21 @@ public final class Sockets {
 
   /** Its connections probe a silent sender, so that those abandoned during a cut are closed. */
   private static ServerBootstrap listener(EventLoopGroup loops, Consumer<Throwable> fatal) {
-    var bootstrap = server(loops, fatal).childOption(ChannelOption.SO_KEEPALIVE, true);
-    return EPOLL
-        ? bootstrap
-            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
-            .childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
-        : bootstrap;
+    return server(loops, fatal)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+        .childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS);
   }
 
-  /** With epoll, its connections close once sent bytes stay unacknowledged for the given time. */
+  /** Its connections close once sent bytes stay unacknowledged for the given time. */
   public static Bootstrap dialer(EventLoopGroup loops, int unacknowledgedMs) {
-    var bootstrap = new Bootstrap().group(loops).option(ChannelOption.TCP_NODELAY, true);
-    return EPOLL
-        ? bootstrap
-            .channel(EpollSocketChannel.class)
-            .option(EpollChannelOption.TCP_USER_TIMEOUT, unacknowledgedMs)
-            .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
-        : bootstrap.channel(NioSocketChannel.class);
+    return new Bootstrap()
+        .group(loops)
+        .option(ChannelOption.TCP_NODELAY, true)
+        .channel(EpollSocketChannel.class)
+        .option(EpollChannelOption.TCP_USER_TIMEOUT, unacknowledgedMs)
+        .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
   }
 
   /** Cancelling the result keeps the connection open. */
@@ -125,6 +124,6 @@ public final class Sockets {
   }
 
   static IoHandlerFactory ioHandlers() {
-    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return EpollIoHandler.newFactory();
   }
 }

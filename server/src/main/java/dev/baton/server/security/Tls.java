@@ -1,9 +1,11 @@
 package dev.baton.server.security;
 
+import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.security.TlsFiles.Port;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,14 +13,16 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.slf4j.LoggerFactory;
 
 /** TLS on one port. A connection keeps the certificates that were current when it opened. */
-public final class Tls implements Encryption {
+public final class Tls implements Encryption, TlsPort {
   /** A connection is often closed because it is stuck, so its farewell cannot be waited for. */
   private static final long FAREWELL_MS = 100;
 
@@ -36,8 +40,17 @@ public final class Tls implements Encryption {
     Certificates current = certificates.get();
     SslContext context = port == Port.PEER ? current.peerServer() : current.server();
     String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
-    String name = port.name().toLowerCase(Locale.ROOT);
-    add(channel, context.newHandler(channel.alloc()), host + " on the " + name + " port");
+    add(channel, context.newHandler(channel.alloc()), onThisPort(host));
+  }
+
+  @Override
+  public SSLEngine newEngine() {
+    return certificates.get().server().newEngine(ByteBufAllocator.DEFAULT);
+  }
+
+  @Override
+  public void failed(InetAddress client, SSLException cause) {
+    complain(onThisPort(client.getHostAddress()), rootCause(cause));
   }
 
   @Override
@@ -63,8 +76,12 @@ public final class Tls implements Encryption {
     channel.pipeline().addFirst(handler, new Failures(otherEnd));
   }
 
-  private synchronized void complain(String message) {
-    complaints.warn(message);
+  private String onThisPort(String host) {
+    return host + " on the " + port.name().toLowerCase(Locale.ROOT) + " port";
+  }
+
+  private synchronized void complain(String otherEnd, String reason) {
+    complaints.warn("TLS failed with " + otherEnd + ": " + reason);
   }
 
   /** Logs what goes wrong in TLS, and passes it on as a broken connection. */
@@ -79,7 +96,7 @@ public final class Tls implements Encryption {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (cause instanceof DecoderException || cause instanceof SSLException) {
         String reason = rootCause(cause);
-        complain("TLS failed with " + otherEnd + ": " + reason);
+        complain(otherEnd, reason);
         context.fireExceptionCaught(new SSLException(reason));
       } else {
         context.fireExceptionCaught(cause);

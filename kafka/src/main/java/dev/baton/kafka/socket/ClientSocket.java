@@ -1,0 +1,346 @@
+package dev.baton.kafka.socket;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An accepted socket. For its loop only, which never calls its owner from inside one of the owner's
+ * own calls.
+ *
+ * <p>Its events are edge-triggered, so a request costs one read and one send, and pausing costs no
+ * system call. Each edge comes once: {@code readable} remembers it until a read has come up short.
+ * It extends its file descriptor, since every further object would be a cache miss.
+ */
+public final class ClientSocket extends Socket implements EpollIoHandle {
+  /** What speaks through the socket. */
+  public interface Owner {
+    /** The bytes last only until this returns. */
+    void received(ByteBuffer bytes);
+
+    /** It has become writable again. */
+    void drained();
+
+    /** Something other than the network has failed, and the socket is about to close. */
+    void failed(Throwable cause);
+
+    /** Comes once, whichever end closed it. */
+    void closed();
+  }
+
+  private static final int IN = EpollIoOps.EPOLLIN.value();
+  private static final int OUT = EpollIoOps.EPOLLOUT.value();
+  private static final int HUNG_UP = EpollIoOps.EPOLLRDHUP.with(EpollIoOps.EPOLLERR).value();
+  private static final EpollIoOps EDGES =
+      EpollIoOps.valueOf(IN | OUT | HUNG_UP).with(EpollIoOps.EPOLLET);
+
+  /** Then the loop's other sockets come first. */
+  private static final int READS_IN_A_ROW = 4;
+
+  private static final int WRITABLE_BACKLOG_BYTES = 64 << 10;
+  private static final int HANDSHAKE_MS = 10_000;
+
+  private final SocketLoop loop;
+  private final Owner owner;
+  private @Nullable IoRegistration registration;
+  private @Nullable TlsStream tls;
+  private @Nullable Consumer<SSLException> tlsFailures;
+  private @Nullable Future<?> handshakeLimit;
+  private @Nullable Backlog backlog;
+  private boolean reading = true;
+  private boolean readable;
+  private boolean readIsDue;
+
+  /** The client sends no more, so what it has sent is read to the end, even in a pause. */
+  private boolean hungUp;
+
+  /** It takes no more to send. */
+  private boolean mute;
+
+  public ClientSocket(int fd, SocketLoop loop, Owner owner) {
+    super(fd);
+    this.loop = loop;
+    this.owner = owner;
+  }
+
+  /** Call it from a task. Among sockets' events, one may be for this number's last holder. */
+  public void start(InetAddress client, @Nullable TlsPort port) {
+    loop.open.add(this);
+    try {
+      setTcpNoDelay(true);
+      if (port != null) {
+        tlsFailures = cause -> port.failed(client, cause);
+        tls = new TlsStream(port.newEngine(), loop.tlsBuffers(), this::sendOrKeep);
+        handshakeLimit = loop.events.schedule(this::checkHandshake, HANDSHAKE_MS, MILLISECONDS);
+      }
+      registration = loop.events.register(this).syncUninterruptibly().getNow();
+      registration.submit(EDGES);
+    } catch (IOException | RuntimeException | Error e) {
+      later(() -> fail(e));
+    }
+  }
+
+  /** In a pause, bytes wait in the kernel. */
+  public void setReading(boolean on) {
+    reading = on;
+    if (on && readable) {
+      readLater();
+    }
+  }
+
+  /** Whether its client keeps up with its answers. */
+  public boolean isWritable() {
+    return backlog == null || backlog.bytes() < WRITABLE_BACKLOG_BYTES;
+  }
+
+  public long unsentBytes() {
+    return backlog == null ? 0 : backlog.bytes();
+  }
+
+  /**
+   * The buffer in which to add so many bytes. The loop's sockets share it, so {@link #flush} must
+   * follow before another is written to.
+   */
+  public ByteBuffer outgoing(int maxBytes) {
+    if (loop.outgoing.buffer().bytes().remaining() < maxBytes) {
+      flush();
+      loop.outgoing.makeRoomFor(maxBytes);
+    }
+    return loop.outgoing.buffer().bytes();
+  }
+
+  public void flush() {
+    NativeBuffer out = loop.outgoing.buffer();
+    try {
+      if (!out.bytes().flip().hasRemaining() || mute) {
+        return;
+      }
+      if (tls != null) {
+        tls.encrypt(out.bytes());
+      } else if (!trySend(out)) {
+        loop.outgoing.moveRestTo(backlog());
+      }
+    } catch (SSLException | RuntimeException | Error e) {
+      // Nothing may follow bytes that were lost.
+      dropOutput();
+      later(() -> fail(e));
+    } finally {
+      loop.outgoing.clear();
+    }
+  }
+
+  /** Shuts this half of the socket, once all that was flushed has gone. */
+  public void finishOutput() {
+    if (tls != null && !mute) {
+      tls.sayFarewell();
+    }
+    mute = true;
+    if (backlog == null) {
+      sendBacklog();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!loop.open.remove(this)) {
+      return;
+    }
+    if (tls != null) {
+      closeTls(tls);
+    }
+    dropOutput();
+    try {
+      super.close();
+    } catch (IOException _) {
+      // Linux has freed the descriptor all the same.
+    }
+    if (registration != null) {
+      registration.cancel();
+    }
+    later(owner::closed);
+  }
+
+  @Override
+  public FileDescriptor fd() {
+    return this;
+  }
+
+  @Override
+  public void handle(IoRegistration unused, IoEvent event) {
+    int ready = ((EpollIoEvent) event).ops().value();
+    hungUp |= (ready & HUNG_UP) != 0;
+    readable |= (ready & (IN | HUNG_UP)) != 0;
+    serve(backlog != null && (ready & OUT) != 0);
+  }
+
+  private void serve(boolean hasRoomAgain) {
+    try {
+      if (hasRoomAgain) {
+        boolean wasWritable = isWritable();
+        sendBacklog();
+        if (!wasWritable && isWritable()) {
+          owner.drained();
+        }
+      }
+      for (int reads = 0; reads < READS_IN_A_ROW && mayRead(); reads++) {
+        read();
+      }
+      if (mayRead()) {
+        readLater();
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  private boolean mayRead() {
+    return readable && (reading || hungUp) && isOpen();
+  }
+
+  private void read() throws IOException {
+    int count = recvAddress(loop.incoming.address(), 0, SocketLoop.READ_BYTES);
+    readable = count == SocketLoop.READ_BYTES || (hungUp && count > 0);
+    if (count > 0) {
+      ByteBuffer bytes = loop.incoming.bytes().limit(count).position(0);
+      if (tls == null) {
+        owner.received(bytes);
+      } else {
+        readTls(tls, bytes);
+      }
+    } else if (count < 0) {
+      close();
+    }
+  }
+
+  private void readTls(TlsStream stream, ByteBuffer bytes) throws SSLException {
+    ByteBuffer plain = stream.decrypt(bytes);
+    if (plain.hasRemaining()) {
+      owner.received(plain);
+    }
+    if (stream.isEndedByClient()) {
+      close();
+    }
+  }
+
+  private void readLater() {
+    if (!readIsDue) {
+      readIsDue = true;
+      later(
+          () -> {
+            readIsDue = false;
+            serve(false);
+          });
+    }
+  }
+
+  private void sendOrKeep(NativeBuffer out) {
+    if (!mute && !trySend(out)) {
+      backlog().copy(out.bytes());
+    }
+  }
+
+  /** False if bytes are left over. The socket is then full, so an edge will come. */
+  private boolean trySend(NativeBuffer out) {
+    ByteBuffer bytes = out.bytes();
+    try {
+      for (int sent = 1; backlog == null && sent > 0 && bytes.hasRemaining(); ) {
+        sent = sendAddress(out.address(), bytes.position(), bytes.limit());
+        bytes.position(bytes.position() + sent);
+      }
+      return !bytes.hasRemaining();
+    } catch (IOException _) {
+      cannotSend();
+      return true;
+    }
+  }
+
+  private void sendBacklog() {
+    try {
+      if (backlog != null) {
+        backlog.sendTo(this);
+        backlog = backlog.bytes() == 0 ? null : backlog;
+      }
+      if (backlog == null && mute) {
+        shutdown(/* read= */ false, /* write= */ true);
+      }
+    } catch (IOException | NotYetConnectedException _) {
+      cannotSend();
+    }
+  }
+
+  private Backlog backlog() {
+    if (backlog == null) {
+      backlog = new Backlog();
+    }
+    return backlog;
+  }
+
+  /** The client has gone. What it sent before is still read, as it may not send that again. */
+  private void cannotSend() {
+    dropOutput();
+    hungUp = true;
+    readable = true;
+    readLater();
+  }
+
+  private void dropOutput() {
+    mute = true;
+    if (backlog != null) {
+      backlog.release();
+      backlog = null;
+    }
+  }
+
+  private void checkHandshake() {
+    handshakeLimit = null;
+    if (!requireNonNull(tls).isEstablished()) {
+      fail(new SSLException("the handshake took over " + HANDSHAKE_MS + " ms"));
+    }
+  }
+
+  private void closeTls(TlsStream stream) {
+    if (handshakeLimit != null) {
+      handshakeLimit.cancel(false);
+    }
+    if (!mute && backlog == null) {
+      stream.sayFarewell();
+    }
+    stream.release();
+  }
+
+  private void fail(Throwable cause) {
+    try {
+      if (cause instanceof SSLException inTls) {
+        requireNonNull(tlsFailures).accept(inTls);
+      } else if (!(cause instanceof IOException)) {
+        owner.failed(cause);
+      }
+    } finally {
+      close();
+    }
+  }
+
+  private void later(Runnable task) {
+    try {
+      loop.events.execute(task);
+    } catch (RejectedExecutionException stopping) {
+      // Only a loop that has shut down refuses work, and then no client is left to serve.
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.baton.kafka.socket;
+
+import io.netty.channel.IoEventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sockets on one event loop, and the buffers that they use in turn. Those stay in the
+ * processor's cache, and an idle socket needs none. For that loop only.
+ */
+public final class SocketLoop {
+  /** The most that one read takes, and so what a client that must wait can leave in memory. */
+  static final int READ_BYTES = 64 << 10;
+
+  final IoEventLoop events;
+  final Set<ClientSocket> open = new HashSet<>();
+  final NativeBuffer incoming = NativeBuffer.allocate(READ_BYTES);
+  final Outgoing outgoing = new Outgoing();
+  private TlsStream.@Nullable Buffers tlsBuffers;
+
+  public SocketLoop(IoEventLoop events) {
+    this.events = events;
+  }
+
+  public void closeAll() {
+    List.copyOf(open).forEach(ClientSocket::close);
+  }
+
+  TlsStream.Buffers tlsBuffers() {
+    if (tlsBuffers == null) {
+      tlsBuffers = new TlsStream.Buffers();
+    }
+    return tlsBuffers;
+  }
+}
