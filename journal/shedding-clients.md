@@ -224,6 +224,7 @@ send fail before. With the second close none did, and the worst wait was 1.9 s (
 | franz-go took a hint's epoch, and then insisted on OffsetForLeaderEpoch. After one move, 4,516 messages never reached its group, and after a kill 497 sends never ended | An epoch's true end would look like truncation, as fetches show newer batches under the known epoch | Every epoch ends where the log does. All 5,394 were then acknowledged and read. The API is hidden from libraries that would only pay a round trip for it |
 | Sarama keeps to a leader until it fails, so a forwarded one never left | Its name is missing before some version after 1.45, and applications change its client id | It is also known by a batch with sequence 0, epoch -1 and no producer id. kafkajs leaves epoch 0 there |
 | Idempotent Sarama 1.45 broke at 300 messages a second | Refusals: 9,014 errors, and 20 acknowledged messages lost. A throttle and a close: 22,893 errors. 1.50 had no failed send with either | It is forwarded, and `retire` says to restart it |
+| Idempotent Sarama 1.50 went on failing after a failed send: 8 of 9 producers still did after 18 s, where all had recovered on Kafka in 6 s | It starts a new epoch, but queued messages keep their sequences, and each failure starts another. We parked such a batch and called it retriable, so more always queued | Past its first epoch, a gap is reported at once. All 9 recovered in 4 s |
 | Sarama's `Consume` returned `EOF` in a move back | We had closed an idle connection a move earlier, to make it refresh. It had not noticed | Its connections are neither closed nor waited for once idle |
 
 ## Dismissing at a rate

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -28,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -76,6 +78,26 @@ class ProduceTest extends OnFakeRealm {
 
     assertThat(answer.errorCode()).isEqualTo(code);
     assertThat(answer.baseOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void tellsSaramaAtOnceOfAGapThatFollowsAFailedSend() throws IOException {
+    realm.run(() -> realm.old.callStatus = Status.SEQUENCE_GAP);
+    var record = new SimpleRecord(2, new byte[] {1});
+    try (var sarama = new RawClient(realm.old)) {
+      sarama.call(Samples.hello("sarama"), 3, ApiVersionsResponseData.class);
+      var overtaking =
+          MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 3, record);
+      var stale = MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 4, record);
+
+      assertThat(write(sarama, 0, overtaking).errorCode())
+          .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+      assertThat(write(sarama, 0, stale).errorCode())
+          .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+      assertThat(realm.get(() -> realm.old.lastRequest).getWrite().getRecords().getPredecessor())
+          .as("so that it is not parked")
+          .isEqualTo(Records.Predecessor.REFUSED);
+    }
   }
 
   @ParameterizedTest

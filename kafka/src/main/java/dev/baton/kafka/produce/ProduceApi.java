@@ -192,6 +192,9 @@ public final class ProduceApi {
       if (route != null && route.getRecovered()) {
         known = Predecessor.LOST;
       }
+      if (known != Predecessor.LOST && skipsSequences(batch)) {
+        known = Predecessor.REFUSED;
+      }
       boolean tell =
           known == Predecessor.NONE
               ? ProducerRanges.cover(
@@ -200,6 +203,11 @@ public final class ProduceApi {
       return tell
           ? Requests.write(Entry.newBuilder().setRecords(batch.toBuilder().setPredecessor(known)))
           : write.request();
+    }
+
+    /** Whether a gap before the batch is real, and must be reported with no wait or retry. */
+    private boolean skipsSequences(Records batch) {
+      return batch.getProducerEpoch() > 0 && exchange.client().profile().has(Trait.SKIPS_SEQUENCES);
     }
 
     private void call(PartitionWrite write, PartitionId partition, Request request) {
@@ -256,7 +264,10 @@ public final class ProduceApi {
         if (reply.getStatus() == Status.SEQUENCE_GAP) {
           refresh.sawGap(exchange.client(), partition);
         }
-        Errors error = errorOf(reply.getStatus());
+        Errors error =
+            reply.getStatus() == Status.SEQUENCE_GAP && skipsSequences(write.records())
+                ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+                : errorOf(reply.getStatus());
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(broker.route(partition));
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {

@@ -10,6 +10,7 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.PIPELINES_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_SEQUENCES;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_SEQUENCES;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
 
@@ -51,7 +52,12 @@ public enum ClientLibrary {
       "it rejoins its group, and a busy producer holds up retire until its own metadata refresh",
       REUSES_SEQUENCES),
   FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE),
-  SARAMA(Redirection.REFUSE, "it rejoins its group", OVERLOOKS_CLOSE, REUSES_SEQUENCES),
+  SARAMA(
+      Redirection.REFUSE,
+      "it rejoins its group",
+      OVERLOOKS_CLOSE,
+      REUSES_SEQUENCES,
+      SKIPS_SEQUENCES),
 
   /** One so old that it gives no name. Any retry can leave its sequence numbers wrong for good. */
   OLD_IDEMPOTENT_SARAMA(
@@ -120,6 +126,12 @@ public enum ClientLibrary {
 
     /** After a failed send, it can give new records the sequences of stored ones. */
     REUSES_SEQUENCES,
+
+    /**
+     * A failed send starts a new epoch, in which the messages that it has queued keep their old
+     * sequences. Each of those fails too, so it recovers only if none has queued meanwhile.
+     */
+    SKIPS_SEQUENCES,
 
     /** It keeps its connection to a former coordinator, and uses it if its group comes back. */
     REUSES_COORDINATOR_CONNECTION,
