@@ -1,6 +1,7 @@
 package dev.baton.kafka.mirror;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.core.port.Scheduler;
 import java.util.concurrent.Executor;
@@ -12,12 +13,20 @@ final class LoopScheduler implements Scheduler {
   private final Scheduler clock;
   private final Executor protocolLoop;
   private final Lane later;
+  private final TimerWheel shortTimers;
 
   LoopScheduler(ScheduledExecutorService loop, Scheduler clock, Executor protocolLoop) {
     this.loop = loop;
     this.clock = clock;
     this.protocolLoop = protocolLoop;
     this.later = new Lane(loop, actions -> actions.forEach(this::guard));
+    this.shortTimers =
+        new TimerWheel(
+            System::nanoTime,
+            (delayNanos, action) -> {
+              var _ = loop.schedule(action, delayNanos, NANOSECONDS);
+            },
+            this::guard);
   }
 
   @Override
@@ -32,6 +41,9 @@ final class LoopScheduler implements Scheduler {
 
   @Override
   public Timer after(long delayMs, Runnable action) {
+    if (delayMs > 0 && delayMs <= TimerWheel.MAX_DELAY_MS) {
+      return shortTimers.after(delayMs, action);
+    }
     var scheduled = loop.schedule(() -> guard(action), delayMs, MILLISECONDS);
     return () -> scheduled.cancel(false);
   }
