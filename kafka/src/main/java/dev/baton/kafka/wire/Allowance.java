@@ -35,7 +35,7 @@ final class Allowance {
       return false;
     }
     if (requests == 0 && requestBytes <= Limits.SMALL_REQUEST_BYTES) {
-      room.requests.add(requestBytes);
+      loop.forRequestRoom().addRoughly(requestBytes);
     } else if (!loop.forRequestRoom().claimFront() || !room.requests.take(requestBytes)) {
       loop.forRequestRoom().join(resume);
       return false;
@@ -58,7 +58,7 @@ final class Allowance {
   }
 
   void release(int requestBytes) {
-    room.requests.add(-requestBytes);
+    loop.forRequestRoom().addRoughly(-requestBytes);
     requests--;
     bytes -= requestBytes;
   }

@@ -15,6 +15,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * in their loop's {@link Line}, which is woken when bytes come back.
  */
 final class SharedBytes {
+  /** How far a loop's own count may run ahead of the shared one, either way. */
+  static final int UNSHARED_BYTES = 64 << 10;
+
   private final long limit;
   private final AtomicLong used = new AtomicLong();
   private final AtomicInteger waiters = new AtomicInteger();
@@ -58,15 +61,28 @@ final class SharedBytes {
     return line;
   }
 
-  /** One loop's waiters, each known by what resumes it. For that loop only. */
+  /** One loop's part: mainly its waiters, each known by what resumes it. For that loop only. */
   final class Line {
     private final Executor loop;
     private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private boolean headMayPass;
+    private long unshared;
 
     private Line(Executor loop) {
       this.loop = loop;
+    }
+
+    /**
+     * As {@link SharedBytes#add}, but small changes are gathered, and mostly cancel out. Otherwise
+     * each request would pull the shared count from another core, twice.
+     */
+    void addRoughly(long bytes) {
+      unshared += bytes;
+      if (Math.abs(unshared) > UNSHARED_BYTES || (unshared < 0 && isAwaited())) {
+        add(unshared);
+        unshared = 0;
+      }
     }
 
     /** Whether the caller would pass nobody. It is true once for a waiter that is being resumed. */

@@ -39,6 +39,20 @@ class SharedBytesTest {
     assertThat(granted).containsExactly(1);
   }
 
+  @Test
+  void aRoughCountStraysOnlySoFarAndHoldsNothingBackFromAWaiter() {
+    line.addRoughly(SharedBytes.UNSHARED_BYTES);
+    assertThat(room.used()).isZero();
+    line.addRoughly(1);
+    assertThat(room.used()).isEqualTo(SharedBytes.UNSHARED_BYTES + 1);
+
+    room.add(100 - room.used());
+    ask(5);
+    line.addRoughly(-1);
+    loop.remove().run();
+    assertThat(granted).containsExactly(5);
+  }
+
   private void ask(int bytes) {
     new Runnable() {
       @Override
