@@ -1,5 +1,6 @@
 package dev.baton.bench.timing;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,16 +22,18 @@ public final class WaitMeter {
   }
 
   private final RunClock clock;
-  private final Latencies latencies = new Latencies();
-  private final AtomicReferenceArray<Wait> worstByPartition;
-  private final Map<Long, LongAccumulator> worstBySecond = new ConcurrentHashMap<>();
+  private final Figures timed;
+
+  /**
+   * Nobody reads these. Without them, the code that records would first be loaded and compiled as
+   * timing starts, and that stall would count in the waits.
+   */
+  private final Figures warmUp;
 
   public WaitMeter(RunClock clock, int partitions) {
     this.clock = clock;
-    worstByPartition = new AtomicReferenceArray<>(partitions);
-    for (int partition = 0; partition < partitions; partition++) {
-      worstByPartition.set(partition, new Wait(0, 0, List.of()));
-    }
+    timed = new Figures(partitions);
+    warmUp = new Figures(partitions);
   }
 
   public void record(int partition, long dueNanos, long waitNanos) {
@@ -44,31 +47,42 @@ public final class WaitMeter {
    */
   public void record(
       int partition, long dueNanos, long waitNanos, Supplier<List<Trail.Span>> stages) {
-    if (!clock.isTimed(dueNanos)) {
-      return;
-    }
-    latencies.record(waitNanos);
-    if (waitNanos > worstOn(partition).nanos()) {
-      worstByPartition.accumulateAndGet(
+    Figures figures = clock.isTimed(dueNanos) ? timed : warmUp;
+    figures.latencies.record(waitNanos);
+    if (waitNanos > figures.worstByPartition.get(partition).nanos()) {
+      figures.worstByPartition.accumulateAndGet(
           partition, new Wait(dueNanos, waitNanos, stages.get()), Wait::longer);
     }
     long second = TimeUnit.NANOSECONDS.toSeconds(clock.timedNanosAt(dueNanos));
-    worstBySecond
+    figures
+        .worstBySecond
         .computeIfAbsent(second, _ -> new LongAccumulator(Math::max, 0))
         .accumulate(waitNanos);
   }
 
   public Latencies latencies() {
-    return latencies;
+    return timed.latencies;
   }
 
   public Wait worstOn(int partition) {
-    return worstByPartition.get(partition);
+    return timed.worstByPartition.get(partition);
   }
 
   /** The longest wait of the messages that were due in a given second after the warm-up. */
   public long worstNanosIn(long second) {
-    LongAccumulator worst = worstBySecond.get(second);
+    LongAccumulator worst = timed.worstBySecond.get(second);
     return worst == null ? 0 : worst.get();
+  }
+
+  private static final class Figures {
+    final Latencies latencies = new Latencies();
+    final AtomicReferenceArray<Wait> worstByPartition;
+    final Map<Long, LongAccumulator> worstBySecond = new ConcurrentHashMap<>();
+
+    Figures(int partitions) {
+      var none = new Wait[partitions];
+      Arrays.fill(none, new Wait(0, 0, List.of()));
+      worstByPartition = new AtomicReferenceArray<>(none);
+    }
   }
 }
