@@ -118,15 +118,15 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
    * follow before another is written to.
    */
   public ByteBuffer outgoing(int maxBytes) {
-    if (loop.outgoing.buffer().bytes().remaining() < maxBytes) {
+    if (loop.outgoing.bufferFor(this).bytes().remaining() < maxBytes) {
       flush();
       loop.outgoing.makeRoomFor(maxBytes);
     }
-    return loop.outgoing.buffer().bytes();
+    return loop.outgoing.bufferFor(this).bytes();
   }
 
   public void flush() {
-    NativeBuffer out = loop.outgoing.buffer();
+    NativeBuffer out = loop.outgoing.bufferFor(this);
     try {
       if (!out.bytes().flip().hasRemaining() || mute) {
         return;

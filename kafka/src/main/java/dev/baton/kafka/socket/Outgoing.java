@@ -14,7 +14,14 @@ final class Outgoing {
   /** Stands in for the usual buffer, for an answer that would not fit there. */
   private @Nullable ByteBuf large;
 
-  NativeBuffer buffer() {
+  private @Nullable ClientSocket writer;
+
+  /** What another socket has left unflushed, as after an exception, must never go to this one. */
+  NativeBuffer bufferFor(ClientSocket socket) {
+    if (writer != socket) {
+      clear();
+      writer = socket;
+    }
     return buffer;
   }
 

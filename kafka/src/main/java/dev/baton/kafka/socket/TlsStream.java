@@ -82,8 +82,8 @@ final class TlsStream {
       wrap(NOTHING);
       engine.closeOutbound();
       wrap(NOTHING);
-    } catch (SSLException _) {
-      // A failed handshake is thrown once more after its alert.
+    } catch (SSLException | RuntimeException _) {
+      // A failed handshake is thrown once more after its alert, and the socket must still close.
     }
   }
 

@@ -144,6 +144,24 @@ class ClientSocketTest implements ClientSocket.Owner {
   }
 
   @Test
+  void whatOneSocketLeftUnflushedGoesToNoOther() throws Exception {
+    try (Socket _ = connect(PLAIN)) {
+      ClientSocket first = server;
+      try (Socket second = connect(PLAIN)) {
+        onLoop(() -> first.outgoing(1).put((byte) 9));
+        exchangeAByte(second);
+      }
+    }
+  }
+
+  @Test
+  void aProbeThatLeavesBeforeItsHandshakeIsNoFailure() throws Exception {
+    Loopback.connect(listen(true)).close();
+
+    assertThat(next(events)).isEqualTo("closed");
+  }
+
+  @Test
   void tlsRecordsMayArriveInPiecesAndKeysMayChange() throws Exception {
     int port = listen(true);
     var trickling =
