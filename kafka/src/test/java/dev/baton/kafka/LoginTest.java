@@ -12,12 +12,14 @@ import dev.baton.kafka.login.Credentials;
 import dev.baton.kafka.wire.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -47,6 +49,22 @@ class LoginTest extends OnSecuredRealm {
             .isInstanceOf(SaslAuthenticationException.class)
             .hasMessage("Authentication failed: invalid credentials for " + mechanism);
       }
+    }
+  }
+
+  @Test
+  void closesAKafkaPythonClientThatSendsNothingAfterItsLogin() throws IOException {
+    try (var working = new RawClient(realm.old, "own-id");
+        var hung = new RawClient(realm.old, "own-id")) {
+      for (RawClient python : List.of(working, hung)) {
+        python.call(Samples.hello("kafka-python"), 3, ApiVersionsResponseData.class);
+        assertThat(tryPlain(python, "\0root\0" + PASSWORD).errorCode()).isZero();
+        working.call(new MetadataRequestData(), 9, MetadataResponseData.class);
+      }
+
+      assertThat(hung.isClosedByBroker()).isTrue();
+      assertThat(working.call(new MetadataRequestData(), 9, MetadataResponseData.class).brokers())
+          .isNotEmpty();
     }
   }
 

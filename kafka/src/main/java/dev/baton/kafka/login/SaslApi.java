@@ -5,6 +5,7 @@ import dev.baton.core.proto.User;
 import dev.baton.kafka.access.Gate;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
 import dev.baton.kafka.wire.Phase;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class SaslApi implements AutoCloseable {
   /** Slows guessing down. */
   private static final long FAILURE_DELAY_MS = 100;
+
+  /** With a heartbeat interval, well within kafka-python's session timeout of 10 s. */
+  private static final long HUNG_MS = 3_000;
 
   private final Mirror broker;
   private final SaslSettings settings;
@@ -63,6 +67,9 @@ public final class SaslApi implements AutoCloseable {
       return;
     }
     client.setResident(new Attempt(client, request.mechanism()));
+    if (client.profile().has(Trait.HANGS_IN_LOGIN)) {
+      closeIfHung(client);
+    }
     if (exchange.version() == 0) {
       client.setPhase(Phase.BARE_TOKENS);
     }
@@ -91,6 +98,18 @@ public final class SaslApi implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
+  }
+
+  private void closeIfHung(Client client) {
+    if (client.isClosed() || client.isPastLogin()) {
+      return;
+    }
+    long leftMs = HUNG_MS - client.quietMs();
+    if (leftMs <= 0) {
+      client.closeIfQuiet();
+    } else {
+      broker.scheduler().after(leftMs, () -> closeIfHung(client));
+    }
   }
 
   /** One connection's login. Its tokens come one at a time. */

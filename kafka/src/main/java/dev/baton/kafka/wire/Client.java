@@ -142,6 +142,11 @@ public final class Client {
     return requestsInFlight;
   }
 
+  /** Whether it has asked for anything but to log in. */
+  public boolean isPastLogin() {
+    return lastApi != null && !Phase.LOGIN_APIS.contains(lastApi);
+  }
+
   public boolean isClosed() {
     return closed;
   }

@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FRAGILE_COMMITS;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.HANGS_IN_LOGIN;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
@@ -46,7 +47,8 @@ public enum ClientLibrary {
       "its writes pause for up to 1.4 s",
       SKIPS_VALIDATION,
       PIPELINES_COMMITS,
-      REUSES_COORDINATOR_CONNECTION),
+      REUSES_COORDINATOR_CONNECTION,
+      HANGS_IN_LOGIN),
   KAFKAJS(
       Redirection.NONE,
       "it rejoins its group, and a busy producer holds up retire until its own metadata refresh",
@@ -132,6 +134,9 @@ public enum ClientLibrary {
      * sequences. Each of those fails too, so it recovers only if none has queued meanwhile.
      */
     SKIPS_SEQUENCES,
+
+    /** One of its threads can take a login's answer, for which another waits until the close. */
+    HANGS_IN_LOGIN,
 
     /** It keeps its connection to a former coordinator, and uses it if its group comes back. */
     REUSES_COORDINATOR_CONNECTION,
