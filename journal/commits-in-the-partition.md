@@ -46,6 +46,31 @@ encoding included), and writes nothing to the shard.
 and Java's async commit shows that error to the application. We do that only when its node is about
 to be switched off.
 
+## What a commit costs
+
+A profile showed the groups' own code at about 2% of a node's CPU under many commits. The rest was sockets, the journal and replication, for one entry in each partition.
+
+| Change | Verdict |
+|---|---|
+| One call for each node | Not built. Calls share their link's envelope already, and a member's few partitions seldom share a leader |
+| Fold a commit from its bytes, and overwrite the last in place | **Kept.** Parsing the entry on three replicas was 23% of all bytes allocated |
+| Acknowledge an unchanged offset from memory | Wrong: a deposed coordinator would acknowledge what its successor has replaced |
+| The same after a proof of the term, which a shard's commits share | **Kept**, for members only. It gains nothing for a client that commits only what is new |
+
+Both together, in three alternating runs of `SECONDS_TIMED=4 scripts/measure commit --warm-up 10s` on 20 cores: 53, 50 and 62 µs before, and 32, 44 and 35 after. A commit allocates
+6.2 KB, from 12.1. That load commits automatically every 25 ms, so many of its offsets are unchanged. The two were not timed apart.
+
+## A slow link
+
+On real machines deliveries waited up to 8 s for commits, while no write waited 1.5 s and no node was down. A write needs either of two links, and a commit one particular link. With one link of three nodes
+narrowed to 4 Mbit/s under 4,000 messages a second, the worst acknowledgement took 0.24 s and the worst delivery 3.75 s, which is the same picture. Whether those machines had such a link is not known.
+
+| Option | Verdict |
+|---|---|
+| Let calls pass entries in the outbox | Not built. The queue is in the socket and the network |
+| Send every overdue commit again | Doubles the commits of a leader that is merely busy |
+| Try one through another member every 50 ms, and keep to whichever way wins | **Chosen.** The worst delivery took 0.28 s |
+
 ## Stamping once
 
 At first the client's node repeated any commit whose outcome was unknown, to spare the client an error.

@@ -90,12 +90,12 @@ public final class GroupApi {
   /**
    * Takes a request of a {@link #supported} key and version. A connection's come in order.
    *
-   * @param spared whether the client's heartbeats are forwarded for a while, as the caller has a
-   *     better way to shed it
+   * @param sparedMs for how long after a change of coordinator the client's heartbeats are
+   *     forwarded, as the caller has a better way to shed it
    */
   public void handle(
       GroupClient client,
-      boolean spared,
+      long sparedMs,
       RequestHeader header,
       ApiMessage request,
       Consumer<ApiMessage> done) {
@@ -109,7 +109,7 @@ public final class GroupApi {
     } else {
       client
           .lane(PartitionId.shardOf(group), broker, directory)
-          .send(header, request, spared && request instanceof HeartbeatRequestData, done);
+          .send(header, request, request instanceof HeartbeatRequestData ? sparedMs : 0, done);
     }
   }
 
@@ -212,7 +212,7 @@ public final class GroupApi {
                 .send(
                     sender.header(),
                     request,
-                    /* spared= */ false,
+                    /* sparedMs= */ 0,
                     gather.part(part -> merge.accept(response, part))));
     gather.then(() -> done.accept(response));
   }

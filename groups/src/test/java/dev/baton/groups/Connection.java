@@ -50,6 +50,8 @@ final class Connection {
     static final Member NONE = new Member("", -1);
   }
 
+  long sparedMs;
+
   private final FakeNode node;
   private final FakeClock clock;
   private final GroupClient client;
@@ -92,7 +94,7 @@ final class Connection {
     var future = new CompletableFuture<R>();
     node.api.handle(
         client,
-        false,
+        sparedMs,
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,
         response -> {

@@ -122,6 +122,18 @@ final class HandoffTest extends RealmFixture {
   }
 
   @Test
+  void oneThatIsToBeClosedBetweenCommitsIsSparedForAsLongAsAsked() {
+    Member member = client.join();
+    shard.handOff(realm.three);
+    client.sparedMs = 30_000;
+    for (int beat = 0; beat < 3; beat++) {
+      assertThat(client.heartbeat(member)).isEqualTo(Errors.NONE);
+      realm.clock.advance(10_000);
+    }
+    assertThat(client.heartbeat(member)).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  @Test
   void aClientThatOnlyCommitsIsShedFromAVacatedNodeAndLosesNothing() {
     client.commit(Member.NONE, 0);
     shard.handOff(realm.three);

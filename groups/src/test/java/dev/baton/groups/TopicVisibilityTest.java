@@ -57,7 +57,7 @@ class TopicVisibilityTest extends RealmFixture {
             GroupClient.Kind.AWAITS_ANSWERS,
             new Moment(realm.clock.nowMs(), 0),
             0),
-        false,
+        0,
         new RequestHeader(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1, "app", 0),
         request,
         answer -> answers.add((ConsumerGroupHeartbeatResponseData) answer));

@@ -35,7 +35,7 @@ public final class Detours {
     long detourUntilMs = Long.MIN_VALUE;
   }
 
-  private final class Trip implements Consumer<Reply> {
+  private static final class Trip implements Consumer<Reply> {
     final PartitionId partition;
     final Request request;
     final Consumer<Reply> done;

@@ -136,7 +136,7 @@ public final class Directory {
    * Whether to send a member to the shard's leader now. A Java client that is sent away drops its
    * connection, and fails what it had in flight, so a busy one is spared for a while.
    */
-  boolean shouldShed(PartitionId shard, boolean busy) {
+  boolean shouldShed(PartitionId shard, long sparedMs) {
     Route route = routeElsewhere(broker, shard);
     if (route == null) {
       return false;
@@ -147,7 +147,7 @@ public final class Directory {
       current = new Shedding(route.getLeaderEpoch(), nowMs);
       shedding.put(shard, current);
     }
-    return !busy || nowMs - current.sinceMs() >= SHED_PATIENCE_MS;
+    return nowMs - current.sinceMs() >= sparedMs;
   }
 
   /** The shard's route, if it leads to another node that is ready for clients. */

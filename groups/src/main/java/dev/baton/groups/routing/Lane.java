@@ -48,9 +48,9 @@ public final class Lane implements Exchange.Caller {
 
   private static final long REPEAT_PAUSE_MS = 10;
 
-  private record Job(ClientCall call, boolean spared, Consumer<ApiMessage> done) {
+  private record Job(ClientCall call, long sparedMs, Consumer<ApiMessage> done) {
     Job(ClientCall call, Consumer<ApiMessage> done) {
-      this(call, false, done);
+      this(call, 0, done);
     }
   }
 
@@ -95,9 +95,11 @@ public final class Lane implements Exchange.Caller {
     return shed;
   }
 
-  /** A heartbeat that is {@code spared} is refused only once shedding has run out of patience. */
+  /**
+   * A heartbeat sends its member on only once another node has coordinated for {@code sparedMs}.
+   */
   public void send(
-      RequestHeader header, ApiMessage request, boolean spared, Consumer<ApiMessage> done) {
+      RequestHeader header, ApiMessage request, long sparedMs, Consumer<ApiMessage> done) {
     String clientId = Objects.requireNonNullElse(header.clientId(), "");
     if (!clientId.equals(origin.getClientId())) {
       origin = origin.toBuilder().setClientId(clientId).build();
@@ -109,7 +111,7 @@ public final class Lane implements Exchange.Caller {
       takeForRetry(refusal);
     }
     var call = new ClientCall(origin, header.apiVersion(), request, broker.scheduler().nowMs());
-    var job = new Job(call, spared, done);
+    var job = new Job(call, sparedMs, done);
     if (current == null) {
       start(job);
     } else {
@@ -152,8 +154,8 @@ public final class Lane implements Exchange.Caller {
     Job job = withFollowingCommits(first);
     current = job;
     giveUpMs = Long.MAX_VALUE;
-    boolean inUse = job.spared() || !waiting.isEmpty();
-    if (isPlainHeartbeat(job.call()) && directory.shouldShed(shard, inUse)) {
+    if (isPlainHeartbeat(job.call())
+        && directory.shouldShed(shard, Math.max(job.sparedMs(), busyMs()))) {
       shed = true;
       finish(job.call().failure(Errors.NOT_COORDINATOR));
     } else {
@@ -215,7 +217,7 @@ public final class Lane implements Exchange.Caller {
     for (int left = waiting.size(); left > 0; left--) {
       Job job = waiting.remove();
       Origin renamed = job.call().origin().toBuilder().setConnection(connection).build();
-      waiting.add(new Job(job.call().from(renamed), job.spared(), job.done()));
+      waiting.add(new Job(job.call().from(renamed), job.sparedMs(), job.done()));
     }
   }
 
@@ -303,7 +305,11 @@ public final class Lane implements Exchange.Caller {
     return call.request() instanceof OffsetCommitRequestData commit
         && commit.generationIdOrMemberEpoch() < 0
         && directory.hasLeftForGood(shard)
-        && directory.shouldShed(shard, !waiting.isEmpty());
+        && directory.shouldShed(shard, busyMs());
+  }
+
+  private long busyMs() {
+    return waiting.isEmpty() ? 0 : Directory.SHED_PATIENCE_MS;
   }
 
   /** A KIP-848 heartbeat may also join or leave, and a client that leaves does not try twice. */

@@ -2,6 +2,7 @@ package dev.baton.kafka.shedding;
 
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.GroupApi;
+import dev.baton.groups.routing.Directory;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
@@ -35,6 +36,9 @@ public final class GroupTraffic {
    */
   private static final long LEAVE_MS = 50;
 
+  /** Less than a leaving node waits for any client. */
+  private static final long BUSY_NODE_MS = 60_000;
+
   private record Answer(ApiMessage response, boolean mustReconnect) {}
 
   private final Mirror broker;
@@ -53,7 +57,7 @@ public final class GroupTraffic {
     ClientProfile profile = client.profile();
     long nowMs = scheduler.nowMs();
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
-    boolean spared = hasFragileCommits(profile) && !profile.commits().hasStopped(nowMs);
+    long sparedMs = sparedMs(profile, nowMs);
     GroupClient sender = client.groupClient();
     RequestHeader header = exchange.header().toKafka();
     exchange.<Answer>ask(
@@ -61,7 +65,7 @@ public final class GroupTraffic {
         (_, done) ->
             groups.handle(
                 sender,
-                spared,
+                sparedMs,
                 header,
                 request,
                 response -> done.accept(new Answer(response, sender.mustReconnect()))),
@@ -79,6 +83,18 @@ public final class GroupTraffic {
             closeOnceAbandoned(client);
           }
         });
+  }
+
+  /**
+   * While a busy node answers late, even a member that commits seldom always has a commit in
+   * flight. It is given the time for that to pass. One that never pauses must lose a commit in any
+   * case.
+   */
+  static long sparedMs(ClientProfile profile, long nowMs) {
+    if (!hasFragileCommits(profile) || profile.commits().hasStopped(nowMs)) {
+      return 0;
+    }
+    return profile.commits().leavesRoomFor(NOTICE_MS) ? BUSY_NODE_MS : Directory.SHED_PATIENCE_MS;
   }
 
   private static boolean hasFragileCommits(ClientProfile profile) {

@@ -65,7 +65,7 @@ final class SheddingPolicy {
   /** Longer than a heartbeat interval, so that a live member is sent on by an answer instead. */
   private static final long GROUP_STAY_MS = 6_000;
 
-  /** A member that commits is spared for 10 s, and sent on by the heartbeat after that. */
+  /** A member that commits is spared for 10 s or more, and sent on by the heartbeat after that. */
   private static final long CLASSIC_MEMBER_STAY_MS = 17_000;
 
   /** A node waits for the next call of a monitor that calls about once a minute, or more often. */
@@ -147,7 +147,10 @@ final class SheddingPolicy {
   static Action onceVacant(Snapshot client, long vacantMs) {
     ClientProfile profile = client.profile();
     long idleMs = (profile.usesGroups() ? GROUP_STAY_MS : STAY_MS) + client.jitterMs();
-    long stayMs = profile.isClassicMember() ? CLASSIC_MEMBER_STAY_MS + client.jitterMs() : idleMs;
+    long classicMs =
+        Math.max(
+            CLASSIC_MEMBER_STAY_MS, GroupTraffic.sparedMs(profile, client.nowMs()) + GROUP_STAY_MS);
+    long stayMs = profile.isClassicMember() ? classicMs + client.jitterMs() : idleMs;
     long overdueMs = Math.min(vacantMs, client.ageMs()) - stayMs;
     boolean survives = profile.has(SURVIVES_CLOSE);
     if (profile.has(OVERLOOKS_CLOSE)

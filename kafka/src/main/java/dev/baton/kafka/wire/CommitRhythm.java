@@ -26,6 +26,11 @@ public final class CommitRhythm {
     return nowMs - lastAtMs >= LONGEST_GAP_MS;
   }
 
+  /** Whether its commits are far enough apart for such a moment to come, given prompt answers. */
+  public boolean leavesRoomFor(long spanMs) {
+    return shorterGapMs >= 2 * spanMs;
+  }
+
   /** Whether the next commit is at least this far off, and further than the last one. */
   public boolean isClearFor(long spanMs, long nowMs) {
     long sinceMs = nowMs - lastAtMs;

@@ -144,7 +144,7 @@ public final class Committer {
                 .groups()
                 .handle(
                     client,
-                    /* spared= */ false,
+                    /* sparedMs= */ 0,
                     header,
                     request,
                     reply -> done.accept(decode.apply(reply))),
