@@ -269,7 +269,6 @@ final class LateRequestTest extends RealmFixture {
     var older = Connection.ofJava(realm.one);
     var other = Connection.ofLibrdkafka(realm.one);
     other.commit(Member.NONE, 1);
-    realm.clock.advance(1);
     assertThat(older.commit(Member.NONE, 2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(older.mustReconnect()).isFalse();
 

@@ -12,6 +12,7 @@ import dev.baton.sim.fault.Storm;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
+import dev.baton.sim.world.Wires;
 import dev.baton.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +22,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * A run in which a cluster loses any number of its disks but one, and several operators recover it
- * at once while nodes fail. One or two of the lost disks may then turn up, and be started again.
+ * A run in which a cluster loses any number of its disks but one, maybe twice, and several
+ * operators recover it at once while nodes fail. One or two of the lost disks may then turn up, and
+ * be started again.
  */
 final class DiskLoss {
   private final Scenario scenario;
@@ -54,9 +56,12 @@ final class DiskLoss {
     if (dice.chance(0.3)) {
       scenario.startMove(OLD, NEW);
     }
-    storm(dice.spread(1, 5_000));
-    Map<Machine, MemoryDisk> lost = loseDisks();
-    recover();
+    Map<Machine, MemoryDisk> lost = Map.of();
+    for (int losses = dice.chance(0.3) ? 2 : 1; losses > 0; losses--) {
+      storm(dice.spread(1, 5_000));
+      lost = loseDisks();
+      recover();
+    }
     if (dice.chance(0.6)) {
       lost.entrySet().stream()
           .limit(dice.between(1, 2))
@@ -77,13 +82,34 @@ final class DiskLoss {
     Collections.shuffle(machines, dice);
     var lost = new LinkedHashMap<Machine, MemoryDisk>();
     int most = machines.size() - 1;
-    for (Machine machine : machines.subList(0, dice.between(Math.min(2, most), most))) {
+    int count = dice.between(Math.min(2, most), most);
+    upset(machines.subList(count, machines.size()));
+    for (Machine machine : machines.subList(0, count)) {
       machine.powerOff();
       lost.put(machine, machine.drive().backup());
       machine.wipe();
       check.diskLost(machine.id());
     }
     return lost;
+  }
+
+  /** Survivors that are in step are the easy case, so they are put behind, deposed or crashed. */
+  private void upset(List<Machine> survivors) {
+    if (dice.chance(0.3)) {
+      survivors.forEach(it -> it.drive().slowDown(dice.spread(5, 500)));
+      scenario.runFor(dice.spread(1, 2_000));
+    }
+    if (dice.chance(0.4)) {
+      Wires.Mend cut = realm.wires().cut(survivors, realm.allBut(survivors));
+      scenario.runFor(dice.between(1, 3_000));
+      if (dice.nextBoolean()) {
+        cut.mend();
+        scenario.runFor(dice.spread(1, 1_000));
+      }
+    }
+    if (dice.chance(0.4)) {
+      survivors.forEach(dice.nextBoolean() ? Machine::powerOff : Machine::kill);
+    }
   }
 
   private void recover() {

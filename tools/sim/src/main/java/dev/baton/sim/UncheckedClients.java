@@ -61,7 +61,8 @@ record UncheckedClients(Scenario scenario, Dice dice) {
             .setChecksum(Digests.checksum(payload));
     if (dice.chance(0.2)) {
       long dueMs = scenario.realm().wallClockMs() + dice.spread(1, 1_000_000);
-      records.addScheduled(Scheduled.newBuilder().setDueMs(dueMs).setPayload(payload));
+      ByteString later = ByteString.copyFromUtf8("later ").concat(payload);
+      records.addScheduled(Scheduled.newBuilder().setDueMs(dueMs).setPayload(later));
     }
     via.broker()
         .call(

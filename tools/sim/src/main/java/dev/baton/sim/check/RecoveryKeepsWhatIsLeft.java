@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.sim.world.Violation;
@@ -42,6 +43,11 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** What a node has let go of at a release, and may store again for a moment in a replay. */
   private final Map<Integer, Set<Stored>> letGo = new HashMap<>();
 
+  /** What nodes have dropped since a recovery. Others must have it, until more disks are lost. */
+  private final Map<Integer, Set<Stored>> handedOver = new HashMap<>();
+
+  private final Set<PartitionId> recoveredSinceLoss = new HashSet<>();
+
   /** What each node has stored, and no flush has covered yet. A crash may take nothing else. */
   private final Map<Integer, Set<Stored>> unflushed = new HashMap<>();
 
@@ -52,6 +58,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   public void leading(Member leader, PartitionId partition, long leg, long term) {
     if (leg - latestLegs.getOrDefault(partition, 0L) >= LEAP) {
       recovered.addAll(storedOf(partition));
+      recoveredSinceLoss.add(partition);
     }
     long latest = latestLegs.merge(partition, leg, Math::max);
     Violation.unless(
@@ -66,15 +73,15 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
     if (key.equals(key.owner()) && !onOldDisks.contains(by.getNode())) {
       var stored = new Stored(new Place(key, batch.getBaseOffset()), batch.getPayload());
-      if (byNode.computeIfAbsent(by.getNode(), _ -> new LinkedHashSet<>()).add(stored)) {
-        unflushedOn(by.getNode()).add(stored);
+      if (of(by.getNode(), byNode).add(stored)) {
+        of(by.getNode(), unflushed).add(stored);
       }
     }
   }
 
   @Override
   public Runnable flushing(Member by, Predicate<PartitionId> keys) {
-    Set<Stored> waiting = unflushedOn(by.getNode());
+    Set<Stored> waiting = of(by.getNode(), unflushed);
     List<Stored> covered =
         waiting.stream().filter(it -> keys.test(it.place().partition())).toList();
     return () -> covered.forEach(waiting::remove);
@@ -83,13 +90,11 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** Until its recovery, a node drops a partition only once that has been released to others. */
   @Override
   public void removed(Member by, PartitionId key, long fromOffset, long toOffset) {
-    Set<Stored> held = byNode.getOrDefault(by.getNode(), new HashSet<>());
-    Set<Stored> gone = letGo.computeIfAbsent(by.getNode(), _ -> new HashSet<>());
+    Set<Stored> held = of(by.getNode(), byNode);
     if (toOffset == Long.MAX_VALUE) {
-      if (latestLegs.getOrDefault(key, 0L) < LEAP) {
-        held.stream().filter(it -> it.place().partition().equals(key)).forEach(gone::add);
-      }
-      held.removeAll(gone);
+      Set<Stored> into = of(by.getNode(), recoveredSinceLoss.contains(key) ? handedOver : letGo);
+      held.stream().filter(it -> it.place().partition().equals(key)).forEach(into::add);
+      held.removeAll(of(by.getNode(), letGo));
     }
   }
 
@@ -106,15 +111,12 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
                     Stream.concat(
                         it.getEntries().getEntriesList().stream(),
                         it.getCheckpoint().getTailList().stream()))
-            // A later delivery has the same payload, though its entry may not be on this disk.
-            .filter(entry -> entry.getRecords().getScheduledCount() == 0)
-            .map(entry -> entry.getRecords().getPayload())
+            .flatMap(RecoveryKeepsWhatIsLeft::payloadsOf)
             .collect(toSet());
-    byNode
-        .getOrDefault(node, new HashSet<>())
+    of(node, byNode)
         .removeIf(
             it ->
-                unflushedOn(node).contains(it)
+                of(node, unflushed).contains(it)
                     && store.firstMissing(it.place().partition(), it.place().offset())
                         == it.place().offset()
                     && !journaled.contains(it.payload())
@@ -129,11 +131,18 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
 
   public void diskLost(int node) {
     byNode.remove(node);
+    handedOver.forEach(
+        (giver, batches) -> {
+          of(giver, letGo).addAll(batches);
+          of(giver, byNode).removeAll(batches);
+        });
+    handedOver.clear();
+    recoveredSinceLoss.clear();
   }
 
   /** The node will replay records that were given up, so nothing is expected of its store. */
   public void oldDiskReturned(int node) {
-    diskLost(node);
+    byNode.remove(node);
     onOldDisks.add(node);
   }
 
@@ -153,8 +162,15 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
     };
   }
 
-  private Set<Stored> unflushedOn(int node) {
-    return unflushed.computeIfAbsent(node, _ -> new HashSet<>());
+  /** Those that it gives offsets. Clients give a scheduled message a payload of its own. */
+  private static Stream<ByteString> payloadsOf(Entry entry) {
+    return Stream.concat(
+        Stream.of(entry.getRecords().getPayload()),
+        entry.getDeliver().getMessagesList().stream().map(it -> it.getBatch().getPayload()));
+  }
+
+  private static Set<Stored> of(int node, Map<Integer, Set<Stored>> sets) {
+    return sets.computeIfAbsent(node, _ -> new LinkedHashSet<>());
   }
 
   private List<Stored> storedOf(PartitionId partition) {
