@@ -310,7 +310,7 @@ class RecoveryStoriesTest extends Stories {
     demandThatAllIsWhole();
   }
 
-  /** The batches are put there by hand, as a crash leaves them only within a very short window. */
+  /** The batches are put there directly, as a crash leaves them only within a very short window. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recordsThatReachedTheSurvivorsStoreBeforeItsJournalAreKept(boolean overItsOwnTail) {

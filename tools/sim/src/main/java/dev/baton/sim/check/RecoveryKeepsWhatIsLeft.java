@@ -54,6 +54,16 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** What the nodes had stored when a recovered leg began. No later crash excuses its loss. */
   private final Set<Stored> recovered = new HashSet<>();
 
+  /** A deposed leader may have journaled a delivery of the message that its successor delivered. */
+  private final Set<Entry> committed = new HashSet<>();
+
+  @Override
+  public void applied(Member by, PartitionId partition, long index, Entry entry) {
+    if (entry.hasRecords() || entry.hasDeliver()) {
+      committed.add(entry);
+    }
+  }
+
   @Override
   public void leading(Member leader, PartitionId partition, long leg, long term) {
     if (leg - latestLegs.getOrDefault(partition, 0L) >= LEAP) {
@@ -111,6 +121,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
                     Stream.concat(
                         it.getEntries().getEntriesList().stream(),
                         it.getCheckpoint().getTailList().stream()))
+            .filter(committed::contains)
             .flatMap(RecoveryKeepsWhatIsLeft::payloadsOf)
             .collect(toSet());
     of(node, byNode)
