@@ -21,6 +21,12 @@ the least. A plain "full" flag would have let one topic shut out the newcomers o
 
 Java answers `UNKNOWN_PRODUCER_ID` by renumbering, which doubles a true retry. So the node first looks for the batch in the log.
 
+The search can miss: the node has no replica, searches queue, or the copy lies over 16 MiB past its timestamp. Failing every miss would fail the first send of most
+producers that wake up on a busy partition. So a batch made in the last half hour is taken to be new. An older one is retried if the search did not run, and fails
+if it ran out. The price falls on an application that sets old timestamps and sleeps for an hour on a full table: one send fails, where nothing was wrong.
+
+Below level 4 the evicted ranges were at first kept only in memory, as replicas differ in them. But a snapshot may differ too, so long as the fold does not read it.
+
 ## Other records under a taken sequence
 
 The batch's CRC will not do, as kafkajs encodes each retry anew. The fingerprint covers keys and values only.

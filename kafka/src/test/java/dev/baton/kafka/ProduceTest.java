@@ -170,6 +170,29 @@ class ProduceTest extends OnFakeRealm {
     assertThat(next.logStartOffset()).isNotNegative();
   }
 
+  /** Java would answer UNKNOWN_PRODUCER_ID by sending the same records in a new epoch. */
+  @Test
+  void startsNoNewEpochForAForgottenProducersOldBatchThatMayBeStored() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      var later = new SimpleRecord(Long.MAX_VALUE - 1, new byte[1_000_000]);
+      write(client, 0, MemoryRecords.withRecords(Compression.NONE, later));
+    }
+    write(client, 0, sentAt(1, 7, 0));
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+    MemoryRecords fresh = sentAt(realm.wallClockMs(), 8, 5);
+
+    var tooFarToFind = write(client, 0, sentAt(1, 7, 0));
+    assertThat(tooFarToFind.errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+    assertThat(tooFarToFind.errorMessage()).contains("may be stored already");
+    assertThat(write(client, 0, fresh).errorCode()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
+
+    realm.run(() -> realm.old.hasReplicas = false);
+    assertThat(write(client, 0, sentAt(1, 7, 0)).errorCode())
+        .as("the leader can look for it")
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(write(client, 0, fresh).errorCode()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
+  }
+
   @Test
   void onlyADeletedTopicsProducerThatRetriesItsOldestBatchMayBeginPastZero() throws IOException {
     realm.run(

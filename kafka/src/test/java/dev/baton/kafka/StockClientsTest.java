@@ -5,6 +5,7 @@ import static dev.baton.kafka.Samples.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.proto.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.UnknownServerException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
@@ -66,6 +69,22 @@ class StockClientsTest {
 
   private static List<String> numbers(int count) {
     return IntStream.range(0, count).mapToObj(Integer::toString).toList();
+  }
+
+  @Test
+  void aProducerFailsABatchThatMayBeStoredAndGoesOnInANewEpoch() throws Exception {
+    realm.createTopic(TOPIC, 1);
+    try (var producer = producer(Map.of())) {
+      realm.run(() -> realm.old.callStatus = Status.MAY_BE_STORED);
+      assertThatThrownBy(producer.send(new ProducerRecord<>(TOPIC, "in doubt"))::get)
+          .hasCauseInstanceOf(UnknownServerException.class);
+      realm.run(() -> realm.old.callStatus = Status.OK);
+
+      assertThat(producer.send(new ProducerRecord<>(TOPIC, "next")).get().offset()).isZero();
+    }
+    var next = realm.get(() -> realm.log(TOPIC, 0).batches.getLast().getPayload());
+    var stored = MemoryRecords.readableRecords(next.asReadOnlyByteBuffer()).firstBatch();
+    assertThat(stored.producerEpoch()).isEqualTo((short) 1);
   }
 
   @ParameterizedTest

@@ -50,7 +50,7 @@ public final class ProducerTable {
   private List<ProducerRange> forgotten;
 
   /** Those forgotten below feature level 4. Replicas differ in this, so the fold never reads it. */
-  private List<ProducerRange> unrecorded = List.of();
+  private List<ProducerRange> unrecorded;
 
   private boolean legacy;
   private int week;
@@ -63,6 +63,7 @@ public final class ProducerTable {
     weekStartMs = state.getWeekStartMs();
     steadyMs = state.getSteadyMs();
     forgotten = state.getForgottenList();
+    unrecorded = state.getEvictedList();
     for (Producer stored : state.getProducersList()) {
       rows.put(stored.getId(), Sequences.of(stored).pack(Sequences.NO_ROW));
     }
@@ -207,7 +208,7 @@ public final class ProducerTable {
 
   void writeTo(DataState.Builder state) {
     state.setWeek(week).setWeekStartMs(weekStartMs).setSteadyMs(steadyMs);
-    state.addAllForgotten(forgotten);
+    state.addAllForgotten(forgotten).addAllEvicted(unrecorded);
     if (legacy) {
       for (long id : ids()) {
         state.addProducers(Sequences.of(row(id)).stored().setId(id));

@@ -126,6 +126,9 @@ class ProducerAgeingTest {
     assertThat(table.hasUnrecordedLoss(4_999, 1)).isFalse();
     assertThat(table.hasUnrecordedLoss(MAX_PRODUCERS + 1, 0)).isFalse();
     assertThat(snapshot(table).getForgottenList()).isEmpty();
+    assertThat(new ProducerTable(snapshot(table)).hasUnrecordedLoss(4_999, 0))
+        .as("after a restart")
+        .isTrue();
   }
 
   @Test

@@ -24,11 +24,20 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * that it goes back from the producer's later batches, to see what is stored under those sequences.
  */
 final class FirstOffsets {
-  /** This node has no replica, the copy has expired, or the search would cost too much. */
+  /** The search would cost too much, or could not find such a batch. */
   private static final long UNKNOWN = -1;
 
   /** Other records are stored under the batch's sequences. */
   private static final long TAKEN = -2;
+
+  /** No retained batch is the first copy, if that has the same timestamps. */
+  private static final long ABSENT = -3;
+
+  /** This node has no replica, or no time. Another try may find it. */
+  private static final long NOT_SEARCHED = -4;
+
+  /** A producer is forgotten after an idle hour. The other half is for its clock to be wrong. */
+  private static final long SURELY_NEW_MS = 30 * 60_000;
 
   private static final int MAX_SEARCHED_BYTES = 16 << 20;
   private static final int READ_BYTES = 256 << 10;
@@ -56,8 +65,8 @@ final class FirstOffsets {
   /** Gives what the log shows, or else the table's verdict. */
   void find(
       Client client, PartitionId partition, Records retry, Reply verdict, Consumer<Reply> done) {
-    if (queued.size() == MAX_QUEUED) {
-      done.accept(verdict);
+    if (retry.getScheduledCount() > 0 || queued.size() == MAX_QUEUED) {
+      done.accept(unfound(retry, verdict, retry.getScheduledCount() > 0 ? UNKNOWN : NOT_SEARCHED));
       return;
     }
     var search = new Search(client, partition, retry, verdict, done);
@@ -66,6 +75,25 @@ final class FirstOffsets {
     if (!search.started) {
       broker.scheduler().after(MAX_WAIT_MS, search::giveUpIfQueued);
     }
+  }
+
+  /**
+   * A producer that is told that it was forgotten sends the same records again as new ones. So it
+   * is told only if they are not stored: they are too young for that, or the whole search has shown
+   * it.
+   */
+  private Reply unfound(Records retry, Reply verdict, long outcome) {
+    if (verdict.getStatus() != Status.PRODUCER_FORGOTTEN
+        || outcome == ABSENT
+        || retry.getMaxTimestamp() > broker.scheduler().wallClockMs() - SURELY_NEW_MS) {
+      return verdict;
+    }
+    return outcome == NOT_SEARCHED
+        ? Replies.of(Status.NOT_YET, "this node cannot look for the batch's first copy now")
+        : Replies.of(
+            Status.MAY_BE_STORED,
+            "the partition may have forgotten this idle producer, and this batch is so old that it"
+                + " may be stored already");
   }
 
   private void startNext() {
@@ -86,6 +114,10 @@ final class FirstOffsets {
     /** The first copy lies before this offset, unless it is zero. */
     long before;
 
+    /** The first look is by time, and finds nothing only if there is nothing. */
+    long readFrom = Long.MAX_VALUE;
+
+    boolean reachedEnd;
     long stepBack = FIRST_STEP_BACK;
     long bytesLeft = MAX_SEARCHED_BYTES;
 
@@ -102,7 +134,7 @@ final class FirstOffsets {
     void giveUpIfQueued() {
       if (!started) {
         queued.remove(this);
-        done.accept(verdict);
+        done.accept(unfound(retry, verdict, NOT_SEARCHED));
       }
     }
 
@@ -110,7 +142,7 @@ final class FirstOffsets {
     void start() {
       started = true;
       if (client.isClosed()) {
-        end(UNKNOWN);
+        end(NOT_SEARCHED);
         return;
       }
       long until = before == 0 ? Long.MAX_VALUE : before;
@@ -125,7 +157,7 @@ final class FirstOffsets {
 
     void goBack() {
       if (before <= verdict.getStartOffset() || bytesLeft < 0) {
-        end(UNKNOWN);
+        end(reachedEnd ? ABSENT : UNKNOWN);
         return;
       }
       long until = before;
@@ -135,6 +167,7 @@ final class FirstOffsets {
     }
 
     void read(long offset, long until, Runnable otherwise) {
+      readFrom = offset;
       broker
           .scheduler()
           .soon(
@@ -149,9 +182,10 @@ final class FirstOffsets {
 
     void scan(Broker.Reading reading, long until, Runnable otherwise) {
       if (reading.status() != Status.OK) {
-        end(UNKNOWN);
+        end(NOT_SEARCHED);
         return;
       }
+      reachedEnd |= reading.batches().isEmpty() && readFrom >= reading.endOffset();
       long next = until;
       for (Batch batch : reading.batches()) {
         long found = compare(batch);
@@ -193,11 +227,11 @@ final class FirstOffsets {
     void end(long outcome) {
       running--;
       broker.scheduler().soon(FirstOffsets.this::startNext);
-      if (outcome == UNKNOWN) {
-        done.accept(verdict);
-      } else if (outcome == TAKEN) {
+      if (outcome == TAKEN) {
         String cause = "other records are stored under sequence " + retry.getFirstSequence();
         done.accept(Replies.of(Status.OUT_OF_SEQUENCE, cause));
+      } else if (outcome < 0) {
+        done.accept(unfound(retry, verdict, outcome));
       } else {
         done.accept(verdict.toBuilder().clearStatus().setOffset(outcome).build());
       }

@@ -87,6 +87,7 @@ public final class ProduceApi {
       case OUT_OF_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
       case PRODUCER_FORGOTTEN -> Errors.UNKNOWN_PRODUCER_ID;
+      case MAY_BE_STORED -> Errors.UNKNOWN_SERVER_ERROR;
       case REFUSED -> Errors.INVALID_RECORD;
       case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
       case TOO_FEW_COPIES -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
@@ -232,7 +233,7 @@ public final class ProduceApi {
           Replies.isOk(reply)
               ? reply.getOffset() < 0
               : reply.getStatus() == Status.PRODUCER_FORGOTTEN;
-      if (tooOld && write.records().getScheduledCount() == 0) {
+      if (tooOld) {
         firstOffsets.find(
             exchange.client(),
             partition,
