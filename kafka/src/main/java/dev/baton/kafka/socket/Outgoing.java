@@ -17,6 +17,7 @@ final class Outgoing {
   private @Nullable ClientSocket writer;
 
   /** What another socket has left unflushed, as after an exception, must never go to this one. */
+  @SuppressWarnings("ReferenceEquality") // Sockets are equal by a number that is used again.
   NativeBuffer bufferFor(ClientSocket socket) {
     if (writer != socket) {
       clear();

@@ -1,7 +1,8 @@
 package dev.baton.kafka.socket;
 
 import io.netty.channel.IoEventLoop;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,10 @@ public final class SocketLoop {
   static final int READ_BYTES = 64 << 10;
 
   final IoEventLoop events;
-  final Set<ClientSocket> open = new HashSet<>();
+
+  /** By identity, since a closed socket equals the one that has been given its number. */
+  final Set<ClientSocket> open = Collections.newSetFromMap(new IdentityHashMap<>());
+
   final NativeBuffer incoming = NativeBuffer.allocate(READ_BYTES);
   final Outgoing outgoing = new Outgoing();
   private TlsStream.@Nullable Buffers tlsBuffers;

@@ -15,7 +15,7 @@ class TimerWheelTest {
 
   private record Alarm(long atNanos, Runnable action) {}
 
-  private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparing(Alarm::atNanos));
+  private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::atNanos));
   private final List<String> fired = new ArrayList<>();
   private long nowNanos = -7 * MS + 300;
   private final TimerWheel wheel =

@@ -144,6 +144,19 @@ class ClientSocketTest implements ClientSocket.Owner {
   }
 
   @Test
+  void closingASocketAgainSparesTheOneThatHasItsNumberNow() throws Exception {
+    try (Socket _ = connect(PLAIN)) {
+      ClientSocket later = server;
+      var earlier = new ClientSocket(later.intValue(), sockets, this);
+
+      onLoop(earlier::close);
+
+      onLoop(later::close);
+      assertThat(later.isOpen()).isFalse();
+    }
+  }
+
+  @Test
   void whatOneSocketLeftUnflushedGoesToNoOther() throws Exception {
     try (Socket _ = connect(PLAIN)) {
       ClientSocket first = server;
