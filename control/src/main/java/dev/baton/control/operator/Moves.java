@@ -13,6 +13,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Selection;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.MoveOrBuilder;
@@ -235,13 +236,16 @@ final class Moves {
         move,
         true,
         COUNT_PATIENCE_MS,
-        counts ->
-            new StatusReport(host, catalog)
-                .build(
-                    status ->
-                        done.accept(
-                            new Preflight(host, catalog, move, accept, counts)
-                                .plan(conflict(current, move), status))));
+        counts -> {
+          var preflight = new Preflight(host, move, accept, counts);
+          Consumer<RealmStatus> plan =
+              status -> done.accept(preflight.plan(conflict(current, move), status));
+          Slices.run(
+              host.scheduler(),
+              Survey.lazily(catalog.content(), host.routes()),
+              preflight::add,
+              () -> new StatusReport(host, catalog).build(plan));
+        });
   }
 
   /** The same move again resumes it, and changes its terms. Any other starts afresh. */
@@ -288,11 +292,14 @@ final class Moves {
           "the move from %s to %s is held; first run baton move release"
               .formatted(current.getFrom(), current.getTo()));
     }
+    if (otherWay || isSame(current, next)) {
+      return Optional.empty();
+    }
     boolean cuttingOver =
         isLive(current)
             && !catalog.content().isRetired(current.getFrom())
             && routes(scope).anyMatch(it -> scope.phase(it).compareTo(MoveScope.Phase.SEALED) < 0);
-    return cuttingOver && !otherWay && !isSame(current, next)
+    return cuttingOver
         ? Optional.of(
             "a move from %s to %s is under way; wait for it, or cancel it"
                 .formatted(current.getFrom(), current.getTo()))

@@ -1,8 +1,6 @@
 package dev.baton.control.operator;
 
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
-import static java.util.stream.Collectors.toList;
 
 import dev.baton.control.controller.HealthGate;
 import dev.baton.control.controller.MovePace;
@@ -16,13 +14,13 @@ import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
-import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -42,14 +40,20 @@ final class Preflight {
   private final MoveScope scope;
   private final List<Risk> accepted;
   private final Map<Integer, NodeCount> counts;
-  private final List<Survey.Item> items;
-  private final List<Survey.Item> moving;
   private final List<NodeInfo> targets;
   private final TargetRoom room;
+  private final Placer placer;
+
+  // What the survey has found so far.
+  private final List<Survey.Item> withoutQuorum = new ArrayList<>();
+  private final List<Survey.Item> lowered = new ArrayList<>();
+  private final Map<String, MovePlan.TopicShare> topics = new TreeMap<>();
+  private MoveCounts makeup = MoveCounts.NONE;
+  private int moving;
+  private long cost;
 
   Preflight(
       Host host,
-      CatalogCopy catalog,
       Move move,
       List<Risk> accepted,
       Map<Integer, NodeCount> counts) {
@@ -58,16 +62,38 @@ final class Preflight {
     this.accepted = accepted;
     this.counts = counts;
     scope = new MoveScope(move);
-    items = Survey.of(catalog.content(), host.routes());
-    moving = items.stream().filter(scope::isToTake).toList();
     targets = host.directory().nodesOf(move.getTo());
     room = new TargetRoom(move.getTo(), targets, counts);
+    placer = new Placer(move.getTo(), host.directory());
+  }
+
+  /** Takes each partition of the realm, before {@link #plan}. */
+  void add(Survey.Item item) {
+    if (HealthGate.lacksQuorumOn(move.getTo(), item.route(), host.directory())) {
+      withoutQuorum.add(item);
+    }
+    if (scope.selects(item)) {
+      makeup = makeup.plus(item.id(), !scope.isOnSource(item));
+    }
+    if (!scope.isToTake(item)) {
+      return;
+    }
+    moving++;
+    cost += MovePace.costOf(item.id(), host.routes().all().size());
+    Topic topic = item.topic();
+    // The catalog takes five members where it can, and is as safe as the rest with three.
+    if (topic.getFirstLegsCount() > 0
+        && placer.replicas(item.id(), topic.getReplicas())
+            < item.route().getLeg().getMembersCount()) {
+      lowered.add(item);
+    }
+    if (item.id().isData()) {
+      topics.computeIfAbsent(topic.getName(), _ -> emptyShare(topic)).partitions().add(item.id().index());
+    }
   }
 
   /** {@code conflict} is the other work that keeps this move from starting, if any. */
   MovePlan plan(Optional<String> conflict, RealmStatus status) {
-    int inRealm = host.routes().all().size();
-    long cost = moving.stream().mapToLong(item -> MovePace.costOf(item.id(), inRealm)).sum();
     long handoffSeconds = MovePace.secondsFor(cost, move, targets.size());
     long busiestBytes = room.busiestNodesBytes();
     long copySeconds =
@@ -77,7 +103,7 @@ final class Preflight {
     return new MovePlan(
         move.getFrom(),
         move.getTo(),
-        moving.size(),
+        moving,
         counts.values().stream().mapToLong(NodeCount::getUnsentBytes).sum(),
         room.replicaBytes(),
         move.getCopyFirst() ? seconds : handoffSeconds,
@@ -94,33 +120,14 @@ final class Preflight {
             clients(clients)),
         clients,
         move.getHold(),
-        makeup(),
-        topics());
+        makeup,
+        List.copyOf(topics.values()));
   }
 
-  private MoveCounts makeup() {
-    MoveCounts sum = MoveCounts.NONE;
-    for (Survey.Item item : items) {
-      sum = scope.selects(item) ? sum.plus(item.id(), !scope.isOnSource(item)) : sum;
-    }
-    return sum;
-  }
-
-  private List<MovePlan.TopicShare> topics() {
-    return moving.stream()
-        .filter(item -> item.id().isData())
-        .collect(groupingBy(item -> item.topic().getName(), TreeMap::new, toList()))
-        .values()
-        .stream()
-        .map(this::share)
-        .toList();
-  }
-
-  private MovePlan.TopicShare share(List<Survey.Item> ofOneTopic) {
-    Topic topic = ofOneTopic.getFirst().topic();
+  private MovePlan.TopicShare emptyShare(Topic topic) {
     return new MovePlan.TopicShare(
         topic.getName(),
-        ofOneTopic.stream().map(item -> item.id().index()).toList(),
+        new ArrayList<>(),
         topic.getFirstLegsCount(),
         counts.values().stream()
             .mapToLong(count -> count.getTopicBytesOrDefault(topic.getNumber(), 0))
@@ -174,7 +181,7 @@ final class Preflight {
   }
 
   private Check health(RealmStatus status) {
-    Optional<HealthGate.Closure> gate = HealthGate.check(host, move, items);
+    Optional<HealthGate.Closure> gate = HealthGate.check(host, move, withoutQuorum);
     if (gate.isPresent()) {
       return new Check("health", Result.WARNING, "the move would wait: " + gate.get().cause());
     }
@@ -186,16 +193,6 @@ final class Preflight {
   }
 
   private Check replication() {
-    var placer = new Placer(move.getTo(), host.directory());
-    // The catalog takes five members where it can, and is as safe as the rest with three.
-    List<Survey.Item> lowered =
-        moving.stream()
-            .filter(item -> item.topic().getFirstLegsCount() > 0)
-            .filter(
-                item ->
-                    placer.replicas(item.id(), item.topic().getReplicas())
-                        < item.route().getLeg().getMembersCount())
-            .toList();
     if (!lowered.isEmpty()) {
       Survey.Item first = lowered.getFirst();
       return risk(
