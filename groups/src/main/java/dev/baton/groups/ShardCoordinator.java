@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One term of a shard's coordinator: it puts the parts together, and gives each its requests. */
 final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler {
+  private final GroupShard shard;
   private final ShardLog log;
   private final KafkaShard kafka;
   private final Sequencer sequencer;
@@ -59,6 +60,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
   private boolean loaded;
 
   ShardCoordinator(GroupShard shard) {
+    this.shard = shard;
     Broker broker = shard.broker();
     log = new ShardLog(shard);
     kafka = new KafkaShard(shard, log);
@@ -112,6 +114,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
       } else if (log.isCatalogBehind()) {
         log.stepWithCurrentCatalog(exchange, () -> dispatch(exchange));
       } else {
+        shard.countRequest();
         log.step(exchange, () -> dispatch(exchange));
       }
     } catch (RuntimeException e) {

@@ -120,6 +120,9 @@ final class FakeShard {
     }
 
     @Override
+    public void countRequest() {}
+
+    @Override
     public void barrier(Consumer<Reply> done) {
       unanswered.add(done);
       node.scheduler()

@@ -52,11 +52,7 @@ final class Preflight {
   private int moving;
   private long cost;
 
-  Preflight(
-      Host host,
-      Move move,
-      List<Risk> accepted,
-      Map<Integer, NodeCount> counts) {
+  Preflight(Host host, Move move, List<Risk> accepted, Map<Integer, NodeCount> counts) {
     this.host = host;
     this.move = move;
     this.accepted = accepted;
@@ -88,7 +84,10 @@ final class Preflight {
       lowered.add(item);
     }
     if (item.id().isData()) {
-      topics.computeIfAbsent(topic.getName(), _ -> emptyShare(topic)).partitions().add(item.id().index());
+      topics
+          .computeIfAbsent(topic.getName(), _ -> emptyShare(topic))
+          .partitions()
+          .add(item.id().index());
     }
   }
 

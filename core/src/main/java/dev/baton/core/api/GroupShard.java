@@ -52,6 +52,9 @@ public interface GroupShard {
   /** Confirms through a quorum that the term has not ended. */
   void barrier(Consumer<Reply> done);
 
+  /** Adds to the shard's weight, so that its node is given less else to lead. */
+  void countRequest();
+
   Broker broker();
 
   RandomGenerator random();

@@ -50,9 +50,7 @@ public final class ShardService implements Service, GroupShard {
     term.whenEnded(coordinator::close);
   }
 
-  /** Each call stands for one request in the shard's weight. */
   public Coordinator coordinator() {
-    scales.onRequest(0);
     return requireNonNull(coordinator);
   }
 
@@ -103,6 +101,11 @@ public final class ShardService implements Service, GroupShard {
   @Override
   public void barrier(Consumer<Reply> done) {
     term.barrier(done);
+  }
+
+  @Override
+  public void countRequest() {
+    scales.onRequest(0);
   }
 
   @Override

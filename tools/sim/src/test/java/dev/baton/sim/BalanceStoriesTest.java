@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import java.util.List;
@@ -39,6 +40,23 @@ class BalanceStoriesTest extends MaintenanceStories {
     assertThat(busy).map(scenario::leader).hasSize(2).doesNotHaveDuplicates();
     scenario.runFor(100_000);
     assertThat(busy).allMatch(id -> Routes.weight(scenario.route(id)) == 1);
+  }
+
+  @Test
+  void aNodeThatCoordinatesBusyGroupsLeadsFewerPartitions() {
+    start(3, 0, 90);
+    scenario.runFor(16_000);
+    var committer = new Committer(scenario.clients(), partition, 0);
+
+    for (long endMs = realm.timeline().nowMs() + 62_000; realm.timeline().nowMs() < endMs; ) {
+      scenario.insist("fetch", committer::fetch, _ -> true);
+    }
+
+    assertThat(Routes.weight(scenario.route(committer.shard()))).isGreaterThanOrEqualTo(8);
+    Machine coordinator = scenario.leader(committer.shard());
+    assertThat(partitions())
+        .filteredOn(each -> each.leader() == coordinator.id())
+        .hasSizeLessThan(38);
   }
 
   @Test
