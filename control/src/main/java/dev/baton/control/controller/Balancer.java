@@ -53,13 +53,14 @@ final class Balancer {
   private @Nullable TopicShares shares;
   private int pass;
   private boolean putOff;
+  private boolean onlyRelief;
   private int copies;
   private long stepsLeft;
 
-  Balancer(Host host, Steering steering) {
+  Balancer(Host host, Steering steering, Relief relief) {
     this.host = host;
     this.steering = steering;
-    this.relief = new Relief(host);
+    this.relief = relief;
   }
 
   static boolean isSettled(Host host, int node) {
@@ -82,8 +83,8 @@ final class Balancer {
   }
 
   /** Begins a round, of which there is one in each such interval. */
-  void begin(int copiesUnderWay, long intervalMs, Placer placer) {
-    relief.beginRound();
+  void begin(int copiesUnderWay, long intervalMs, Placer placer, boolean onlyRelief) {
+    this.onlyRelief = onlyRelief;
     shares = null;
     pass = 0;
     putOff = false;
@@ -102,14 +103,11 @@ final class Balancer {
     return worthwhile;
   }
 
-  boolean isRelieving() {
-    return relief.isUnderWay();
-  }
-
   /** Takes each of this cluster's partitions that may be steered now. */
   void consider(Survey.Item item, Placer placer) {
     Route route = item.route();
     if (stepsLeft == 0
+        || (onlyRelief && !relief.isOverloaded(route.getLeader()))
         || route.hasPlanned()
         || steering.awaits(item)
         || item.id().topic() < PartitionId.GROUPS_TOPIC) {

@@ -46,6 +46,7 @@ public final class Controller {
   private final Steering steering;
   private final Mover mover;
   private final Repairer repairer;
+  private final Relief relief;
   private final Balancer balancer;
   private final Reseater reseater;
   private final StandIns standIns;
@@ -67,7 +68,8 @@ public final class Controller {
     this.steering = new Steering(calls, this::lookAgain);
     this.mover = new Mover(host, steering);
     this.repairer = new Repairer(host, steering);
-    this.balancer = new Balancer(host, steering);
+    this.relief = new Relief(host);
+    this.balancer = new Balancer(host, steering, relief);
     this.reseater = new Reseater(host, steering);
     this.standIns = new StandIns(host, steering);
     this.upgrade = new UpgradeWatch(host, catalog);
@@ -191,13 +193,16 @@ public final class Controller {
       Move move = scope.move();
       // A move that was paused during the round must not be taken up again.
       boolean current = isInCharge() && move.equals(catalog.content().move());
-      if (!current || mover.advance(backlog, placer) || isBehind()) {
+      relief.beginRound(placer);
+      boolean unfinished = !current || mover.advance(backlog, placer) || isBehind();
+      if (unfinished) {
         lookAgain();
-        end();
-      } else if (isBalancingInVain(move)) {
+      }
+      boolean onlyRelief = unfinished || isBalancingInVain(move);
+      if (onlyRelief && !(current && relief.isNeeded() && !restsForUpgrade)) {
         end();
       } else {
-        balancer.begin(copies, intervalMs(), placer);
+        balancer.begin(copies, intervalMs(), placer, onlyRelief);
         balance();
       }
     }
@@ -235,7 +240,7 @@ public final class Controller {
       if (anotherIsDue) {
         scheduleRound();
       }
-      wakeLaterIf(restsForUpgrade || balancer.isRelieving() || isAnyNodeUnsettled());
+      wakeLaterIf(restsForUpgrade || relief.isUnderWay() || isAnyNodeUnsettled());
     }
   }
 

@@ -62,6 +62,8 @@ public final class Placer {
   private final Int2IntCounterMap seats = new Int2IntCounterMap(0);
   private final Int2IntCounterMap leads = new Int2IntCounterMap(0);
 
+  private final IntHashSet spared = new IntHashSet();
+
   /** How many partitions each two nodes share. */
   private final Long2LongCounterMap shared = new Long2LongCounterMap(0);
 
@@ -168,6 +170,7 @@ public final class Placer {
             Comparator.comparing((Integer node) -> !directory.isUp(node))
                 .thenComparing(directory::isSlow)
                 .thenComparing(directory::isDraining)
+                .thenComparing(node -> spared.contains((int) node))
                 .thenComparingInt(this::leads)));
   }
 
@@ -204,6 +207,11 @@ public final class Placer {
     Seats seated = seat(chosen);
     burden(seated.getNodes(0), Routes.weight(route) - 1);
     return seated;
+  }
+
+  /** The node is to lead a partition that is seated here only if no other member can. */
+  void spare(int node) {
+    spared.add(node);
   }
 
   /** Counts other work as the leading of so many light partitions. */

@@ -33,7 +33,8 @@ final class Relief {
     this.host = host;
   }
 
-  void beginRound() {
+  /** The placer is told whom to spare. */
+  void beginRound(Placer placer) {
     long nowMs = host.scheduler().nowMs();
     overloadedAtMs.values().removeIf(atMs -> nowMs - atMs > SPARED_MS);
     for (NodeInfo node : host.directory().nodesOf(host.cluster())) {
@@ -41,11 +42,16 @@ final class Relief {
         overloadedAtMs.put(node.getId(), nowMs);
       }
     }
+    overloadedAtMs.keySet().forEach(placer::spare);
     if (nowMs >= nextPartMs) {
       nextPartMs = nowMs + BETWEEN_PARTS_MS;
       given.clear();
       taken.clear();
     }
+  }
+
+  boolean isNeeded() {
+    return overloadedAtMs.keySet().stream().anyMatch(this::isOverloaded);
   }
 
   /** Whether things will change as time passes. */

@@ -234,7 +234,7 @@ public final class Node {
       diskWatch.start();
       new Scrubber(host.scheduler(), replicas, keeper).start();
       probes.start();
-      new WriteWaits(host, calls).start();
+      new WriteWaits(host, calls::takeLongestWriteMs).start();
       host.peers().start();
     }
   }

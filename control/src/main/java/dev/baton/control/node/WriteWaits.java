@@ -1,9 +1,12 @@
 package dev.baton.control.node;
 
-import dev.baton.core.call.Calls;
 import dev.baton.core.leg.Host;
+import dev.baton.core.peer.Directory;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Standing;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Puts the longest recent wait of this node's producers in its standing, to steer moves by, and
@@ -19,17 +22,23 @@ final class WriteWaits {
   private static final int LONG_LAG_MS = 80;
 
   private static final int FULL_PERCENT = 70;
+
+  // A loop that shares its cores is full at any share of CPU. That shows beside its neighbours.
+  private static final int WEAK_LAG_MS = 2;
+  private static final int WEAK_WAIT_MS = 150;
+  private static final int TIMES_THE_USUAL = 2;
+
   private static final long LASTING_MS = 3_000;
 
   private final Host host;
-  private final Calls calls;
+  private final LongSupplier takeLongestWriteMs;
   private final long[] longestMs = new long[INTERVALS_KEPT];
   private int next;
   private long copedAtMs;
 
-  WriteWaits(Host host, Calls calls) {
+  WriteWaits(Host host, LongSupplier takeLongestWriteMs) {
     this.host = host;
-    this.calls = calls;
+    this.takeLongestWriteMs = takeLongestWriteMs;
     this.copedAtMs = host.scheduler().nowMs();
   }
 
@@ -37,14 +46,34 @@ final class WriteWaits {
     host.scheduler().after(INTERVAL_MS, this::start);
     Standing standing = host.directory().standing();
     // A request has waited for the loop before it is timed.
-    longestMs[next] = calls.takeLongestWriteMs() + standing.getLagMs();
+    longestMs[next] = takeLongestWriteMs.getAsLong() + standing.getLagMs();
     boolean suffers = longestMs[next] >= LONG_WAIT_MS || standing.getLagMs() >= LONG_LAG_MS;
     next = (next + 1) % INTERVALS_KEPT;
     int waitMs = (int) Arrays.stream(longestMs).max().orElseThrow();
     if (waitMs != standing.getWriteWaitMs()) {
       host.directory().setStanding(standing.toBuilder().setWriteWaitMs(waitMs));
     }
-    noteOverload(suffers && standing.getBusyPercent() >= FULL_PERCENT);
+    boolean weak =
+        !host.directory().isSlow(host.node())
+            && !host.directory().starvation().isOn()
+            && standing.getLagMs() >= WEAK_LAG_MS
+            && waitMs >= WEAK_WAIT_MS
+            && waitMs >= TIMES_THE_USUAL * neighboursWaitMs();
+    noteOverload(weak || (suffers && standing.getBusyPercent() >= FULL_PERCENT));
+  }
+
+  /** The median, or else so long that no wait stands out. */
+  private long neighboursWaitMs() {
+    Directory directory = host.directory();
+    int[] waits =
+        directory.nodesOf(host.cluster()).stream()
+            .map(NodeInfo::getId)
+            .filter(node -> node != host.node() && directory.neighbours().contains(node))
+            .flatMap(node -> Stream.ofNullable(directory.standing(node)))
+            .mapToInt(Standing::getWriteWaitMs)
+            .sorted()
+            .toArray();
+    return waits.length == 0 ? Integer.MAX_VALUE : waits[waits.length / 2];
   }
 
   private void noteOverload(boolean struggles) {

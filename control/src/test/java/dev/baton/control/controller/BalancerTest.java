@@ -62,10 +62,17 @@ class BalancerTest {
                   route ->
                       new Survey.Item(Routes.partition(route), Topic.getDefaultInstance(), route))
               .toList();
-      var balancer = new Balancer(controller.host, new Steering(controller.calls, () -> {}));
+      var balancer =
+          new Balancer(
+              controller.host,
+              new Steering(controller.calls, () -> {}),
+              new Relief(controller.host));
       Placer placer = placer();
       balancer.begin(
-          (int) routes.values().stream().filter(Balancer::isCopying).count(), 50, placer);
+          (int) routes.values().stream().filter(Balancer::isCopying).count(),
+          50,
+          placer,
+          /* onlyRelief= */ false);
       do {
         items.forEach(item -> balancer.consider(item, placer));
       } while (balancer.beginNextPass());

@@ -315,6 +315,22 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void anOverloadedTargetIsGivenLessToLeadWhileTheMoveGoesOn() {
+    startBusy(3, 3, 240);
+    Machine weak = realm.cluster(NEW).getLast();
+    keepWorking(weak, () -> leads(weak) > 10 ? 300 : 5, 10);
+    var request =
+        new MoveRequest(OLD, NEW, List.of(), List.of(), 20, 0, 0, false, false, List.of(), 0);
+
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(30_000);
+
+    assertThat(isAnySlow()).isFalse();
+    assertThat(realm.cluster(OLD)).allMatch(source -> leads(source) == 0);
+    assertThat(leads(weak)).isLessThan(50);
+  }
+
+  @Test
   void aNodeThatComesBackLeadsItsShareOfEachTopic() {
     start(3, 0, 6);
     for (int topic = 0; topic < 12; topic++) {
