@@ -166,6 +166,17 @@ class ConnectionTest extends OnFakeRealm {
     realm.await(this::isListening);
   }
 
+  @Test
+  void aStarvedNodeServesNoMoreRequestsAndEndsTheirConnections() throws IOException {
+    client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+    realm.run(() -> realm.old.starved = true);
+
+    client.send(produce(0, batch(1)), BY_NAME);
+
+    assertThat(client.isEndedByBroker()).isTrue();
+    assertThat(endOffset(0)).isOne();
+  }
+
   private boolean isListening() {
     try (var _ = new RawClient(realm.old)) {
       return true;

@@ -73,6 +73,11 @@ final class RawClient implements AutoCloseable {
   }
 
   /** Waits for the broker to close the connection. False if it sends something instead. */
+  /** Fails if the connection is reset instead. */
+  boolean isEndedByBroker() throws IOException {
+    return in.read() < 0;
+  }
+
   boolean isClosedByBroker() throws IOException {
     try {
       return in.read() < 0;

@@ -14,6 +14,7 @@ import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -66,6 +67,7 @@ public final class Peers {
   private long beats;
 
   private boolean aside;
+  private boolean dire;
 
   public Peers(
       Directory directory,
@@ -312,6 +314,12 @@ public final class Peers {
         directory.standing().toBuilder()
             .setLagMs(lateness.lagMs())
             .setBusyPercent(busyShare.percent(scheduler.nowMs(), scheduler.cpuMs())));
+    Standing own = directory.standing();
+    boolean wasDire = dire;
+    dire = Starvation.isDire(own) && (lateness.isStuckInATurn() || Starvation.isLasting(own));
+    if (dire && !wasDire && !directory.isSlow(self.getNode()) && areNeighboursBetterOff()) {
+      directory.starvation().begin();
+    }
   }
 
   /** A turn may last for seconds. Neighbours must hear meanwhile whether it is busy or starved. */
@@ -325,12 +333,6 @@ public final class Peers {
       if (link != null && link.up) {
         link.outbox.send(envelopeFor(link), network, link.info.getPeerAddress());
       }
-    }
-    if (lateness.isStuckInATurn()
-        && Starvation.isDire(directory.standing())
-        && !directory.isSlow(self.getNode())
-        && areNeighboursBetterOff()) {
-      directory.starvation().begin();
     }
   }
 

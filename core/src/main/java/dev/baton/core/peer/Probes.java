@@ -29,6 +29,7 @@ public final class Probes {
   /** A shorter wait harms nobody, and a collector's pause may last that long. */
   private static final long MIN_LATE_MS = 80;
 
+  private static final long SLOW_DISK_MS = 150;
   private static final int TIMES_THE_USUAL = 4;
   private static final long ACTIVE_FOR_MS = 3_000;
   private static final int LAG_OF_A_STARVED_LOOP_MS = 20;
@@ -95,9 +96,8 @@ public final class Probes {
   }
 
   public void onProbe(Member from, Probe probe) {
-    long diskMs = Math.max(lastSyncMs, scheduler.nowMs() - syncingSinceMs);
     ProbeReply.Builder reply =
-        ProbeReply.newBuilder().setSentAtMs(probe.getSentAtMs()).setDiskMs((int) diskMs);
+        ProbeReply.newBuilder().setSentAtMs(probe.getSentAtMs()).setDiskMs((int) ownDiskMs());
     peers.send(from, PeerMessage.newBuilder().setProbeReply(reply).build());
   }
 
@@ -113,6 +113,10 @@ public final class Probes {
     } else if (roundTripMs < MIN_LATE_MS) {
       peer.link.throttle.open();
     }
+  }
+
+  private long ownDiskMs() {
+    return Math.max(lastSyncMs, scheduler.nowMs() - syncingSinceMs);
   }
 
   private void timeSync(long nowMs) {
@@ -166,7 +170,9 @@ public final class Probes {
               peer.trips.diskMs(),
               mayHaveInherited(peer));
       boolean plain = isPlainlyStarved(peer);
-      if (peer.trips.waitMs() > Math.max(plain ? 0 : limitMs, evidence.allowedMs)) {
+      // Slow disks stall at different times, and this node's would do no better for long.
+      long waitMs = ownDiskMs() >= SLOW_DISK_MS ? peer.trips.roundTripMs() : peer.trips.waitMs();
+      if (waitMs > Math.max(plain ? 0 : limitMs, evidence.allowedMs)) {
         // While the others are late too there is less to gain.
         peer.suspicion.onLate(
             peer.heardSequence != peer.link.receivedSequence,

@@ -15,6 +15,9 @@ public final class Starvation {
   /** A late loop that gets more than this is busy, and still serves its clients. */
   private static final int CPU_PERCENT = 20;
 
+  /** Takes about four long pauses running, where a collector or a busy host makes one or two. */
+  private static final int LASTING_LAG_MS = 65;
+
   private static final int DIRE_CPU_PERCENT = 10;
 
   /** Long enough for its peers to depose it, and for its clients to hear of that. */
@@ -44,7 +47,13 @@ public final class Starvation {
     return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT;
   }
 
-  /** Such a node, if it has a backlog, does not wait for the charges that lie behind that. */
+  static boolean isLasting(Standing node) {
+    return node.getLagMs() >= LASTING_LAG_MS;
+  }
+
+  /**
+   * If that lasts, the node does not wait for charges, which lie behind all that it has to read.
+   */
   static boolean isDire(Standing node) {
     return isShortOfCpu(node) && node.getBusyPercent() < DIRE_CPU_PERCENT;
   }

@@ -113,6 +113,11 @@ public final class Mirror implements RealmView {
     return () -> toProtocol.execute(relay::cancel);
   }
 
+  /** Known in mid-turn, as a starved loop takes seconds to come to the next update. */
+  public boolean isStarved() {
+    return subscriber.isStarved();
+  }
+
   /** The one listener hears as soon as the node is cut off. */
   public void onCutOff(Runnable listener) {
     cutOffListener = listener;

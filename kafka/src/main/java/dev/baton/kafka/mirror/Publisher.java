@@ -59,6 +59,11 @@ public final class Publisher implements AutoCloseable {
       return next != null && next.number() <= published ? updates.poll() : null;
     }
 
+    /** For the client loop. */
+    boolean isStarved() {
+      return starved;
+    }
+
     void setDependentClients(int connections) {
       dependentClients = connections;
       broker.setDependentClients(subscribers.stream().mapToInt(it -> it.dependentClients).sum());
@@ -95,6 +100,7 @@ public final class Publisher implements AutoCloseable {
   private boolean newsForAll;
   private boolean due;
   private volatile long published;
+  private volatile boolean starved;
 
   public Publisher(Broker broker, Executor protocolLoop) {
     this.broker = broker;
@@ -157,6 +163,7 @@ public final class Publisher implements AutoCloseable {
 
   /** Publishes at once, as a starved loop's turn can last for seconds. */
   private void look() {
+    starved = broker.isStarved();
     long nowMs = broker.scheduler().nowMs();
     Set<Integer> silent = suspectedAtMs.keySet().stream().filter(broker::isSilent).collect(toSet());
     suspectedAtMs

@@ -179,6 +179,11 @@ public final class Client {
     toSocket.execute(connection::closeNow);
   }
 
+  /** As {@link #closeNow}, but the client hears of it even if a packet is lost. */
+  void hangUp() {
+    toSocket.execute(connection::hangUp);
+  }
+
   /** Closes the connection. From this instant none of its requests starts, and none is answered. */
   public void bar() {
     barred = true;

@@ -29,8 +29,12 @@ public final class Clients {
   /** While the node is cut off it has no clients. */
   public void followCutOff() {
     if (broker.isCutOff()) {
-      connected.forEach(Client::closeNow);
+      connected.forEach(Client::hangUp);
     }
+  }
+
+  boolean isStarved() {
+    return broker.isStarved();
   }
 
   public Collection<Client> all() {
@@ -46,7 +50,7 @@ public final class Clients {
     connected.add(client);
     connectListener.accept(client);
     if (broker.isCutOff()) {
-      client.closeNow();
+      client.hangUp();
     }
     barIfUnprotected(client);
   }

@@ -100,6 +100,12 @@ final class Connection implements ClientSocket.Owner {
 
   @Override
   public void received(ByteBuffer bytes) {
+    if (clients.isStarved()) {
+      hangUp();
+    }
+    if (state == State.GONE) {
+      return;
+    }
     while (unread != null && bytes.hasRemaining()) {
       // A large request is completed by itself, so that its buffer need not grow for the next.
       int missing = reservedBytes > 0 ? Math.max(missingBytes(), 0) : 0;
@@ -185,16 +191,31 @@ final class Connection implements ClientSocket.Owner {
   }
 
   void closeNow() {
-    if (state == State.GONE) {
-      return;
+    if (state != State.GONE) {
+      socket.close();
+      forget();
     }
+  }
+
+  /**
+   * For dropping many clients at once, which can overflow a queue on the way. A close with bytes
+   * unread is a reset, which is never sent again, and a client that misses it waits for 30 s.
+   */
+  void hangUp() {
+    if (state != State.GONE) {
+      socket.setReading(false);
+      shutOutput();
+      forget();
+    }
+  }
+
+  private void forget() {
     state = State.GONE;
     allowance.stopWaiting();
     if (reservedBytes > 0) {
       allowance.release(takeReservation());
     }
     releaseUnread();
-    socket.close();
     toHandlers.execute(() -> clients.remove(client));
   }
 
