@@ -57,6 +57,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [The baseline](baseline.md): the first commit that did the whole job.
 - [Libraries on the hot path](libraries-on-the-hot-path.md): Netty, Kafka's classes and one shared journal, from prototypes.
+- [Clients' sockets](client-sockets.md): leaving Netty's channels on the Kafka port, socket options, and the tail of a write's wait.
 - [One protocol loop](one-protocol-loop.md): what a second thread would cost.
 - [Cache misses](cache-misses.md): why the protocol loop's profile was flat.
 - [A record is encoded once](encode-once.md): pooled bytes through the log, the journal and the links.
