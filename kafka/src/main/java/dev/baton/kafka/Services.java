@@ -8,6 +8,7 @@ import dev.baton.kafka.admin.LogDirsApi;
 import dev.baton.kafka.admin.TopicsApi;
 import dev.baton.kafka.fetch.EpochEndApi;
 import dev.baton.kafka.fetch.FetchApi;
+import dev.baton.kafka.fetch.FetchMessage;
 import dev.baton.kafka.fetch.ListOffsetsApi;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.metadata.ApiVersionsApi;
@@ -46,7 +47,6 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -148,13 +148,21 @@ final class Services implements AutoCloseable {
             refresh);
     var ids = new ProducerIdApi(broker);
     var fetch =
-        new FetchApi(broker, directory, leaders, redirects, refresh, shared.sessionPartitions());
+        new FetchApi(
+            broker,
+            directory,
+            leaders,
+            redirects,
+            refresh,
+            shared.sessionPartitions(),
+            shared.shedding().loops());
     var offsets = new ListOffsetsApi(broker, directory, redirects);
     apis.put(
         ApiKeys.PRODUCE,
         Api.parsed(3, 13, ProduceMessage.class, ProduceMessage::new, produce::prepare));
     apis.put(ApiKeys.INIT_PRODUCER_ID, Api.of(0, 5, InitProducerIdRequestData.class, ids::serve));
-    apis.put(ApiKeys.FETCH, Api.prepared(4, 18, FetchRequestData.class, fetch::prepare));
+    apis.put(
+        ApiKeys.FETCH, Api.parsed(4, 18, FetchMessage.class, FetchMessage::new, fetch::prepare));
     apis.put(ApiKeys.LIST_OFFSETS, Api.of(1, 11, ListOffsetsRequestData.class, offsets::serve));
     apis.put(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH,

@@ -1,7 +1,6 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.codec.WriterPool;
-import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
@@ -17,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.kafka.common.message.FetchRequestData;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
@@ -46,7 +45,8 @@ public final class FetchApi {
       Leaders leaders,
       Redirects redirects,
       ForcedRefresh refresh,
-      AtomicLong sessionPartitions) {
+      AtomicLong sessionPartitions,
+      int loops) {
     this.sessionPartitions = sessionPartitions;
     this.tails = new Tails(broker);
     this.refresh = refresh;
@@ -55,38 +55,41 @@ public final class FetchApi {
     this.leaders = leaders;
     this.context =
         new LongPoll.Context(
-            broker, directory, redirects, new FetchSpacing(), new WriterPool(MAX_SPARE_BYTES));
+            broker, directory, redirects, new FetchSpacing(loops), new WriterPool(MAX_SPARE_BYTES));
+
     this.waiting = new WaitingPolls(broker.scheduler());
     leaders.onGain(waiting::gained);
   }
 
-  public Runnable prepare(Exchange exchange, FetchRequestData request) {
+  public Runnable prepare(Exchange exchange, FetchMessage request) {
     return new Step(exchange, request);
   }
 
-  private void serve(Exchange exchange, FetchRequestData request, Map<Cursor.Key, Errors> refused) {
+  private void serve(Exchange exchange, FetchMessage request, Map<Cursor.Key, Errors> refused) {
     Client client = exchange.client();
     if (client.isClosed()) {
       exchange.finish();
       return;
     }
-    if (refresh.refusesFetch(exchange, request)
-        || (namesMissingPartition(request) && exchange.awaitCatalog())) {
+    if (namesMissingPartition(request) && exchange.awaitCatalog()) {
       return;
     }
     leaders.followCatalog();
-    Fetcher fetcher = client.resident() instanceof Fetcher known ? known : new Fetcher();
+    if (client.resident() instanceof Fetcher known) {
+      known.fetch(exchange, request, refused);
+      return;
+    }
+    var fetcher = new Fetcher();
     client.setResident(fetcher);
+    waiting.add(fetcher.polls);
     fetcher.fetch(exchange, request, refused);
   }
 
-  private boolean namesMissingPartition(FetchRequestData request) {
-    for (var asked : request.topics()) {
-      Topic topic = directory.topic(asked.topic(), asked.topicId());
-      for (var partition : asked.partitions()) {
-        if (!Directory.has(topic, partition.partition())) {
-          return true;
-        }
+  private boolean namesMissingPartition(FetchMessage request) {
+    for (int i = 0; i < request.positions.size(); i++) {
+      Cursor.Key key = request.positions.get(i).key();
+      if (!Directory.has(directory.topic(key.topic().name(), key.topic().id()), key.index())) {
+        return true;
       }
     }
     return false;
@@ -96,17 +99,8 @@ public final class FetchApi {
     return exchange.version() >= FetchReply.FIRST_VERSION_WITH_TOPIC_IDS;
   }
 
-  private boolean hasRoom(FetchRequestData request) {
-    long partitions = sessionPartitions.get();
-    for (var topic : request.topics()) {
-      partitions += topic.partitions().size();
-    }
-    return partitions <= Limits.SESSION_PARTITIONS;
-  }
-
-  private static boolean isFull(FetchRequestData request) {
-    int epoch = request.sessionEpoch();
-    return epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
+  private boolean hasRoom(FetchMessage request) {
+    return sessionPartitions.get() + request.positions.size() <= Limits.SESSION_PARTITIONS;
   }
 
   /**
@@ -115,17 +109,20 @@ public final class FetchApi {
    */
   private final class Step implements Api.TopicStep {
     private final Exchange exchange;
-    private final FetchRequestData request;
+    private final FetchMessage request;
     private Map<Cursor.Key, Errors> refused = Map.of();
     private boolean losesSession;
 
-    Step(Exchange exchange, FetchRequestData request) {
+    Step(Exchange exchange, FetchMessage request) {
       this.exchange = exchange;
       this.request = request;
     }
 
     @Override
     public void run() {
+      if (refresh.refusesFetch(exchange.client(), request.isFull())) {
+        refuseTopics((_, _) -> Errors.NOT_LEADER_OR_FOLLOWER);
+      }
       if (losesSession) {
         Fetcher.refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
       } else {
@@ -135,8 +132,8 @@ public final class FetchApi {
 
     @Override
     public boolean allTopicsPass(Api.TopicCheck check) {
-      for (var topic : request.topics()) {
-        if (check.of(topic.topic(), topic.topicId()) != Errors.NONE) {
+      for (int i = 0; i < request.positions.size(); i++) {
+        if (errorOf(request.positions.get(i), check) != Errors.NONE) {
           return false;
         }
       }
@@ -145,38 +142,40 @@ public final class FetchApi {
 
     @Override
     public void refuseTopics(Api.TopicCheck check) {
-      losesSession = !isFull(request);
-      refused = new LinkedHashMap<>();
-      var allowed = new ArrayList<FetchRequestData.FetchTopic>();
-      for (var topic : request.topics()) {
-        Errors error = check.of(topic.topic(), topic.topicId());
-        if (error == Errors.NONE) {
-          allowed.add(topic);
-        } else {
-          var key = new Cursor.TopicKey(topic.topic(), topic.topicId());
-          topic.partitions().forEach(it -> refused.put(new Cursor.Key(key, it.partition()), error));
+      losesSession |= !request.isFull();
+      refused = new LinkedHashMap<>(refused);
+      for (FetchMessage.Position position : request.positions) {
+        Errors error = errorOf(position, check);
+        if (error != Errors.NONE) {
+          refused.put(position.key(), error);
         }
       }
-      request.setTopics(allowed).setSessionEpoch(FetchMetadata.FINAL_EPOCH);
+      request.positions.removeIf(position -> refused.containsKey(position.key()));
+      request.sessionEpoch = FetchMetadata.FINAL_EPOCH;
+    }
+
+    private static Errors errorOf(FetchMessage.Position position, Api.TopicCheck check) {
+      return check.of(position.key().topic().name(), position.key().topic().id());
     }
   }
 
   /** The fetching side of one connection. */
   private final class Fetcher implements Client.Resident {
     private final List<LongPoll> polls = new ArrayList<>(1);
+    private final Consumer<LongPoll> whenAnswered = polls::remove;
     private @Nullable FetchSession kept;
 
-    void fetch(Exchange exchange, FetchRequestData request, Map<Cursor.Key, Errors> refused) {
-      if (isFull(request)) {
+    void fetch(Exchange exchange, FetchMessage request, Map<Cursor.Key, Errors> refused) {
+      if (request.isFull()) {
         LongPoll poll = poll(exchange, request, sessionForFull(exchange, request));
         refused.forEach(poll::includeRefusal);
         poll.start(true);
         return;
       }
       FetchSession session = kept;
-      if (session == null || session.id() != request.sessionId()) {
+      if (session == null || session.id() != request.sessionId) {
         refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
-      } else if (session.poll() != null || !session.advance(request.sessionEpoch())) {
+      } else if (session.poll() != null || !session.advance(request.sessionEpoch)) {
         refuse(exchange, Errors.INVALID_FETCH_SESSION_EPOCH);
       } else if (session.usesTopicIds() != usesTopicIds(exchange)) {
         endSession();
@@ -198,11 +197,12 @@ public final class FetchApi {
     public void close() {
       hurry();
       endSession();
+      waiting.remove(polls);
     }
 
-    private FetchSession sessionForFull(Exchange exchange, FetchRequestData request) {
-      boolean wantsSession = request.sessionEpoch() == FetchMetadata.INITIAL_EPOCH;
-      if (wantsSession || request.sessionId() != FetchMetadata.INVALID_SESSION_ID) {
+    private FetchSession sessionForFull(Exchange exchange, FetchMessage request) {
+      boolean wantsSession = request.sessionEpoch == FetchMetadata.INITIAL_EPOCH;
+      if (wantsSession || request.sessionId != FetchMetadata.INVALID_SESSION_ID) {
         endSession();
       }
       if (wantsSession && hasRoom(request)) {
@@ -215,31 +215,18 @@ public final class FetchApi {
           broker.scheduler(), tails, FetchMetadata.INVALID_SESSION_ID, usesTopicIds(exchange));
     }
 
-    private LongPoll poll(Exchange exchange, FetchRequestData request, FetchSession session) {
-      boolean lasting = session.id() != FetchMetadata.INVALID_SESSION_ID;
+    private LongPoll poll(Exchange exchange, FetchMessage request, FetchSession session) {
+
       int sizeBefore = session.size();
       session.update(request);
-      if (lasting && session.size() != sizeBefore) {
+      if (session.isLasting() && session.size() != sizeBefore) {
         sessionPartitions.addAndGet(session.size() - sizeBefore);
       }
       if (session.size() > 0) {
         exchange.client().profile().served(broker.scheduler().nowMs());
       }
-      var poll =
-          new LongPoll(
-              context,
-              exchange,
-              request,
-              session,
-              answered -> {
-                polls.remove(answered);
-                waiting.remove(answered);
-                if (!lasting) {
-                  session.close();
-                }
-              });
+      var poll = new LongPoll(context, exchange, request, session, whenAnswered);
       polls.add(poll);
-      waiting.add(poll);
       return poll;
     }
 

@@ -15,8 +15,8 @@ import org.apache.kafka.common.protocol.Errors;
 record FetchReply(int sessionId, List<Share> shares, LentArrays arrays) implements Response {
   static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
-  private static final short FIRST_VERSION_WITH_LOG_START = 5;
-  private static final short FIRST_VERSION_WITH_SESSIONS = 7;
+  static final short FIRST_VERSION_WITH_LOG_START = 5;
+  static final short FIRST_VERSION_WITH_SESSIONS = 7;
   private static final short FIRST_VERSION_WITH_READ_REPLICA = 11;
   private static final short FIRST_VERSION_WITH_HINTS = 16;
   private static final int CURRENT_LEADER_TAG = 1;

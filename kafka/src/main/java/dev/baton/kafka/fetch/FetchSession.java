@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class FetchSession {
   private final Scheduler scheduler;
   private final Tails tails;
+
   private final int id;
   private final boolean usesTopicIds;
   private final Map<Cursor.Key, Cursor> cursors = new LinkedHashMap<>();
@@ -35,8 +35,14 @@ final class FetchSession {
   FetchSession(Scheduler scheduler, Tails tails, int id, boolean usesTopicIds) {
     this.scheduler = scheduler;
     this.tails = tails;
+
     this.id = id;
     this.usesTopicIds = usesTopicIds;
+  }
+
+  /** Otherwise it ends with its one fetch. */
+  boolean isLasting() {
+    return id != FetchMetadata.INVALID_SESSION_ID;
   }
 
   int id() {
@@ -65,31 +71,24 @@ final class FetchSession {
     return true;
   }
 
-  void update(FetchRequestData request) {
-    for (var topic : request.topics()) {
-      var topicKey = new Cursor.TopicKey(topic.topic(), topic.topicId());
-      for (var asked : topic.partitions()) {
-        var key = new Cursor.Key(topicKey, asked.partition());
-        Cursor cursor = cursors.get(key);
-        if (cursor == null) {
-          cursor = new Cursor(this, key);
-          cursors.put(key, cursor);
-          added.add(cursor);
-        }
-        cursor.offset = asked.fetchOffset();
-        cursor.maxBytes = asked.partitionMaxBytes();
-        cursor.leaderEpoch = asked.currentLeaderEpoch();
-        queue(cursor);
+  void update(FetchMessage request) {
+    for (int i = 0; i < request.positions.size(); i++) {
+      FetchMessage.Position asked = request.positions.get(i);
+      Cursor cursor = cursors.get(asked.key());
+      if (cursor == null) {
+        cursor = new Cursor(this, asked.key());
+        cursors.put(asked.key(), cursor);
+        added.add(cursor);
       }
+      cursor.offset = asked.offset();
+      cursor.maxBytes = asked.maxBytes();
+      cursor.leaderEpoch = asked.leaderEpoch();
+      queue(cursor);
     }
-    for (var topic : request.forgottenTopicsData()) {
-      var topicKey = new Cursor.TopicKey(topic.topic(), topic.topicId());
-      for (int index : topic.partitions()) {
-        Cursor cursor = cursors.remove(new Cursor.Key(topicKey, index));
-        if (cursor != null) {
-          cursor.removed = true;
-          unbind(cursor);
-        }
+    for (int i = 0; i < request.forgotten.size(); i++) {
+      if (cursors.remove(request.forgotten.get(i)) instanceof Cursor cursor) {
+        cursor.removed = true;
+        unbind(cursor);
       }
     }
   }
@@ -177,6 +176,7 @@ final class FetchSession {
   }
 
   void close() {
+
     for (Cursor cursor : cursors.values()) {
       cursor.removed = true;
       unbind(cursor);

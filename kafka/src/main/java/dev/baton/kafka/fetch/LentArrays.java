@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  */
 final class LentArrays implements IntFunction<byte[]> {
   private final WriterPool pool;
-  private final List<ProtoWriter> lent = new ArrayList<>(2);
+  private final List<ProtoWriter> lent = new ArrayList<>();
 
   LentArrays(WriterPool pool) {
     this.pool = pool;
@@ -27,6 +27,9 @@ final class LentArrays implements IntFunction<byte[]> {
   }
 
   void giveBack() {
+    if (lent.isEmpty()) {
+      return;
+    }
     synchronized (pool) {
       for (int i = 0; i < lent.size(); i++) {
         pool.giveBack(lent.get(i));

@@ -20,7 +20,6 @@ import dev.baton.kafka.wire.Limits;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +43,9 @@ final class LongPoll {
   /** Older clients expect records only from the leader. */
   private static final short FIRST_FOLLOWER_VERSION = 11;
 
+  private final Context context;
   private final Mirror broker;
-  private final Directory directory;
   private final Redirects redirects;
-  private final FetchSpacing spacing;
   private final Exchange exchange;
   private final FetchSession session;
   private final Consumer<LongPoll> whenAnswered;
@@ -56,6 +54,7 @@ final class LongPoll {
   private final long startedAtMs;
   private int minBytes;
   private int maxBytes;
+
   private Scheduler.@Nullable Timer deadline;
   private int readsInProgress;
   private long bytesBeingRead;
@@ -82,20 +81,20 @@ final class LongPoll {
   LongPoll(
       Context context,
       Exchange exchange,
-      FetchRequestData request,
+      FetchMessage request,
       FetchSession session,
       Consumer<LongPoll> whenAnswered) {
     this.broker = context.broker();
-    this.directory = context.directory();
+    this.context = context;
     this.redirects = context.redirects();
-    this.spacing = context.spacing();
+
     this.answer = new FetchAnswer(context.buffers());
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
-    this.maxBytes = Math.clamp(request.maxBytes(), 1, Limits.FETCH_BYTES);
-    this.minBytes = Math.min(request.minBytes(), maxBytes);
-    this.maxWaitMs = Math.clamp(request.maxWaitMs(), 0, Limits.FETCH_WAIT_MS);
+    this.maxBytes = Math.clamp(request.maxBytes, 1, Limits.FETCH_BYTES);
+    this.minBytes = Math.min(request.minBytes, maxBytes);
+    this.maxWaitMs = Math.clamp(request.maxWaitMs, 0, Limits.FETCH_WAIT_MS);
     this.startedAtMs = broker.scheduler().nowMs();
     this.due = maxWaitMs == 0 || session.size() == 0;
   }
@@ -107,7 +106,9 @@ final class LongPoll {
       session.cursors().forEach(answer::include);
     }
     boolean allKnown = true;
-    for (Cursor cursor : session.takeAdded()) {
+    List<Cursor> added = session.takeAdded();
+    for (int i = 0; i < added.size(); i++) {
+      Cursor cursor = added.get(i);
       allKnown &= cursor.removed || !(tailOf(cursor) instanceof Tail tail) || tail.isKnown();
     }
     if (allKnown) {
@@ -228,7 +229,7 @@ final class LongPoll {
   private @Nullable Tail tailOf(Cursor cursor) {
     if (cursor.tail == null) {
       Cursor.TopicKey key = cursor.key.topic();
-      Topic topic = directory.topic(key.name(), key.id());
+      Topic topic = context.directory().topic(key.name(), key.id());
       PartitionId partition = Directory.partition(topic, cursor.key.index());
       if (partition == null) {
         refuse(cursor, Directory.missing(exchange.isCatalogConfirmed(), topic, key.id()), null);
@@ -335,7 +336,8 @@ final class LongPoll {
     // The end falls only when records that no disk holds are written off.
     cursor.endOffset =
         atEnd ? reading.endOffset() : Math.max(cursor.endOffset, reading.endOffset());
-    for (Batch batch : reading.batches()) {
+    for (int i = 0; i < reading.batches().size(); i++) {
+      Batch batch = reading.batches().get(i);
       int size = batch.getPayload().size();
       largestBatchBytes = Math.max(largestBatchBytes, size);
       boolean mayExceed = answer.bytes() == 0 || (share == first && share.batches.isEmpty());
@@ -388,16 +390,19 @@ final class LongPoll {
         session.queueFirst(share.cursor);
       }
     }
-    for (Share share : shares) {
-      if (!share.batches.isEmpty()) {
-        session.queue(share.cursor);
+    for (int i = 0; i < shares.size(); i++) {
+      if (!shares.get(i).batches.isEmpty()) {
+        session.queue(shares.get(i).cursor);
       }
     }
     long nowMs = broker.scheduler().nowMs();
-    long nextAtMs = spacing.nextAnswerAtMs(answer.batches(), answer.bytes(), nowMs);
+    long nextAtMs = context.spacing().nextAnswerAtMs(answer.batches(), answer.bytes(), nowMs);
     // One that has more to read, or an error to act on, comes straight back.
     session.setNextAnswerAtMs(due ? nowMs : nextAtMs);
     exchange.answer(answer.close(session.id()));
     whenAnswered.accept(this);
+    if (!session.isLasting()) {
+      session.close();
+    }
   }
 }

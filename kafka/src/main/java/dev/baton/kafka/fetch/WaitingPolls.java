@@ -3,7 +3,8 @@ package dev.baton.kafka.fetch;
 import dev.baton.core.port.Scheduler;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,19 +26,23 @@ final class WaitingPolls {
   private static final int OTHER_TOPIC_POLLS_PER_SECOND = 500;
 
   private final Scheduler scheduler;
-  private final Set<LongPoll> polls = new HashSet<>();
+
+  /** Each connection's, which come and go without this class being told. */
+  private final Set<List<LongPoll>> byConnection =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final Map<Integer, Long> gainedAtMsByTopic = new HashMap<>();
 
   WaitingPolls(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  void add(LongPoll poll) {
-    polls.add(poll);
+  void add(List<LongPoll> polls) {
+    byConnection.add(polls);
   }
 
-  void remove(LongPoll poll) {
-    polls.remove(poll);
+  void remove(List<LongPoll> polls) {
+    byConnection.remove(polls);
   }
 
   void gained(int topic) {
@@ -49,6 +54,7 @@ final class WaitingPolls {
 
   private void hurry() {
     long nowMs = scheduler.nowMs();
+    List<LongPoll> polls = byConnection.stream().flatMap(List::stream).toList();
     long waitMs =
         Math.max(OTHER_TOPIC_WAIT_MS, 1000L * polls.size() / OTHER_TOPIC_POLLS_PER_SECOND);
     for (LongPoll poll : polls) {

@@ -13,18 +13,11 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.Exchange;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FetchMetadata;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,32 +75,16 @@ public final class ForcedRefresh {
     return true;
   }
 
-  /** True if it has answered the fetch with a refusal. */
-  public boolean refusesFetch(Exchange exchange, FetchRequestData request) {
-    if (!isDue(exchange.client())) {
-      return false;
+  /**
+   * Whether to refuse this fetch. An incremental one may name no partition, so the full one that
+   * follows it is refused too.
+   */
+  public boolean refusesFetch(Client client, boolean full) {
+    boolean due = isDue(client);
+    if (due && full) {
+      refusingSinceMs.remove(client);
     }
-    if (request.sessionEpoch() > FetchMetadata.INITIAL_EPOCH) {
-      // An incremental fetch may name no partition. The client follows this with a full one.
-      exchange.answer(
-          new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
-      return true;
-    }
-    var topics = new ArrayList<FetchableTopicResponse>();
-    for (var asked : request.topics()) {
-      var topic = new FetchableTopicResponse().setTopic(asked.topic()).setTopicId(asked.topicId());
-      for (var partition : asked.partitions()) {
-        topic
-            .partitions()
-            .add(
-                FetchResponse.partitionResponse(
-                    partition.partition(), Errors.NOT_LEADER_OR_FOLLOWER));
-      }
-      topics.add(topic);
-    }
-    refusingSinceMs.remove(exchange.client());
-    exchange.answer(new FetchResponseData().setResponses(topics));
-    return true;
+    return due;
   }
 
   /** For a batch that is refused because an earlier one has not arrived. */

@@ -25,6 +25,10 @@ public final class SharedByLoops {
     this.monitors = new LagMonitors(nowMs);
   }
 
+  public int loops() {
+    return loops;
+  }
+
   public LagMonitors monitors() {
     return monitors;
   }

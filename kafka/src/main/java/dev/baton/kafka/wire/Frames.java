@@ -23,7 +23,7 @@ final class Frames {
     boolean isSentOnce() {
       return body instanceof Api.MaybeSentOnce own
           ? own.isSentOnce()
-          : ClientCall.isFarewell((ApiMessage) body);
+          : body instanceof ApiMessage generated && ClientCall.isFarewell(generated);
     }
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class FetchSpacingTest {
-  private final FetchSpacing spacing = new FetchSpacing();
+  private final FetchSpacing spacing = new FetchSpacing(1);
 
   @Test
   void aQuietNodeSpacesNothing() {

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,10 @@ public final class FileJournal implements Journal, Closeable {
   private final Supplier<Backlog> storeBacklog;
   private final long minLimitBytes;
 
-  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  // The actions that wait, and the position that each waits for.
+  private final Queue<Runnable> waiters = new ArrayDeque<>();
+  private final LongArrayQueue awaited = new LongArrayQueue();
+
   private @Nullable JournalWriter writer;
 
   /** The records since the submitted position, as a frame's body has them. */
@@ -114,7 +118,8 @@ public final class FileJournal implements Journal, Closeable {
 
   @Override
   public void whenDurable(Runnable action) {
-    waiters.add(new Waiter(position, action));
+    waiters.add(action);
+    awaited.addLong(position);
     awaitedPosition = position;
     if (position > submittedPosition || position == durablePosition) {
       scheduleTurn();
@@ -226,10 +231,11 @@ public final class FileJournal implements Journal, Closeable {
       onCheckpointDue.run();
     }
     for (int left = waiters.size(); left > 0; left--) {
-      if (waiters.element().position() > durablePosition || isHoldingBack()) {
+      if (awaited.peekLong() > durablePosition || isHoldingBack()) {
         return;
       }
-      waiters.remove().action().run();
+      awaited.removeLong();
+      waiters.remove().run();
     }
   }
 }
