@@ -2,6 +2,7 @@ package dev.baton.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +99,30 @@ class ArchitectureTest {
   @Test
   void coreAndGroupsUseNoIoThreadsClockOrUnseededRandomness() {
     deterministic("dev.baton.core..", "dev.baton.control..", "dev.baton.groups..").check(BATON);
+  }
+
+  /** A handler is lent the broker only inside a question, which runs on the protocol loop. */
+  @Test
+  void clientLoopsKeepNothingOfTheProtocolLoops() {
+    noFields()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage("dev.baton.kafka..")
+        .and()
+        .areDeclaredInClassesThat()
+        .haveNameNotMatching("dev\\.baton\\.kafka\\.(mirror\\..*|Port)")
+        .should()
+        .haveRawType("dev.baton.core.api.Broker")
+        .check(BATON);
+    noClasses()
+        .that()
+        .resideInAPackage("dev.baton.kafka..")
+        .and()
+        .haveNameNotMatching(".*\\.(GroupTraffic|KafkaListener|Services(\\$Shared)?)")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("dev.baton.groups.GroupApi")
+        .check(BATON);
   }
 
   @Test

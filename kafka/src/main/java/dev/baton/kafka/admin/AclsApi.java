@@ -21,7 +21,7 @@ import org.apache.kafka.common.requests.DescribeAclsResponse;
 
 /** DescribeAcls, CreateAcls and DeleteAcls. One request's changes commit together. */
 public final class AclsApi {
-  /** Bounds the time for which one DeleteAcls holds the protocol loop. */
+  /** Bounds the time for which one DeleteAcls holds its loop. */
   private static final long MAX_COMPARISONS = 2_000_000;
 
   private final Mirror broker;

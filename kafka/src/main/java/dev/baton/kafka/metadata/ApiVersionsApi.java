@@ -36,7 +36,7 @@ public final class ApiVersionsApi {
   private final LagMonitors monitors;
   private final ForcedRefresh refresh;
 
-  /** By whether the client skips validation. Read on all client loops, and never changed. */
+  /** By whether the client skips validation. Never changed. */
   private final Map<Boolean, ApiVersionsResponseData> offers = new HashMap<>();
 
   public ApiVersionsApi(

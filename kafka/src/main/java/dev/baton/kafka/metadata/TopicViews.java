@@ -19,11 +19,11 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Each topic's partitions as Metadata shows them, kept until a route or the brokers change. So an
- * answer costs the protocol loop a step for each topic, not for each partition.
+ * answer costs a step for each topic, not for each partition.
  */
 final class TopicViews {
   /**
-   * Shared by responses on all client loops, and never changed.
+   * Shared by responses, and never changed.
    *
    * @param absentLeaders leaders that are not among the serving brokers
    */

@@ -55,7 +55,7 @@ public final class ProduceApi {
     this.firstOffsets = new FirstOffsets(broker);
   }
 
-  /** Checks the batches on the client's loop, and gives the step that writes them. */
+  /** Checks the batches, and gives the step that writes them. */
   public Runnable prepare(Exchange exchange, ProduceMessage message) {
     BatchChecker checker = BatchChecker.forRequest(exchange.version(), message.acks);
     for (int i = 0; i < message.writes.size(); i++) {

@@ -1,4 +1,4 @@
-/** Topics, brokers and leaders in Kafka's terms. For the protocol loop only. */
+/** Topics, brokers and leaders in Kafka's terms. */
 @NullMarked
 package dev.baton.kafka.routing;
 

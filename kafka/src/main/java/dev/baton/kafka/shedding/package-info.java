@@ -1,4 +1,4 @@
-/** Moves clients off a node that no longer leads what they use. For the protocol loop only. */
+/** Moves clients off a node that no longer leads what they use. */
 @NullMarked
 package dev.baton.kafka.shedding;
 

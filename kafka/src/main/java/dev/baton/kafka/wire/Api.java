@@ -6,7 +6,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** One kind of request: the versions that Baton speaks, and what serves it. */
 public record Api(short minVersion, short maxVersion, Parser<?> parser, Handler<Object> handler) {
-  /** Reads a request's body, on the client's loop. */
+  /** Reads a request's body. */
   public interface Parser<R> {
     R parse(RequestReader in, short version);
   }
@@ -16,9 +16,9 @@ public record Api(short minVersion, short maxVersion, Parser<?> parser, Handler<
     boolean isSentOnce();
   }
 
-  /** Serves a request in two steps, one on each loop. */
+  /** Serves a request in two steps. */
   public interface Handler<R> {
-    /** Runs on the client's loop, and gives the step for the protocol loop. */
+    /** Runs as the request is read, and gives the step that runs in the connection's order. */
     Runnable prepare(Exchange exchange, R request);
   }
 
@@ -35,7 +35,7 @@ public record Api(short minVersion, short maxVersion, Parser<?> parser, Handler<
     void refuseTopics(TopicCheck check);
   }
 
-  /** For a request that is served wholly on the protocol loop. */
+  /** For a request that is served in one step. */
   public static <R> Api of(int min, int max, Class<R> type, BiConsumer<Exchange, R> serve) {
     return prepared(min, max, type, (exchange, request) -> () -> serve.accept(exchange, request));
   }

@@ -1,4 +1,4 @@
-/** Client sockets, their limits, and the passage of requests to the protocol loop and back. */
+/** Connections, their limits, and the passage of requests to their handlers and back. */
 @NullMarked
 package dev.baton.kafka.wire;
 
