@@ -96,7 +96,8 @@ final class KafkaPort {
 
   /** For the protocol loop. */
   void addVitals(Vitals.Builder vitals, Runnable done) {
-    if (listener instanceof KafkaListener open) {
+    KafkaListener open = listener;
+    if (open != null) {
       open.addVitals(vitals, done);
     } else {
       done.run();
@@ -105,7 +106,8 @@ final class KafkaPort {
 
   /** For the protocol loop. */
   void clientKinds(Consumer<List<ClientKind>> done) {
-    if (listener instanceof KafkaListener open) {
+    KafkaListener open = listener;
+    if (open != null) {
       open.clientKinds(done);
     } else {
       done.accept(List.of());

@@ -307,14 +307,18 @@ public final class Leadership {
   }
 
   private long matchIndex(int node) {
-    return node == self
-        ? syncedIndex
-        : replica.feeds().to(node) instanceof Feed feed ? feed.matchIndex : 0;
+    if (node == self) {
+      return syncedIndex;
+    }
+    Feed feed = replica.feeds().to(node);
+    return feed == null ? 0 : feed.matchIndex;
   }
 
   private @Nullable Member receiver(int node) {
-    return node == self
-        ? host.self()
-        : replica.feeds().to(node) instanceof Feed feed ? feed.receiver : null;
+    if (node == self) {
+      return host.self();
+    }
+    Feed feed = replica.feeds().to(node);
+    return feed == null ? null : feed.receiver;
   }
 }

@@ -198,13 +198,17 @@ final class Ledger {
   }
 
   void checkpoint() {
-    write(
-        JournalRecord.newBuilder()
-            .setCheckpoint(
-                JournalRecord.Checkpoint.newBuilder()
-                    .setSnapshot(state.snapshot())
-                    .addAllTail(tail())
-                    .setVote(vote)));
+    Snapshot snapshot = state.snapshot();
+    host.journal()
+        .append(
+            out -> {
+              out.number(JournalRecord.PARTITION_FIELD_NUMBER, id.packed());
+              int checkpoint = out.begin(JournalRecord.CHECKPOINT_FIELD_NUMBER);
+              out.message(JournalRecord.Checkpoint.SNAPSHOT_FIELD_NUMBER, snapshot);
+              writeEntries(commitIndex() + 1, JournalRecord.Checkpoint.TAIL_FIELD_NUMBER, out);
+              out.message(JournalRecord.Checkpoint.VOTE_FIELD_NUMBER, vote);
+              out.end(checkpoint);
+            });
   }
 
   void replay(JournalRecord record) {

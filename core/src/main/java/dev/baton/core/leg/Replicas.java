@@ -84,7 +84,8 @@ public final class Replicas {
             .computeIfAbsent(partition, id -> new Watchers(id, host.store(), List.of()))
             .with(watcher));
     return () -> {
-      if (watchers.get(partition) instanceof Watchers known) {
+      Watchers known = watchers.get(partition);
+      if (known != null) {
         setWatchers(known.without(watcher));
       }
     };
@@ -334,7 +335,8 @@ public final class Replicas {
     } else {
       watchers.put(partition, latest);
     }
-    if (replicas.get(partition) instanceof Replica replica) {
+    Replica replica = replicas.get(partition);
+    if (replica != null) {
       replica.setWatchers(watchers.get(partition));
     }
   }

@@ -175,9 +175,11 @@ public final class Directory {
 
   /** The standing of a node that is up. */
   public @Nullable Standing standing(int node) {
-    return node == self.getNode()
-        ? standing
-        : links.get(node) instanceof Link link && link.up ? link.standing : null;
+    if (node == self.getNode()) {
+      return standing;
+    }
+    Link link = links.get(node);
+    return link != null && link.up ? link.standing : null;
   }
 
   /** A member that is up and whose disk is full, or zero. */
@@ -205,9 +207,11 @@ public final class Directory {
 
   /** The node's incarnation, if it is up. */
   public @Nullable Member incarnation(int node) {
-    return node == self.getNode()
-        ? self
-        : links.get(node) instanceof Link link && link.up ? link.peer : null;
+    if (node == self.getNode()) {
+      return self;
+    }
+    Link link = links.get(node);
+    return link != null && link.up ? link.peer : null;
   }
 
   /** The node's incarnation, if it is up and may take part in the partition's legs. */

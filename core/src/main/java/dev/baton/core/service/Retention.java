@@ -65,9 +65,8 @@ final class Retention {
 
   void onAppended() {
     boolean lacksTimer = expiry == null && keepMs != Long.MAX_VALUE;
-    if ((lacksTimer || records().bytes() >= keepBytes)
-        && records().first() instanceof Chunk oldest
-        && (lacksTimer || isSurplus(oldest, records().bytes()))) {
+    Chunk oldest = lacksTimer || records().bytes() >= keepBytes ? records().first() : null;
+    if (oldest != null && (lacksTimer || isSurplus(oldest, records().bytes()))) {
       enforce();
     }
   }

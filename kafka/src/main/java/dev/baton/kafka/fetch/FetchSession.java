@@ -86,7 +86,8 @@ final class FetchSession {
       queue(cursor);
     }
     for (int i = 0; i < request.forgotten.size(); i++) {
-      if (cursors.remove(request.forgotten.get(i)) instanceof Cursor cursor) {
+      Cursor cursor = cursors.remove(request.forgotten.get(i));
+      if (cursor != null) {
         cursor.removed = true;
         unbind(cursor);
       }
@@ -110,7 +111,8 @@ final class FetchSession {
   }
 
   void unbind(Cursor cursor) {
-    if (cursor.tail instanceof Tail tail) {
+    Tail tail = cursor.tail;
+    if (tail != null) {
       tail.remove(cursor);
       cursorsByTopic.computeIfPresent(tail.partition.topic(), (_, n) -> n == 1 ? null : n - 1);
       cursor.tail = null;

@@ -13,7 +13,7 @@ final class FetchSpacing {
   /** Each millisecond of spacing takes this many delivered batches a second. */
   private static final int BATCHES_A_SECOND_PER_MS = 750;
 
-  private static final int MAX_SPACING_MS = Integer.getInteger("x.spacing", 8);
+  private static final int MAX_SPACING_MS = 8;
 
   /** A larger answer is worth its fetch, and its consumer may be short of time. */
   private static final int MAX_SPACED_BYTES = 64 << 10;

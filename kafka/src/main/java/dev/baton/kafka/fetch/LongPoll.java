@@ -109,7 +109,8 @@ final class LongPoll {
     List<Cursor> added = session.takeAdded();
     for (int i = 0; i < added.size(); i++) {
       Cursor cursor = added.get(i);
-      allKnown &= cursor.removed || !(tailOf(cursor) instanceof Tail tail) || tail.isKnown();
+      Tail tail = cursor.removed ? null : tailOf(cursor);
+      allKnown &= tail == null || tail.isKnown();
     }
     if (allKnown) {
       restOrAdvance();
@@ -360,7 +361,8 @@ final class LongPoll {
 
   /** A partition for which there was no room still tells its consumer how far behind it is. */
   private void noteEnd(Cursor cursor) {
-    if (tailOf(cursor) instanceof Tail tail) {
+    Tail tail = tailOf(cursor);
+    if (tail != null) {
       cursor.endOffset = tail.endOffset();
     }
   }

@@ -33,7 +33,8 @@ final class Tails {
     this.broker = broker;
     broker.watchRoutes(
         partition -> {
-          if (tails.get(partition) instanceof Tail tail) {
+          Tail tail = tails.get(partition);
+          if (tail != null) {
             tail.onRoute(broker.route(partition));
           }
         });

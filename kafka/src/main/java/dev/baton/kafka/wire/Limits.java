@@ -45,7 +45,7 @@ public final class Limits {
   public static final int NODE_BYTES_IN_FLIGHT = 128 << 20;
 
   /** A request is one unit of work, and one more for each so many bytes and so many fields. */
-  public static final int BYTES_PER_WORK = 8 << 10;
+  public static final int BYTES_PER_WORK = 2 << 10;
 
   public static final int FIELDS_PER_WORK = 64;
 
@@ -55,7 +55,10 @@ public final class Limits {
   /** The same where the protocol loop serves the sockets, and takes this four times in a turn. */
   public static final int SHARED_LOOP_QUEUED_WORK = 128;
 
-  /** Writes and commits that await their answers. */
+  /**
+   * Writes and commits that await their answers. Each checkpoint writes all uncommitted entries
+   * again, so with many more bytes of them the journal would never catch up.
+   */
   public static final int WRITING_WORK = 16_384;
 
   /** Client loops split each limit evenly. Beyond this many loops, each still gets such a share. */

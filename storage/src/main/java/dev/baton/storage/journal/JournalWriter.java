@@ -18,6 +18,8 @@ final class JournalWriter implements Closeable {
 
   private static final int MAX_SPARE_BYTES = 16 << 20;
 
+  private static final int MIN_USUAL_BYTES = 64 << 10;
+
   private final JournalFolder folder;
   private final Workers workers;
   private final LongConsumer onDurable;
@@ -59,8 +61,9 @@ final class JournalWriter implements Closeable {
     boolean wasWriting;
     synchronized (this) {
       queue.add(records);
-      usualBytes =
-          Math.min(Math.max(records.size(), usualBytes - usualBytes / 64), folder.maxFrameBytes());
+      // One burst, such as a checkpoint, must not make all later buffers as large.
+      int bytes = Math.min(records.size(), Math.max(2 * usualBytes, MIN_USUAL_BYTES));
+      usualBytes = Math.min(Math.max(bytes, usualBytes - usualBytes / 16), folder.maxFrameBytes());
       next = buffers.take(usualBytes + usualBytes / 2);
       wasWriting = writing;
       writing = true;
