@@ -56,11 +56,10 @@ public final class EntryPool {
 
   public long encode(long leg, long term, Records sent, Stamp stamp) {
     long handle = take(sent.getSerializedSize() + Stamp.MAX_BYTES);
-    byte[] buffer = buffer(handle);
-    writer.reset(buffer).number(Entry.LEG_FIELD_NUMBER, leg);
+    writer.reset(buffer(handle)).number(Entry.LEG_FIELD_NUMBER, leg);
     writer.number(Entry.TERM_FIELD_NUMBER, term);
     stamp.writeEntry(writer, sent);
-    check(writer.array() == buffer, "a stamp fits the room that is left for it");
+    check(writer.array().length == buffer(handle).length, "a stamp fits the room that is left for it");
     return handle | writer.size();
   }
 
