@@ -63,6 +63,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A record is encoded once](encode-once.md): pooled bytes through the log, the journal and the links.
 - [What did not make the protocol loop faster](waiting-for-memory.md): what was tried after that, and dropped.
 - [The data path, measured](the-data-path-measured.md): its roofline, and what each setting gained.
+- [The Kafka layer on the client loops](the-mirror.md): the mirror, a leaner log, and the collapse under overload.
 - [Figures of the first release](figures-of-the-first-release.md): moves, failures and Kafka, as measured at 0.1.0.
 - [Large runs of the first release](large-runs-of-the-first-release.md): 150 and 1,000 nodes on real machines.
 - [Big batches](big-batches.md): written twice, copied less.
