@@ -55,7 +55,6 @@ import dev.baton.core.peer.HandoffTimes;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.Probes;
 import dev.baton.core.peer.RouteTable;
-import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
@@ -71,6 +70,7 @@ import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.core.service.ProducerLimits;
 import dev.baton.core.service.Services;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -123,7 +123,7 @@ public final class Node {
   private final NodeCounter counter;
   private final UsageCollector usage;
   private final Inquiries inquiries;
-  private final Watches watches = new Watches();
+  private final List<Runnable> urgentListeners = new ArrayList<>();
   private final FirstLegs firstLegs;
   private final Controller controller;
   private final Probes probes;
@@ -174,7 +174,7 @@ public final class Node {
             new Salvager(host, replicas, checkpointer));
 
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
-    directory.starvation().onStart(watches::onUrgentChange);
+    directory.starvation().onStart(this::onUrgentChange);
     firstLegs = new FirstLegs(host, replicas);
     controller = new Controller(host, replicas, catalog, calls);
     probes = new Probes(directory, peers, scheduler, ports.journal());
@@ -198,7 +198,7 @@ public final class Node {
             new TopicAdmin(host, catalog),
             reader,
             counter,
-            watches,
+            urgentListeners,
             lifecycle);
     services =
         new Services(
@@ -302,14 +302,16 @@ public final class Node {
     return maintenance;
   }
 
+  private void onUrgentChange() {
+    urgentListeners.forEach(Runnable::run);
+  }
+
   private void onServing() {
     services.onCatalogCurrent();
   }
 
   private void onAdvanced(Replica replica) {
-    if (replica.id().isData()) {
-      watches.onAdvanced(replica);
-    } else if (replica.id().isControl()) {
+    if (replica.id().isControl()) {
       lifecycle.onControlChanged();
       shared.onAdvanced();
     } else if (replica.id().equals(PartitionId.CATALOG)) {
@@ -320,7 +322,7 @@ public final class Node {
         lifecycle.onCatalogChanged();
         drainer.reconsider();
         counter.onCatalogChanged();
-        watches.onUrgentChange();
+        onUrgentChange();
         controller.wake();
       }
       shared.onAdvanced();
@@ -328,10 +330,6 @@ public final class Node {
   }
 
   private final class FromReplicas implements ReplicaListener {
-    @Override
-    public BatchSink.Appender tap(PartitionId partition, BatchSink.Appender store) {
-      return watches.tap(partition, store);
-    }
 
     @Override
     public void onAdvanced(Replica replica) {
@@ -354,7 +352,6 @@ public final class Node {
     @Override
     public void onDropped(PartitionId partition) {
       keeper.onDropped(partition);
-      watches.onDropped(partition);
     }
   }
 

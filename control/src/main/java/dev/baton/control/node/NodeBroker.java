@@ -46,7 +46,7 @@ record NodeBroker(
     Broker.Topics topics,
     Reader reader,
     NodeCounter counter,
-    Watches watches,
+    List<Runnable> urgentListeners,
     Lifecycle lifecycle)
     implements Broker {
   private static final Set<Standing.Drain> IN_SERVICE =
@@ -122,7 +122,8 @@ record NodeBroker(
 
   @Override
   public void onUrgentChange(Runnable listener) {
-    watches.setUrgentListener(listener);
+    urgentListeners.clear();
+    urgentListeners.add(listener);
   }
 
   @Override
@@ -208,7 +209,7 @@ record NodeBroker(
 
   @Override
   public Watch watch(PartitionId partition, Watcher watcher) {
-    return watches.watch(partition, watcher);
+    return replicas.watch(partition, watcher);
   }
 
   @Override

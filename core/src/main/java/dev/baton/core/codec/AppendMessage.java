@@ -103,6 +103,11 @@ public final class AppendMessage extends ReplicaMessage {
     }
   }
 
+  /** For a message that is only sent, and so never looks inside its entries. */
+  void addEntry(byte[] bytes, int length) {
+    entries.add(nextView().pointAt(bytes, 0, length));
+  }
+
   private EncodedEntry nextView() {
     if (entries.size() < views.size()) {
       return views.get(entries.size());

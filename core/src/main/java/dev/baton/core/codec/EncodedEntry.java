@@ -1,13 +1,14 @@
 package dev.baton.core.codec;
 
 import static dev.baton.core.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.proto.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link Entry} as bytes. Its leader encodes it once, and the journal and the links copy those
- * bytes as they are. One from an {@link EntryPool} is good until it is given back, and one in an
+ * bytes as they are. One from an {@link EntryPool} is good until that is next used, and one in an
  * {@link AppendMessage} for as long as that is.
  */
 public final class EncodedEntry {
@@ -22,10 +23,9 @@ public final class EncodedEntry {
   private int featureLevel;
   private int bodyOffset;
   private int bodyLength;
-  private Entry.BodyCase body = Entry.BodyCase.BODY_NOT_SET;
 
-  /** What holds the bytes, if they are the pool's. */
-  @Nullable ProtoWriter buffer;
+  /** The number of its field. Storing a reference here would cost a barrier. */
+  private int body;
 
   EncodedEntry(RecordsView records) {
     this.records = records;
@@ -49,7 +49,7 @@ public final class EncodedEntry {
   }
 
   public Entry.BodyCase body() {
-    return body;
+    return requireNonNull(Entry.BodyCase.forNumber(body));
   }
 
   public int size() {
@@ -58,13 +58,13 @@ public final class EncodedEntry {
 
   /** Good until this entry, or another from its pool, is next used. */
   public RecordsView records() {
-    check(body == Entry.BodyCase.RECORDS, "only an entry of records has them");
+    check(body == Entry.RECORDS_FIELD_NUMBER, "only an entry of records has them");
     return records.read(bytes(), bodyOffset, bodyLength);
   }
 
   /** Likewise. */
   public CommitView commit() {
-    check(body == Entry.BodyCase.COMMIT, "only the entry of a commit has one");
+    check(body == Entry.COMMIT_FIELD_NUMBER, "only the entry of a commit has one");
     return records.commit.read(bytes(), bodyOffset, bodyLength);
   }
 
@@ -83,23 +83,29 @@ public final class EncodedEntry {
     return parse().toString();
   }
 
-  EncodedEntry wrap(byte[] source, int sourceOffset, int sourceLength) {
+  /** Reads nothing, so the entry can only be copied. */
+  EncodedEntry pointAt(byte[] source, int sourceOffset, int sourceLength) {
     bytes = source;
     offset = sourceOffset;
     length = sourceLength;
     leg = 0;
     term = 0;
     featureLevel = 0;
-    body = Entry.BodyCase.BODY_NOT_SET;
+    body = 0;
+    return this;
+  }
+
+  EncodedEntry wrap(byte[] source, int sourceOffset, int sourceLength) {
+    pointAt(source, sourceOffset, sourceLength);
     for (ProtoReader in = records.in.open(source, offset, length); in.next(); ) {
       switch (in.field()) {
         case Entry.LEG_FIELD_NUMBER -> leg = in.number();
         case Entry.TERM_FIELD_NUMBER -> term = in.number();
         case Entry.FEATURE_LEVEL_FIELD_NUMBER -> featureLevel = (int) in.number();
         default -> {
-          Entry.BodyCase kind = Entry.BodyCase.forNumber(in.field());
-          if (kind != null) {
-            body = kind;
+          if (in.field() == Entry.RECORDS_FIELD_NUMBER
+              || Entry.BodyCase.forNumber(in.field()) != null) {
+            body = in.field();
             bodyOffset = in.offset();
             bodyLength = in.length();
           }
@@ -109,15 +115,13 @@ public final class EncodedEntry {
     return this;
   }
 
-  void copyTo(ProtoWriter out) {
-    int start = out.skip(length);
-    System.arraycopy(bytes(), offset, out.array(), start, length);
+  void copyTo(byte[] out) {
+    System.arraycopy(bytes(), offset, out, 0, length);
   }
 
   /** From now on any use fails, where it would otherwise see another entry's bytes. */
   void invalidate() {
     bytes = null;
-    buffer = null;
   }
 
   @SuppressWarnings("NullAway") // The check throws.

@@ -1,49 +1,104 @@
 package dev.baton.core.codec;
 
+import static dev.baton.core.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
-/** The memory of all the logs on a node. */
+/**
+ * The memory of all the logs on a node. An entry is known by a <em>handle</em>, a number that holds
+ * its buffer's place and its size. So a log has no object for an entry, and keeping or freeing one
+ * touches none of its memory.
+ *
+ * <p>Buffers come in powers of two. The one given back last is taken first, while it is still in
+ * the processor's cache.
+ */
 public final class EntryPool {
   private static final long MAX_SPARE_BYTES = 16 << 20;
-  private static final int MAX_SPARE_ENTRIES = 16_384;
+  private static final int SMALLEST_BITS = 8;
 
-  private final WriterPool buffers = new WriterPool(MAX_SPARE_BYTES);
-  private final Deque<EncodedEntry> spare = new ArrayDeque<>();
-  private final RecordsView records = new RecordsView();
+  /** A larger buffer has just its entry's size, and is not used again. */
+  private static final int LARGEST_BITS = 22;
+
+  // A handle is a place, the bits of its buffer's size or else zero, and the entry's size.
+  private static final int PLACE_SHIFT = 37;
+  private static final int BITS_SHIFT = 32;
+  private static final int BITS_MASK = 31;
+
+  private final ProtoWriter writer = new ProtoWriter(0);
+  private final EncodedEntry view = new EncodedEntry(new RecordsView());
+
+  /** By their bits, the places of spare buffers. Those at zero are empty. */
+  private final IntArrayList[] spare = new IntArrayList[LARGEST_BITS + 1];
+
+  private byte[] @Nullable [] buffers = new byte[16][];
+  private int places;
   private long bytesInUse;
+  private long spareBytes;
 
-  public EncodedEntry encode(Entry entry) {
-    ProtoWriter buffer = buffers.take(entry.getSerializedSize());
-    buffer.fieldsOf(entry);
-    return entryIn(buffer);
+  public EntryPool() {
+    Arrays.setAll(spare, _ -> new IntArrayList());
   }
 
-  public EncodedEntry encode(long leg, long term, Records sent, Stamp stamp) {
-    ProtoWriter buffer = buffers.take(sent.getSerializedSize() + Stamp.MAX_BYTES);
-    buffer.number(Entry.LEG_FIELD_NUMBER, leg);
-    buffer.number(Entry.TERM_FIELD_NUMBER, term);
-    stamp.writeEntry(buffer, sent);
-    return entryIn(buffer);
+  public static int size(long handle) {
+    return (int) handle;
   }
 
-  public EncodedEntry copy(EncodedEntry entry) {
-    ProtoWriter buffer = buffers.take(entry.size());
-    entry.copyTo(buffer);
-    return entryIn(buffer);
+  public long encode(Entry entry) {
+    long handle = take(entry.getSerializedSize());
+    writer.reset(buffer(handle)).fieldsOf(entry);
+    return handle | writer.size();
   }
 
-  public void giveBack(EncodedEntry entry) {
-    ProtoWriter buffer = requireNonNull(entry.buffer);
-    bytesInUse -= buffer.array().length;
-    buffers.giveBack(buffer);
-    entry.invalidate();
-    if (spare.size() < MAX_SPARE_ENTRIES) {
-      spare.addLast(entry);
+  public long encode(long leg, long term, Records sent, Stamp stamp) {
+    long handle = take(sent.getSerializedSize() + Stamp.MAX_BYTES);
+    byte[] buffer = buffer(handle);
+    writer.reset(buffer).number(Entry.LEG_FIELD_NUMBER, leg);
+    writer.number(Entry.TERM_FIELD_NUMBER, term);
+    stamp.writeEntry(writer, sent);
+    check(writer.array() == buffer, "a stamp fits the room that is left for it");
+    return handle | writer.size();
+  }
+
+  public long copy(EncodedEntry entry) {
+    long handle = take(entry.size());
+    entry.copyTo(buffer(handle));
+    return handle | entry.size();
+  }
+
+  /** Good until the pool is next used. */
+  public EncodedEntry read(long handle) {
+    return view.wrap(buffer(handle), 0, size(handle));
+  }
+
+  /** Writes the entry as a field of another message. */
+  public void writeTo(long handle, int field, ProtoWriter out) {
+    out.bytes(field, buffer(handle), 0, size(handle));
+  }
+
+  /** The message must be sent before the entry is given back. */
+  public void addTo(long handle, AppendMessage append) {
+    append.addEntry(buffer(handle), size(handle));
+  }
+
+  public void giveBack(long handle) {
+    int place = (int) (handle >>> PLACE_SHIFT);
+    int bits = (int) (handle >>> BITS_SHIFT) & BITS_MASK;
+    view.invalidate();
+    spare[bits].pushInt(place);
+    if (bits == 0) {
+      bytesInUse -= buffer(handle).length;
+      buffers[place] = null;
+    } else {
+      bytesInUse -= 1L << bits;
+      spareBytes += 1L << bits;
+    }
+    while (spareBytes > MAX_SPARE_BYTES) {
+      dropSpare();
     }
   }
 
@@ -52,10 +107,50 @@ public final class EntryPool {
     return bytesInUse;
   }
 
-  private EncodedEntry entryIn(ProtoWriter buffer) {
-    EncodedEntry entry = spare.isEmpty() ? new EncodedEntry(records) : spare.removeLast();
-    entry.buffer = buffer;
-    bytesInUse += buffer.array().length;
-    return entry.wrap(buffer.array(), 0, buffer.size());
+  /** Gives a handle that lacks its size. */
+  private long take(int bytes) {
+    int bits =
+        Math.max(
+            SMALLEST_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bytes - 1, 0)));
+    boolean reusable = bits <= LARGEST_BITS;
+    int capacity = reusable ? 1 << bits : bytes;
+    int place;
+    if (reusable && !spare[bits].isEmpty()) {
+      place = spare[bits].popInt();
+      spareBytes -= capacity;
+    } else {
+      place = emptyPlace();
+      buffers[place] = new byte[capacity];
+    }
+    bytesInUse += capacity;
+    return (long) place << PLACE_SHIFT | (long) (reusable ? bits : 0) << BITS_SHIFT;
+  }
+
+  private int emptyPlace() {
+    if (!spare[0].isEmpty()) {
+      return spare[0].popInt();
+    }
+    if (places == buffers.length) {
+      buffers = Arrays.copyOf(buffers, 2 * places);
+    }
+    return places++;
+  }
+
+  /** What a burst has left behind must make way for the sizes that are in use. */
+  private void dropSpare() {
+    int fullest = SMALLEST_BITS;
+    for (int bits = SMALLEST_BITS; bits <= LARGEST_BITS; bits++) {
+      if ((long) spare[bits].size() << bits > (long) spare[fullest].size() << fullest) {
+        fullest = bits;
+      }
+    }
+    int place = spare[fullest].popInt();
+    buffers[place] = null;
+    spare[0].pushInt(place);
+    spareBytes -= 1L << fullest;
+  }
+
+  private byte[] buffer(long handle) {
+    return requireNonNull(buffers[(int) (handle >>> PLACE_SHIFT)]);
   }
 }

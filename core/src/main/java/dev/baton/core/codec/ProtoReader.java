@@ -7,6 +7,9 @@ import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,6 +20,9 @@ import java.util.List;
  */
 final class ProtoReader {
   private static final byte[] NOTHING = {};
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
 
   private byte[] bytes = NOTHING;
   private int position;
@@ -26,8 +32,11 @@ final class ProtoReader {
   /** The present field's number, or else the length of its bytes, which end at the position. */
   private long value;
 
+  @SuppressWarnings("ReferenceEquality")
   ProtoReader open(byte[] source, int offset, int length) {
-    bytes = source;
+    if (bytes != source) {
+      bytes = source; // A store of a reference costs a barrier.
+    }
     position = offset;
     limit = offset + length;
     return this;
@@ -42,6 +51,9 @@ final class ProtoReader {
   boolean next() {
     if (position == limit) {
       return false;
+    }
+    if (position <= bytes.length - 1 - Long.BYTES && nextIfShort()) {
+      return true;
     }
     tag = (int) varint();
     switch (tag & 7) {
@@ -113,6 +125,29 @@ final class ProtoReader {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException(e);
     }
+  }
+
+  /**
+   * Nearly every field has a tag of one byte, and then a number or length of under eight. Those are
+   * read in one load, with no branch that depends on their size.
+   */
+  private boolean nextIfShort() {
+    int first = bytes[position];
+    long word = (long) LONGS.get(bytes, position + 1);
+    long ends = ~word & CONTINUATION_BITS;
+    // Only varints and lengths have neither of the wire type's outer bits.
+    if ((first & 0x85) != 0 || ends == 0) {
+      return false;
+    }
+    word &= (ends ^ (ends - 1)) & ~CONTINUATION_BITS;
+    word = (word & 0x00FF00FF00FF00FFL) | (word & 0xFF00FF00FF00FF00L) >>> 1;
+    word = (word & 0x0000FFFF0000FFFFL) | (word & 0xFFFF0000FFFF0000L) >>> 2;
+    word = (word & 0x00000000FFFFFFFFL) | (word & 0xFFFFFFFF00000000L) >>> 4;
+    tag = first;
+    value = word;
+    advance(
+        2 + (Long.numberOfTrailingZeros(ends) >>> 3) + ((first & 7) == WIRETYPE_VARINT ? 0 : word));
+    return true;
   }
 
   private long varint() {

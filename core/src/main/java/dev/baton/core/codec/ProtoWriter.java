@@ -40,6 +40,13 @@ public final class ProtoWriter {
     size = 0;
   }
 
+  /** Starts again, in another array. */
+  ProtoWriter reset(byte[] array) {
+    bytes = array;
+    size = 0;
+    return this;
+  }
+
   /** Leaves out a zero, as Protobuf does. */
   public void number(int field, long value) {
     if (value != 0) {

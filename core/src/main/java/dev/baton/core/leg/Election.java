@@ -101,6 +101,7 @@ final class Election {
     settleOn(null);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   void follow(Member sender, long term) {
     if (term > ledger.term()) {
       // The sender's own facts may just have made this node the first leader of the leg.
@@ -109,6 +110,8 @@ final class Election {
       settleOn(sender);
     } else if (!sender.equals(leader)) {
       settleOn(sender);
+    } else if (sender != leader) {
+      leader = sender; // The link's own instance, so the next comparison reads no field.
     }
   }
 

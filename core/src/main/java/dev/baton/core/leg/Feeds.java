@@ -364,7 +364,7 @@ final class Feeds {
 
   private void addEntries(AppendMessage append, long through) {
     for (long index = append.previousIndex + 1; index <= through; index++) {
-      append.entries.add(log.entry(index));
+      replica.pool().addTo(log.handle(index), append);
     }
   }
 

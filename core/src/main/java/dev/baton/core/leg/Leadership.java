@@ -1,6 +1,5 @@
 package dev.baton.core.leg;
 
-import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.Stamp;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer;
@@ -29,8 +28,10 @@ public final class Leadership {
   private final Replica replica;
   private final Ledger ledger;
   private final Host host;
+  private final int self;
   private final long leg;
   private final long term;
+  private final Quorum quorum;
   private final Handoff handoff;
 
   /** By entry index, and by round. */
@@ -55,8 +56,10 @@ public final class Leadership {
     this.replica = replica;
     this.ledger = replica.ledger();
     this.host = replica.host();
+    this.self = host.node();
     this.leg = ledger.legNumber();
     this.term = ledger.term();
+    this.quorum = new Quorum(ledger.leg());
     this.handoff = new Handoff(replica);
     this.firstIndex = ledger.log().lastIndex() + 1;
   }
@@ -274,8 +277,8 @@ public final class Leadership {
     return append(replica.pool().encode(entry.setLeg(leg).setTerm(term).build()));
   }
 
-  private long append(EncodedEntry entry) {
-    ledger.append(entry);
+  private long append(long handle) {
+    ledger.append(handle, leg, term);
     replica.flushSoon();
     return ledger.log().lastIndex();
   }
@@ -283,13 +286,12 @@ public final class Leadership {
   private long quorumIndex() {
     int copies = wantedCopies > 0 && membersInSync() >= wantedCopies ? wantedCopies : 0;
     long highest = 0;
-    for (int i = 0; i < ledger.leg().getMembersCount(); i++) {
-      long index = matchIndex(ledger.leg().getMembers(i).getNode());
+    for (int i = 0; i < quorum.size(); i++) {
+      long index = matchIndex(quorum.node(i));
       if (index > highest
           && index > ledger.commitIndex()
           && (copies == 0 || copiesOf(index) >= copies)
-          && Quorum.isReached(
-              ledger.leg(), node -> matchIndex(node) >= index ? receiver(node) : null)) {
+          && quorum.isReached(node -> matchIndex(node) >= index ? receiver(node) : null)) {
         highest = index;
       }
     }
@@ -297,8 +299,7 @@ public final class Leadership {
   }
 
   private boolean isConfirmed(long round) {
-    return Quorum.isReached(
-        ledger.leg(),
+    return quorum.isReached(
         node -> {
           Feed feed = replica.feeds().to(node);
           return feed == null || feed.confirmedRound >= round ? receiver(node) : null;
@@ -306,12 +307,14 @@ public final class Leadership {
   }
 
   private long matchIndex(int node) {
-    Feed feed = replica.feeds().to(node);
-    return node == host.node() ? syncedIndex : feed == null ? 0 : feed.matchIndex;
+    return node == self
+        ? syncedIndex
+        : replica.feeds().to(node) instanceof Feed feed ? feed.matchIndex : 0;
   }
 
   private @Nullable Member receiver(int node) {
-    Feed feed = replica.feeds().to(node);
-    return node == host.node() ? host.self() : feed == null ? null : feed.receiver;
+    return node == self
+        ? host.self()
+        : replica.feeds().to(node) instanceof Feed feed ? feed.receiver : null;
   }
 }

@@ -7,12 +7,12 @@ import static dev.baton.core.proto.JournalRecord.Entries.FIRST_INDEX_FIELD_NUMBE
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.EntryPool;
+import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.port.Observer;
-import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Entry.BodyCase;
 import dev.baton.core.proto.Gap;
@@ -40,24 +40,11 @@ final class Ledger {
     void accept(long index, Reply reply);
   }
 
-  /** The store, with this partition looked up once. */
-  private record OwnStore(BatchSink store, PartitionId id, Appender own) implements BatchSink {
-    @Override
-    public void add(PartitionId key, Batch batch) {
-      store.add(key, batch);
-    }
-
-    @Override
-    public Appender appender(PartitionId key) {
-      return key.equals(id) ? own : store.appender(key);
-    }
-  }
-
   private final PartitionId id;
   private final Host host;
   private final EntryPool pool;
   private final Log log;
-  private final BatchSink toStore;
+  private BatchSink toStore;
   private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
 
@@ -69,18 +56,23 @@ final class Ledger {
   /** The records of later entries are folded in without being stored. */
   private long storeThrough = Long.MAX_VALUE;
 
-  Ledger(Host host, EntryPool pool, ReplicaListener listener, Snapshot snapshot) {
+  Ledger(Host host, EntryPool pool, Snapshot snapshot) {
     this.host = host;
     this.pool = pool;
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
     this.log = new Log(pool, state.index(), state.ballot());
-    this.toStore = new OwnStore(host.store(), id, listener.tap(id, host.store().appender(id)));
+    this.toStore = host.store();
     derive();
   }
 
   PartitionState state() {
     return state;
+  }
+
+  /** Where the fold puts batches from now on. */
+  void setStore(BatchSink store) {
+    toStore = store;
   }
 
   Log log() {
@@ -143,10 +135,10 @@ final class Ledger {
         || isInLog(overlap, append.entries.get((int) (overlap - previous - 1)));
   }
 
-  /** Appends the leader's own entry, which comes from the pool. */
-  void append(EncodedEntry entry) {
-    check(entry.leg() == legNumber && entry.term() == term, "only the latest term appends", id);
-    log.append(entry);
+  /** Appends the leader's own entry, which it has put in the pool. */
+  void append(long handle, long entryLeg, long entryTerm) {
+    check(entryLeg == legNumber && entryTerm == term, "only the latest term appends", id);
+    log.append(handle, entryLeg, entryTerm);
     writeEntriesFrom(log.lastIndex(), commitIndex());
   }
 
@@ -168,7 +160,8 @@ final class Ledger {
     }
     cutAfter(first - 1);
     for (long index = first; index <= through; index++) {
-      log.append(pool.copy(entries.get((int) (index - previousIndex - 1))));
+      EncodedEntry entry = entries.get((int) (index - previousIndex - 1));
+      log.append(pool.copy(entry), entry.leg(), entry.term());
     }
     writeEntriesFrom(first, committedThrough);
   }
@@ -328,7 +321,7 @@ final class Ledger {
 
   private void replaceAfter(long index, List<Entry> entries) {
     cutAfter(index);
-    entries.forEach(entry -> log.append(pool.encode(entry)));
+    entries.forEach(entry -> log.append(pool.encode(entry), entry.getLeg(), entry.getTerm()));
   }
 
   private void cutAfter(long index) {
@@ -344,12 +337,16 @@ final class Ledger {
               out.number(JournalRecord.PARTITION_FIELD_NUMBER, id.packed());
               int entries = out.begin(JournalRecord.ENTRIES_FIELD_NUMBER);
               out.number(FIRST_INDEX_FIELD_NUMBER, firstIndex);
-              for (long index = firstIndex; index <= log.lastIndex(); index++) {
-                log.entry(index).writeTo(JournalRecord.Entries.ENTRIES_FIELD_NUMBER, out);
-              }
+              writeEntries(firstIndex, JournalRecord.Entries.ENTRIES_FIELD_NUMBER, out);
               out.number(COMMIT_INDEX_FIELD_NUMBER, committedThrough);
               out.end(entries);
             });
+  }
+
+  private void writeEntries(long firstIndex, int field, ProtoWriter out) {
+    for (long index = firstIndex; index <= log.lastIndex(); index++) {
+      pool.writeTo(log.handle(index), field, out);
+    }
   }
 
   private void write(JournalRecord.Builder record) {

@@ -1,7 +1,6 @@
 package dev.baton.core.leg;
 
 import static dev.baton.core.model.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.EntryPool;
@@ -9,27 +8,32 @@ import dev.baton.core.model.Ballot;
 import dev.baton.core.proto.Entry;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one partition that are in memory: all uncommitted ones, and some before them. They
- * lie in a ring, each at its index modulo the ring's size.
+ * The entries of one partition that are in memory: all uncommitted ones, and some before them.
+ * Their handles lie in a ring, each at its index modulo the ring's size.
  */
 final class Log {
-
-  private static final int MIN_SLOTS = 8;
+  private static final int MIN_SLOTS = 4;
 
   /** A ring that has grown beyond this shrinks again once it is nearly empty. */
   private static final int MAX_IDLE_SLOTS = 256;
 
   private final EntryPool pool;
-  private @Nullable EncodedEntry[] entries = new EncodedEntry[MIN_SLOTS];
-  private long[] bytesThrough = new long[MIN_SLOTS];
+
+  /** A slot is an entry's handle, and then the bytes of all entries up to it. */
+  private long[] ring = new long[2 * MIN_SLOTS];
+
   private long baseIndex;
-  private long lastIndex;
-  private long baseLeg;
-  private long baseTerm;
   private long baseBytes;
+  private Ballot baseBallot = Ballot.NONE;
+  private long lastIndex;
+  private long lastBytes;
+
+  // The entries from this index on have one ballot, so nobody need look at them to learn it.
+  private long lastBallotFrom;
+  private long lastLeg;
+  private long lastTerm;
 
   Log(EntryPool pool, long baseIndex, Ballot baseBallot) {
     this.pool = pool;
@@ -45,26 +49,37 @@ final class Log {
     return lastIndex;
   }
 
-  /** Good until the log changes. */
+  /** Good until any log of the node is next used. */
   EncodedEntry entry(long index) {
-    return requireNonNull(entries[slot(index)]);
+    return pool.read(handle(index));
+  }
+
+  long handle(long index) {
+    return ring[slot(index)];
   }
 
   long leg(long index) {
-    return index == baseIndex ? baseLeg : entry(index).leg();
+    return hasLastBallot(index) ? lastLeg : ballot(index).leg();
   }
 
   long term(long index) {
-    return index == baseIndex ? baseTerm : entry(index).term();
+    return hasLastBallot(index) ? lastTerm : ballot(index).term();
   }
 
   Ballot ballot(long index) {
-    return new Ballot(leg(index), term(index));
+    if (hasLastBallot(index)) {
+      return new Ballot(lastLeg, lastTerm);
+    }
+    if (index == baseIndex) {
+      return baseBallot;
+    }
+    EncodedEntry entry = entry(index);
+    return new Ballot(entry.leg(), entry.term());
   }
 
   /** Whether the entry at an index was written in this leg and term. */
   boolean matches(long index, long leg, long term) {
-    return leg(index) == leg && term(index) == term;
+    return hasLastBallot(index) ? leg == lastLeg && term == lastTerm : ballot(index).is(leg, term);
   }
 
   /** The size of the entries after one index and up to another. */
@@ -88,19 +103,32 @@ final class Log {
     return LongStream.rangeClosed(after + 1, through).mapToObj(at -> entry(at).parse()).toList();
   }
 
-  /** Takes over an entry from the pool. */
-  void append(EncodedEntry entry) {
-    if (lastIndex - baseIndex == entries.length) {
-      resize(entries.length * 2);
+  /** Takes over an entry from the pool, which was written in that leg and term. */
+  void append(long handle, long leg, long term) {
+    if (2 * (lastIndex - baseIndex) == ring.length) {
+      resize(ring.length);
     }
-    long bytesBefore = bytesThrough(lastIndex);
+    if (leg != lastLeg || term != lastTerm) {
+      baseBallot = ballot(baseIndex);
+      lastBallotFrom = lastIndex + 1;
+      lastLeg = leg;
+      lastTerm = term;
+    }
+    lastBytes += EntryPool.size(handle);
     int slot = slot(++lastIndex);
-    entries[slot] = entry;
-    bytesThrough[slot] = bytesBefore + entry.size();
+    ring[slot] = handle;
+    ring[slot + 1] = lastBytes;
   }
 
   void truncateAfter(long index) {
-    clear(index, lastIndex);
+    if (index >= lastIndex) {
+      return;
+    }
+    if (index < lastBallotFrom) {
+      setLastBallot(index, ballot(index));
+    }
+    lastBytes = bytesThrough(index);
+    giveBack(index, lastIndex);
     lastIndex = index;
   }
 
@@ -108,12 +136,13 @@ final class Log {
     if (index <= baseIndex) {
       return;
     }
-    baseLeg = leg(index);
-    baseTerm = term(index);
+    if (index < lastBallotFrom) {
+      baseBallot = ballot(index);
+    }
     baseBytes = bytesThrough(index);
-    clear(baseIndex, index);
+    giveBack(baseIndex, index);
     baseIndex = index;
-    if (entries.length > MAX_IDLE_SLOTS && lastIndex - baseIndex < MIN_SLOTS) {
+    if (ring.length > 2 * MAX_IDLE_SLOTS && lastIndex - baseIndex < MIN_SLOTS) {
       resize(MAX_IDLE_SLOTS);
     }
   }
@@ -122,35 +151,40 @@ final class Log {
     truncateAfter(baseIndex);
     baseIndex = index;
     lastIndex = index;
-    baseLeg = ballot.leg();
-    baseTerm = ballot.term();
+    setLastBallot(index, ballot);
   }
 
-  private void clear(long after, long through) {
+  private boolean hasLastBallot(long index) {
+    check(baseIndex <= index && index <= lastIndex, "a ballot that is used is in memory");
+    return index >= lastBallotFrom;
+  }
 
+  private void setLastBallot(long from, Ballot ballot) {
+    lastBallotFrom = from;
+    lastLeg = ballot.leg();
+    lastTerm = ballot.term();
+  }
+
+  private void giveBack(long after, long through) {
     for (long index = after + 1; index <= through; index++) {
-      pool.giveBack(entry(index));
-      entries[slot(index)] = null;
+      pool.giveBack(handle(index));
     }
   }
 
   private void resize(int slots) {
-    @Nullable EncodedEntry[] movedEntries = new EncodedEntry[slots];
-    var movedBytes = new long[slots];
+    var moved = new long[2 * slots];
     for (long index = baseIndex + 1; index <= lastIndex; index++) {
-      movedEntries[(int) index & (slots - 1)] = entry(index);
-      movedBytes[(int) index & (slots - 1)] = bytesThrough(index);
+      System.arraycopy(ring, slot(index), moved, (int) (2 * index) & (moved.length - 1), 2);
     }
-    entries = movedEntries;
-    bytesThrough = movedBytes;
+    ring = moved;
   }
 
   private long bytesThrough(long index) {
-    return index == baseIndex ? baseBytes : bytesThrough[slot(index)];
+    return index == lastIndex ? lastBytes : index == baseIndex ? baseBytes : ring[slot(index) + 1];
   }
 
   private int slot(long index) {
     check(baseIndex < index && index <= lastIndex, "an entry that is used is in memory");
-    return (int) index & (entries.length - 1);
+    return (int) (2 * index) & (ring.length - 1);
   }
 }

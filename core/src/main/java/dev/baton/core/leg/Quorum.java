@@ -14,25 +14,49 @@ import org.jspecify.annotations.Nullable;
  * with most on their named disks, restarts a leg after a total power loss.
  */
 public final class Quorum {
-  private Quorum() {}
+  /**
+   * Each member's node, disk and incarnation, side by side, as a leader reads them for each entry.
+   */
+  private final long[] named;
+
+  Quorum(Leg leg) {
+    named = new long[3 * leg.getMembersCount()];
+    for (int i = 0; i < size(); i++) {
+      Member member = leg.getMembers(i);
+      named[3 * i] = member.getNode();
+      named[3 * i + 1] = member.getDisk();
+      named[3 * i + 2] = member.getIncarnation();
+    }
+  }
 
   /** {@code agreeing} gives, for a member's node, the incarnation that agreed, if any did. */
   public static boolean isReached(Leg leg, IntFunction<@Nullable Member> agreeing) {
+    return new Quorum(leg).isReached(agreeing);
+  }
+
+  int size() {
+    return named.length / 3;
+  }
+
+  int node(int place) {
+    return (int) named[3 * place];
+  }
+
+  boolean isReached(IntFunction<@Nullable Member> agreeing) {
     int present = 0;
     int namedDisks = 0;
     int namedIncarnations = 0;
-    for (int i = 0; i < leg.getMembersCount(); i++) {
-      Member named = leg.getMembers(i);
-      Member actual = agreeing.apply(named.getNode());
+    for (int i = 0; i < size(); i++) {
+      Member actual = agreeing.apply(node(i));
       if (actual != null) {
+        long disk = named[3 * i + 1];
         present++;
         // A member that was down when it was named has no disk to lose, and is in no majority.
-        namedDisks += named.getDisk() == 0 || actual.getDisk() == named.getDisk() ? 1 : 0;
-        namedIncarnations += actual.getIncarnation() == named.getIncarnation() ? 1 : 0;
+        namedDisks += disk == 0 || actual.getDisk() == disk ? 1 : 0;
+        namedIncarnations += actual.getIncarnation() == named[3 * i + 2] ? 1 : 0;
       }
     }
-    int majority = leg.getMembersCount() / 2 + 1;
-    return namedIncarnations >= majority
-        || (present == leg.getMembersCount() && namedDisks >= majority);
+    int majority = size() / 2 + 1;
+    return namedIncarnations >= majority || (present == size() && namedDisks >= majority);
   }
 }

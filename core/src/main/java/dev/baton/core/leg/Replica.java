@@ -44,6 +44,7 @@ public final class Replica {
   private final SealNotices sealNotices;
   private final NamedNodes named = new NamedNodes();
   private @Nullable Leadership leadership;
+  private @Nullable Watchers watchers;
   private boolean historyWhole;
   private boolean changed;
   private boolean flushDue;
@@ -58,7 +59,7 @@ public final class Replica {
     this.replicas = replicas;
     this.host = replicas.host();
     this.id = Routes.partition(snapshot.getRoute());
-    this.ledger = new Ledger(host, replicas.pool(), replicas.listener(), snapshot);
+    this.ledger = new Ledger(host, replicas.pool(), snapshot);
     this.feeds = new Feeds(this);
     this.follower = new Follower(this);
     this.election = new Election(this);
@@ -126,11 +127,26 @@ public final class Replica {
     noteChange();
   }
 
+  void setWatchers(@Nullable Watchers latest) {
+    watchers = latest;
+    ledger.setStore(latest == null ? host.store() : latest);
+  }
+
+  void announceProgress() {
+    if (watchers != null && !dropped) {
+      watchers.onBounds(state().data().startOffset(), state().data().endOffset());
+    }
+    replicas.listener().onAdvanced(this);
+  }
+
   void drop() {
     dropped = true;
     endTerm();
     election.stop();
     sealNotices.stop();
+    if (watchers != null) {
+      watchers.onBounds(-1, -1);
+    }
     ledger.log().restartAfter(ledger.commitIndex(), state().ballot());
   }
 
@@ -393,7 +409,7 @@ public final class Replica {
       retarget();
       noteChange();
     }
-    replicas.listener().onAdvanced(this);
+    announceProgress();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.baton.core.leg;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EntryPool;
@@ -38,10 +39,14 @@ public final class Replicas {
   private final PartitionMap<Replica> replicas = new PartitionMap<>();
   private final Map<PartitionId, Route> tombstones = new HashMap<>();
   private final Map<PartitionId, Snapshot> adopting = new HashMap<>();
+  private final PartitionMap<Watchers> watchers = new PartitionMap<>();
   private final EntryPool pool = new EntryPool();
   private final AppendMessage outgoing = new AppendMessage();
   private final Flusher flusher;
   private final Neighbours neighbours;
+
+  /** Every message asks it for a floor. */
+  private @Nullable Replica controlReplica;
 
   public Replicas(Host host, Relaying relaying, ReplicaListener listener) {
     this.host = host;
@@ -71,10 +76,25 @@ public final class Replicas {
     return tombstones.getOrDefault(partition, Route.getDefaultInstance()).getVersion();
   }
 
+  /** See {@link Broker#watch}. */
+  public Broker.Watch watch(PartitionId partition, Broker.Watcher watcher) {
+    setWatchers(
+        watchers
+            .computeIfAbsent(partition, id -> new Watchers(id, host.store(), List.of()))
+            .with(watcher));
+    return () -> {
+      if (watchers.get(partition) instanceof Watchers known) {
+        setWatchers(known.without(watcher));
+      }
+    };
+  }
+
   /** This node's copy of its cluster's control state, once it has one. */
   public @Nullable ControlContent control() {
-    Replica replica = replicas.get(control);
-    return replica == null ? null : (ControlContent) replica.state().content();
+    if (controlReplica == null || controlReplica.isDropped()) {
+      controlReplica = replicas.get(control);
+    }
+    return controlReplica == null ? null : (ControlContent) controlReplica.state().content();
   }
 
   public void replay(JournalRecord record) {
@@ -128,7 +148,7 @@ public final class Replicas {
     Replica replica = add(snapshot);
     replica.ledger().checkpoint();
     replica.start();
-    listener.onAdvanced(replica);
+    replica.announceProgress();
     return replica;
   }
 
@@ -294,6 +314,18 @@ public final class Replicas {
     return outgoing.clear();
   }
 
+  private void setWatchers(Watchers latest) {
+    PartitionId partition = latest.partition();
+    if (latest.all().isEmpty()) {
+      watchers.remove(partition);
+    } else {
+      watchers.put(partition, latest);
+    }
+    if (replicas.get(partition) instanceof Replica replica) {
+      replica.setWatchers(watchers.get(partition));
+    }
+  }
+
   private void removeRecords(PartitionId partition) {
     if (partition.isData()) {
       host.store().remove(partition, 0, Long.MAX_VALUE);
@@ -306,6 +338,7 @@ public final class Replicas {
   private Replica add(Snapshot snapshot) {
     var replica = new Replica(this, snapshot);
     replicas.put(replica.id(), replica);
+    replica.setWatchers(watchers.get(replica.id()));
     tombstones.remove(replica.id());
     return replica;
   }

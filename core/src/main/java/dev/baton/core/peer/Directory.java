@@ -175,8 +175,9 @@ public final class Directory {
 
   /** The standing of a node that is up. */
   public @Nullable Standing standing(int node) {
-    Link link = links.get(node);
-    return node == self.getNode() ? standing : link != null && link.up ? link.standing : null;
+    return node == self.getNode()
+        ? standing
+        : links.get(node) instanceof Link link && link.up ? link.standing : null;
   }
 
   /** A member that is up and whose disk is full, or zero. */
@@ -204,8 +205,9 @@ public final class Directory {
 
   /** The node's incarnation, if it is up. */
   public @Nullable Member incarnation(int node) {
-    Link link = links.get(node);
-    return node == self.getNode() ? self : link != null && link.up ? link.peer : null;
+    return node == self.getNode()
+        ? self
+        : links.get(node) instanceof Link link && link.up ? link.peer : null;
   }
 
   /** The node's incarnation, if it is up and may take part in the partition's legs. */

@@ -25,16 +25,29 @@ public interface BatchSink {
   void add(PartitionId partition, Batch batch);
 
   default Appender appender(PartitionId partition) {
-    return (baseOffset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length) ->
+    return (offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length) ->
         add(
             partition,
-            Batch.newBuilder()
-                .setBaseOffset(baseOffset)
-                .setCount(count)
-                .setLeaderEpoch(leaderEpoch)
-                .setMaxTimestamp(maxTimestamp)
-                .setChecksum(checksum)
-                .setPayload(ByteString.copyFrom(bytes, from, length))
-                .build());
+            batch(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length));
+  }
+
+  /** What an {@link Appender} is given, with a copy of the payload. */
+  static Batch batch(
+      long baseOffset,
+      int count,
+      int leaderEpoch,
+      long maxTimestamp,
+      int checksum,
+      byte[] bytes,
+      int from,
+      int length) {
+    return Batch.newBuilder()
+        .setBaseOffset(baseOffset)
+        .setCount(count)
+        .setLeaderEpoch(leaderEpoch)
+        .setMaxTimestamp(maxTimestamp)
+        .setChecksum(checksum)
+        .setPayload(ByteString.copyFrom(bytes, from, length))
+        .build();
   }
 }

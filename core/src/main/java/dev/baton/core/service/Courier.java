@@ -153,7 +153,10 @@ final class Courier {
     private void deliver() {
       long nowMs = host.scheduler().wallClockMs();
       Deliver.Builder deliver = Deliver.newBuilder().setAppendTimeMs(nowMs);
-      retention.chunkToClose(nowMs).ifPresent(deliver::setClosesChunk);
+      long closes = retention.chunkToClose(nowMs);
+      if (closes >= 0) {
+        deliver.setClosesChunk(closes);
+      }
       long size = 0;
       for (Schedule.Ticket ticket : due) {
         Batch payload = payloads.get(ticket);

@@ -151,7 +151,7 @@ final class DataService implements Service {
     return new Stamp(
         ages ? Math.min(level, FeatureLevel.FENCES) : 0,
         nowMs,
-        retention.chunkToClose(nowMs).orElse(Stamp.ABSENT),
+        retention.chunkToClose(nowMs),
         records.getReceivedBy() == 0 ? host.node() : records.getReceivedBy(),
         ages ? admission.takeElapsedMs() : Stamp.ABSENT);
   }

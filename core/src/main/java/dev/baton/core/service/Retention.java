@@ -11,7 +11,6 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.proto.Trim;
 import dev.baton.core.state.History;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,20 +56,18 @@ final class Retention {
     }
   }
 
-  /** The first offset of the open chunk, if it has grown large or old enough. */
-  OptionalLong chunkToClose(long nowMs) {
-    ChunkOrBuilder open = records().open();
+  /** The first offset of the open chunk if it has grown large or old enough, or else -1. */
+  long chunkToClose(long nowMs) {
     long maxBytes = Math.clamp(keepBytes / CHUNKS_PER_RETENTION, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     long maxMs = Math.max(keepMs / CHUNKS_PER_RETENTION, 1_000);
-    return open != null && (open.getBytes() >= maxBytes || nowMs - open.getFirstAppendMs() > maxMs)
-        ? OptionalLong.of(open.getFirstOffset())
-        : OptionalLong.empty();
+    return records().openChunkIfPast(maxBytes, nowMs - maxMs);
   }
 
   void onAppended() {
-    ChunkOrBuilder oldest = records().first();
-    if (oldest != null
-        && ((expiry == null && keepMs != Long.MAX_VALUE) || isSurplus(oldest, records().bytes()))) {
+    boolean lacksTimer = expiry == null && keepMs != Long.MAX_VALUE;
+    if ((lacksTimer || records().bytes() >= keepBytes)
+        && records().first() instanceof Chunk oldest
+        && (lacksTimer || isSurplus(oldest, records().bytes()))) {
       enforce();
     }
   }

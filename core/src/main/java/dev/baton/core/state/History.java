@@ -1,5 +1,7 @@
 package dev.baton.core.state;
 
+import static dev.baton.core.model.Invariants.check;
+
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class History {
   private final PartitionId key;
   private final Deque<Chunk> closed = new ArrayDeque<>(1);
-  private Chunk.@Nullable Builder open;
+
   private long endOffset;
   private long bytes;
   private long droppedBytes;
@@ -36,6 +38,20 @@ public final class History {
   private long resumeOffset;
 
   private final long loadedBytes;
+
+  // The chunk that the next batch would join, which ends at the end. Every batch changes it, so it
+  // is no object of its own.
+  private boolean isOpen;
+  private long openFirstOffset;
+  private long openBytes;
+  private long openMaxTimestamp;
+  private long openFirstAppendMs;
+  private long openLastAppendMs;
+  private long openDigest;
+
+  // The store that was last given, with this key looked up.
+  private BatchSink store = BatchSink.NONE;
+  private BatchSink.@Nullable Appender appender;
 
   History(PartitionId key, List<Chunk> chunks, long endOffset, List<Gap> gaps) {
     this.gaps = gaps;
@@ -47,7 +63,8 @@ public final class History {
       if (chunk.getClosed()) {
         closed.add(chunk);
       } else {
-        open = chunk.toBuilder();
+        check(chunk.getEndOffset() == endOffset, "the open chunk reaches the end", key);
+        openWith(chunk);
       }
     }
     this.loadedBytes = bytes;
@@ -60,7 +77,7 @@ public final class History {
 
   /** The first offset that members keep. Whole chunks are kept, so that their digests hold. */
   public long retainedFrom() {
-    ChunkOrBuilder first = first();
+    Chunk first = first();
     return first == null ? endOffset : first.getFirstOffset();
   }
 
@@ -100,19 +117,24 @@ public final class History {
   /** A copy, oldest first. */
   public List<Chunk> chunks() {
     var all = new ArrayList<>(closed);
-    if (open != null) {
-      all.add(open.build());
+    if (isOpen) {
+      all.add(openChunk().build());
     }
     return all;
   }
 
-  public @Nullable ChunkOrBuilder first() {
-    return closed.isEmpty() ? open : closed.getFirst();
+  public @Nullable Chunk first() {
+    return closed.isEmpty() ? open() : closed.getFirst();
   }
 
   /** The chunk that the next batch would join. */
-  public @Nullable ChunkOrBuilder open() {
-    return open;
+  public @Nullable Chunk open() {
+    return isOpen ? openChunk().build() : null;
+  }
+
+  /** The first offset of the open chunk if it has reached a size or began before a time, or -1. */
+  public long openChunkIfPast(long maxBytes, long oldestMs) {
+    return isOpen && (openBytes >= maxBytes || openFirstAppendMs < oldestMs) ? openFirstOffset : -1;
   }
 
   public long bytes() {
@@ -151,37 +173,33 @@ public final class History {
       long nowMs,
       BatchSink store) {
     long offset = nextOffset();
-    if (open == null) {
-      open =
+    if (!isOpen) {
+      openWith(
           Chunk.newBuilder()
               .setFirstOffset(offset)
               .setFirstAppendMs(nowMs)
-              .setMaxTimestamp(maxTimestamp);
+              .setMaxTimestamp(maxTimestamp));
     }
     endOffset = offset + count;
     bytes += size;
-    open.setEndOffset(endOffset)
-        .setBytes(open.getBytes() + size)
-        .setMaxTimestamp(Math.max(open.getMaxTimestamp(), maxTimestamp))
-        .setLastAppendMs(Math.max(open.getLastAppendMs(), nowMs))
-        .setDigest(
-            open.getDigest() + Digests.of(offset, count, leaderEpoch, maxTimestamp, checksum));
-    store
-        .appender(key)
-        .add(offset, count, leaderEpoch, maxTimestamp, checksum, payload, from, size);
+    openBytes += size;
+    openMaxTimestamp = Math.max(openMaxTimestamp, maxTimestamp);
+    openLastAppendMs = Math.max(openLastAppendMs, nowMs);
+    openDigest += Digests.of(offset, count, leaderEpoch, maxTimestamp, checksum);
+    appenderOf(store).add(offset, count, leaderEpoch, maxTimestamp, checksum, payload, from, size);
     return offset;
   }
 
   void closeChunk() {
-    if (open != null) {
-      closed.add(open.setClosed(true).build());
-      open = null;
+    if (isOpen) {
+      closed.add(openChunk().setClosed(true).build());
+      isOpen = false;
     }
   }
 
   /** Closes the open chunk only if it is the one that the leader saw. */
   void closeChunkAt(long firstOffset) {
-    if (open != null && open.getFirstOffset() == firstOffset) {
+    if (isOpen && openFirstOffset == firstOffset) {
       closeChunk();
     }
   }
@@ -260,5 +278,35 @@ public final class History {
     if (!gaps.isEmpty()) {
       gaps = gaps.stream().filter(gap -> gap.getTo() > offset).toList();
     }
+  }
+
+  private void openWith(ChunkOrBuilder chunk) {
+    isOpen = true;
+    openFirstOffset = chunk.getFirstOffset();
+    openBytes = chunk.getBytes();
+    openMaxTimestamp = chunk.getMaxTimestamp();
+    openFirstAppendMs = chunk.getFirstAppendMs();
+    openLastAppendMs = chunk.getLastAppendMs();
+    openDigest = chunk.getDigest();
+  }
+
+  private Chunk.Builder openChunk() {
+    return Chunk.newBuilder()
+        .setFirstOffset(openFirstOffset)
+        .setEndOffset(endOffset)
+        .setBytes(openBytes)
+        .setMaxTimestamp(openMaxTimestamp)
+        .setFirstAppendMs(openFirstAppendMs)
+        .setLastAppendMs(openLastAppendMs)
+        .setDigest(openDigest);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private BatchSink.Appender appenderOf(BatchSink given) {
+    if (appender == null || given != store) {
+      store = given;
+      appender = given.appender(key);
+    }
+    return appender;
   }
 }

@@ -39,12 +39,12 @@ class CodecTest {
     var random = new Random(seed);
     var pool = new EntryPool();
     var expected = new ArrayList<Entry>();
-    var held = new ArrayList<EncodedEntry>();
+    var held = new ArrayList<Long>();
     for (int step = 0; step < 20; step++) {
       Entry entry = new RandomMessages(random).fill(Entry.newBuilder()).build();
       expected.add(entry);
       held.add(random.nextBoolean() ? pool.encode(entry) : pool.copy(EncodedEntry.of(entry)));
-      assertThat(held.getLast())
+      assertThat(pool.read(held.getLast()))
           .extracting(EncodedEntry::leg, EncodedEntry::term, EncodedEntry::body)
           .containsExactly(entry.getLeg(), entry.getTerm(), entry.getBodyCase());
       if (random.nextBoolean()) {
@@ -54,7 +54,7 @@ class CodecTest {
       }
     }
 
-    assertThat(held.stream().map(EncodedEntry::parse)).isEqualTo(expected);
+    assertThat(held.stream().map(handle -> pool.read(handle).parse())).isEqualTo(expected);
     held.forEach(pool::giveBack);
     assertThat(pool.bytesInUse()).isZero();
   }
@@ -85,7 +85,8 @@ class CodecTest {
       stamped.setElapsedMs(stamp.elapsedMs());
     }
 
-    EncodedEntry entry = new EntryPool().encode(3, 7, sent, stamp);
+    var pool = new EntryPool();
+    EncodedEntry entry = pool.read(pool.encode(3, 7, sent, stamp));
 
     assertThat(entry.parse())
         .isEqualTo(

@@ -175,7 +175,7 @@ class LedgerTest {
   }
 
   private static Ledger open(TestNode node, Snapshot snapshot) {
-    return new Ledger(node.host, new EntryPool(), new ReplicaListener() {}, snapshot);
+    return new Ledger(node.host, new EntryPool(), snapshot);
   }
 
   private static List<Entry> tail(Ledger ledger) {

@@ -29,7 +29,7 @@ class LogTest {
     int base = 0;
     for (int step = 1; step <= 60; step++) {
       int index = random.nextInt(base, all.size() + 1);
-      Entry entry = Samples.entry(step, "x".repeat(random.nextInt(50)));
+      Entry entry = Samples.entry(1 + step / 4, "x".repeat(random.nextInt(50)));
       switch (random.nextInt(10)) {
         case 0 -> {
           subject.truncateAfter(index);
@@ -45,7 +45,7 @@ class LogTest {
           subject.restartAfter(base, Ballot.of(entry));
         }
         default -> {
-          subject.append(shared.encode(entry));
+          subject.append(shared.encode(entry), entry.getLeg(), entry.getTerm());
           all.add(entry);
         }
       }
@@ -54,6 +54,9 @@ class LogTest {
       assertThat(subject.parse(base, subject.lastIndex())).isEqualTo(kept);
       assertThat(subject.ballot(base))
           .isEqualTo(base == 0 ? Ballot.NONE : Ballot.of(all.get(base - 1)));
+      for (int at = base + 1; at <= all.size(); at++) {
+        assertThat(subject.ballot(at)).isEqualTo(Ballot.of(all.get(at - 1)));
+      }
       assertThat(subject.bytes(base, all.size()))
           .isEqualTo(kept.stream().mapToLong(Entry::getSerializedSize).sum());
       assertThat(shared.bytesInUse()).isEqualTo(kept.size() * SMALLEST_BUFFER);
@@ -62,7 +65,7 @@ class LogTest {
 
   @Test
   void aRunEndsWithTheEntryThatReachesTheSize() {
-    Stream.of("a", "b", "c").forEach(payload -> log.append(pool.encode(Samples.entry(1, payload))));
+    Stream.of("a", "b", "c").forEach(payload -> append(payload));
     long size = log.bytes(0, 1);
 
     assertThat(log.endOfRun(0, 3, 1)).isEqualTo(1);
@@ -72,7 +75,7 @@ class LogTest {
 
   @Test
   void forgettingNeverGoesBack() {
-    Stream.of("a", "b", "c").forEach(payload -> log.append(pool.encode(Samples.entry(1, payload))));
+    Stream.of("a", "b", "c").forEach(payload -> append(payload));
     log.forgetThrough(2);
     log.forgetThrough(1);
 
@@ -82,11 +85,16 @@ class LogTest {
 
   @Test
   void anEntryThatHasBeenForgottenCannotBeRead() {
-    log.append(pool.encode(Samples.entry(1, "a")));
+    append("a");
     var kept = log.entry(1);
 
     log.forgetThrough(1);
 
     assertThatIllegalStateException().isThrownBy(kept::parse);
+  }
+
+  private void append(String payload) {
+    Entry entry = Samples.entry(1, payload);
+    log.append(pool.encode(entry), entry.getLeg(), entry.getTerm());
   }
 }

@@ -115,7 +115,7 @@ class CommitTableTest {
               .setConnection(random.nextLong())
               .setDrop(random.nextInt(5) == 0);
       Commit sent = random.nextInt(5) == 0 ? commit.clearOffset().build() : commit.build();
-      subject.commit(pool.encode(Entry.newBuilder().setCommit(sent).build()).commit());
+      subject.commit(pool.read(pool.encode(Entry.newBuilder().setCommit(sent).build())).commit());
       if (sent.getDrop()) {
         expected.computeIfPresent(
             sent.getGroup(),
