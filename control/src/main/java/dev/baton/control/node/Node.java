@@ -355,7 +355,7 @@ public final class Node {
     }
   }
 
-  private final class FromPeers implements Peers.Listener {
+  private final class FromPeers implements Peers.Listener { public void prefetch(long[] p,int c){replicas.prefetch(p,null,c,true);}
     @Override
     public void onAppend(Member from, AppendMessage append) {
       replicas.onAppend(from, append);
@@ -401,4 +401,6 @@ public final class Node {
       controller.wake();
     }
   }
+
+public void prefetch(long[] p,long[] ids,int c){ replicas.prefetch(p,ids,c,false);}
 }

@@ -153,4 +153,7 @@ public final class EntryPool {
   private byte[] buffer(long handle) {
     return requireNonNull(buffers[(int) (handle >>> PLACE_SHIFT)]);
   }
+
+public long touch(long h){ byte[] b=buffer(h); long s=0; for(int i=0,n=Math.min(size(h),1200);i<n;i+=64) s+=b[i]; return s; }
+ final ProtoReader pr=new ProtoReader(); public long producer(long h){ var in=pr.open(buffer(h),0,size(h)); while(in.next()) if(in.field()==Entry.RECORDS_FIELD_NUMBER){ in.open(in); return in.next()?in.number():0;} return 0; }
 }

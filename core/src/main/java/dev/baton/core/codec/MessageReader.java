@@ -7,7 +7,7 @@ import dev.baton.core.proto.PeerMessage;
 /** Decodes the messages from a node's peers, one at a time. */
 public final class MessageReader {
   /** Takes each message in the form that its kind has. */
-  public interface Receiver {
+  public interface Receiver { default void prefetch(long[] p,int c){}
     void onAppend(Member from, AppendMessage append);
 
     void onAck(Member from, AckMessage ack);
@@ -27,13 +27,10 @@ public final class MessageReader {
     this.receiver = receiver;
   }
 
-  public void readAll(Member from, EncodedEnvelope envelope) {
-    for (messages.open(envelope.bytes(), envelope.offset(), envelope.length()); messages.next(); ) {
-      if (messages.field() == Envelope.MESSAGES_FIELD_NUMBER) {
-        read(from, envelope.bytes(), messages.offset(), messages.length());
-      }
-    }
-  }
+final long[] ps=new long[64]; final int[] os=new int[64], ls=new int[64]; static final int B=Integer.getInteger("x.pf",16);
+public void readAll(Member from, EncodedEnvelope envelope) { messages.open(envelope.bytes(), envelope.offset(), envelope.length());
+ while(true){ int c=0; for(;c<Math.max(B,1)&&messages.next();){ if(messages.field()!=Envelope.MESSAGES_FIELD_NUMBER) continue; os[c]=messages.offset(); ls[c]=messages.length(); ps[c++]=B>0&&fields.open(messages).next()&&fields.field()==PeerMessage.PARTITION_FIELD_NUMBER?fields.number():0; }
+ if(c==0) return; if(B>0) receiver.prefetch(ps,c); for(int i=0;i<c;i++) read(from,envelope.bytes(),os[i],ls[i]); } }
 
   /** Reads one {@link PeerMessage}. */
   public void read(Member from, byte[] bytes, int offset, int length) {

@@ -114,7 +114,7 @@ final class Log {
       lastLeg = leg;
       lastTerm = term;
     }
-    lastBytes += EntryPool.size(handle);
+    lastBytes += EntryPool.size(handle); lastProducer=pool.producer(handle);
     int slot = slot(++lastIndex);
     ring[slot] = handle;
     ring[slot + 1] = lastBytes;
@@ -187,4 +187,6 @@ final class Log {
     check(baseIndex < index && index <= lastIndex, "an entry that is used is in memory");
     return (int) (2 * index) & (ring.length - 1);
   }
+
+long lastProducer;
 }

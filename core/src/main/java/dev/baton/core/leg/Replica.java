@@ -441,4 +441,6 @@ public final class Replica {
   private static PeerMessage.Builder resignation(long term) {
     return PeerMessage.newBuilder().setResign(Resign.newBuilder().setTerm(term));
   }
+
+Object[] ws={}; int stale=3; public final java.util.List<Object> extra=new java.util.ArrayList<>();
 }

@@ -399,4 +399,6 @@ public final class Replicas {
     neighbours.reconsider();
     listener.onDropped(replica.id());
   }
+
+final Pf pf=new Pf(); public void prefetch(long[] p,long[] ids,int c,boolean folds){ int n=0; for(int i=0;i<c;i++){ Replica r=replicas.get(PartitionId.unpack(p[i])); if(r!=null){pf.ids[n]=ids==null?0:ids[i]; pf.batch[n++]=r;} } pf.warm(n,folds);}
 }

@@ -41,14 +41,13 @@ record Watchers(PartitionId partition, BatchSink store, List<Broker.Watcher> all
     if (!key.equals(partition)) {
       return stored;
     }
-    return (offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length) -> {
+    return new Appender(){ public long touch(int d){return stored.touch(d);} public void add(long offset,int count,int leaderEpoch,long maxTimestamp,int checksum,byte[] bytes,int from,int length){
       stored.add(offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length);
       if (length <= MAX_SHOWN_BYTES) {
         show(
             BatchSink.batch(
                 offset, count, leaderEpoch, maxTimestamp, checksum, bytes, from, length));
-      }
-    };
+      } }};
   }
 
   private void show(Batch batch) {

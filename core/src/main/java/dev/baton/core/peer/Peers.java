@@ -402,7 +402,7 @@ public final class Peers {
   }
 
   /** Introductions end at the link. */
-  private final class Delivery implements MessageReader.Receiver {
+  private final class Delivery implements MessageReader.Receiver { public void prefetch(long[] p,int c){listener.prefetch(p,c);}
     @Override
     public void onAppend(Member from, AppendMessage append) {
       listener.onAppend(from, append);

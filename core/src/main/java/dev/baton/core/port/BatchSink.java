@@ -9,7 +9,7 @@ public interface BatchSink {
   BatchSink NONE = (_, _) -> {};
 
   /** Adds one partition's batches with no look-up and no allocation. It never goes out of date. */
-  interface Appender {
+  interface Appender { default long touch(int d){return 0;}
     /** As {@link BatchSink#add}, for a payload in part of an array, which is copied in the call. */
     void add(
         long baseOffset,

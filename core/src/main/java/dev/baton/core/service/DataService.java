@@ -61,7 +61,7 @@ final class DataService implements Service {
     this.log = new LogService(term);
     this.scales = new Scales(host, replica, term);
     this.outOfOrder = new OutOfOrderBatches(host, replica.id(), this::append);
-    term.whenEnded(outOfOrder::unparkAll);
+    term.whenEnded(outOfOrder::unparkAll); java.util.Collections.addAll(replica.extra,this,scales,minInSync,admission,retention,outOfOrder);
   }
 
   void configure(Topic topic) {

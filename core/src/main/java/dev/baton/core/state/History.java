@@ -309,4 +309,6 @@ public final class History {
     }
     return appender;
   }
+
+public long touch(int d){ return appender==null?0:appender.touch(d); }
 }

@@ -319,4 +319,8 @@ public final class ProducerTable {
     // A map never shrinks by itself, and a node's bound counts producers.
     rows.compact();
   }
+
+static final sun.misc.Unsafe U=dev.baton.core.leg.Pf.U; static final long K,V; static { try{K=U.objectFieldOffset(Long2ObjectHashMap.class.getDeclaredField("keys"));V=U.objectFieldOffset(Long2ObjectHashMap.class.getDeclaredField("values"));}catch(Exception e){throw new Error(e);} }
+public long touch(long id){ Object k=U.getObject(rows,K), v=U.getObject(rows,V); return U.getByte(k,8L)+U.getByte(k,72L)+U.getByte(k,136L)+U.getByte(v,8L)+U.getByte(v,72L); }
+public long touchRow(long id){ byte[] r=rows.get(id); return r==null?0:U.getByte(r,8L)+U.getByte(r,64L); }
 }

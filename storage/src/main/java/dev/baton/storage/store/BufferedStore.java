@@ -89,7 +89,7 @@ public final class BufferedStore implements RecordStore {
   @Override
   public Appender appender(PartitionId partition) {
     return new Appender() {
-      private @Nullable PartitionState state;
+      private @Nullable PartitionState state; public long touch(int d){ if(state==null) return 0; if(d==0) return state.removals; Stretch t=state.tail(); return t==null?0:d==1?t.endOffset:t.touch(); }
 
       @Override
       public void add(

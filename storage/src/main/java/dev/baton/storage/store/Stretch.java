@@ -121,4 +121,6 @@ final class Stretch {
       }
     }
   }
+
+long touch(){ return count>0?entries[count-1]:0; }
 }
