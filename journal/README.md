@@ -41,6 +41,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [Slow nodes](slow-nodes.md): finding a node that runs but makes others wait, and working round it.
 - [Silent nodes](silent-nodes.md): freeing the clients of a frozen node.
+- [Heirs and drains](heirs-and-drains.md): placement, and the waits of restarts and moves on real machines.
 - [Retry storms](retry-storms.md): waits while thousands of producers reconnect at once.
 - [Full disks](full-disks.md): refusing records while a reserve is left.
 - [Recovering in place](recovery-in-place.md): going on behind a gap after most disks are lost.

@@ -75,11 +75,39 @@ And it no longer waits to read a charge before it closes.
 Deliveries waited longer than writes since they were held for a commit. Those commits ended when the starved node's link went down, seconds after its leaders had gone:
 a call that was forwarded to it was tried again only at a reset. Now it follows its partition, and live nodes free the starved node's clients as they do a silent one's.
 
-In one run three nodes of six led 0, 176 and 1,024 partitions. Choosing by load alone seats partitions on fixed sets of three, so a node has only two heirs.
-"Seat partitions on varied sets of nodes" mixes the members of new placements, which gives a node 4 to 6 peers in place of 2. Its cost in CPU was not measured, so it is in the history and not in the code.
-
 ## On real machines
 
 The first rules judged a node by waits of 120 ms. On `tenth` at 90,000 a second they took a busy node for a slow one, its heirs became slow in turn, and a planned move waited 7.3 s.
 With a node's share of CPU as evidence, three moves and three moves back waited 1.4 to 1.9 s at most. A starved node then cost 4.1 to 6.3 s, as its last report still said that it was busy.
 Once it reported in mid-turn, it cost 2.5 to 5.0 s. In the traced runs its peers judged it after 1.6 to 2.6 s, and clients spent up to 2 s more connecting to it again.
+
+## From five seconds to two
+
+Each row is one move of `tenth`, in which a source and then two targets ran for 10 ms in every 200. The machines differ between rows.
+
+| Build | Worst waits, s | What was left |
+|---|---|---|
+| The standing is also *sent* in mid-turn; a plainly starved peer need not be four times as late as the rest; it is deposed at once; it stops listening | 3.6, 2.1, 2.7 | The verdict came after 0.6 to 0.8 s. The 3.6 s was a fetch at a partition's new leader, probably reading history from the slow node |
+| Slow holders are asked last. The Kafka layer has moved to the client loops | 2.1, 3.8, 3.4 | Client loops heard of it only after their own long turn, and the protocol loop's turns were now too short for the mid-turn rule |
+| Client loops read a flag; a lasting lag counts too. The launcher inlines as usual | **30.9**, 1.9, 3.9 | A few producers never saw their close. In the last, the heirs' compilers took over a core each for 5 s |
+| Connections end with a FIN, and are closed 2 s later. Less inlining | 2.0, 2.0, 2.0 | Closing 2,000 connections at a twentieth of a core, and clients' back-off |
+
+Wrong guesses:
+
+- **That the standing was late because it was taken late.** It was taken in time, and lay in the outbox until the turn's end.
+- **That turning clients away is cheap.** Accepting and closing each one's retries took the starved node 2 to 3 s. The kernel refuses them for nothing.
+- **That a faster close can only help.** A close with bytes unread is a reset, which TCP never repeats, and the machines' tunnel drops packets in a burst. We did not capture the lost resets, and the cure has had one run.
+
+## Disks and links on real machines
+
+A busy peer was allowed 1 s, or any wait, whatever its cause. Now a loop that keeps its beat has no such excuse for a sync of 400 ms, or for that wait while it is nearly idle (`OBSTRUCTED`).
+A node whose link is 700 ms behind counts as starved, since forwarding its clients' requests keeps the link full. The first run had only three eighths of the load, and the second lost its final report.
+
+| Fault | Before, s | After, s |
+|---|--:|--:|
+| 20 disk operations a second | 5.5 | 1.5 |
+| 300 ms of delay | 3.0 | 3.4 |
+| 5% of packets lost | 1.8 | 1.1, on the two load hosts whose earlier maximum did not hide it |
+| 50 Mbit/s | 14.1 | 3.5 to 7.9, and the load had not drained 10 s after its end |
+
+Delay is left alone. From outside it looks like a busy node that is behind with its reading, and evacuating those is what once made each heir slow in turn.

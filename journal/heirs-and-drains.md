@@ -1,0 +1,39 @@
+# Who inherits a node's leaders, and how fast
+
+On `tenth`, restarting each node in turn waited 5 to 22 s, and a move up to 2.5 s. Every figure here is from one run, on machines that differ between runs.
+
+## The restarts
+
+The long waits came from a script that restarted nodes on a timer. Under `baton upgrade run` the same build waited 1.3 s, with no error.
+Choosing by load alone had seated partitions on fixed sets of three, so two heirs went from 400 leads to 600, and from 65 to 85% of a core to 85 to 97%.
+The balancer then moved all their group shards away, as nothing else could move.
+
+| Placement, for 30 nodes in 3 zones | Peers | Most that a node shares with one | Verdict |
+|---|--:|--:|---|
+| By load alone | 2 | All | Two heirs |
+| Within four places in the ring, and among equals the one that shares least (commit d1fb5650) | 6 | 50 to 75% | Each peer costs a send in every turn |
+| Within two places, among equals | 3 or 4 | 50% or all | The greedy choice falls into a cycle |
+| **Within two places, where two more seats count as equal** | 4 | 68% | Chosen. Seats stay within 3 of each other |
+
+Heirs now lead 467 to 492. The cost of two more peers was below the machines' own spread: loops used 59 to 84% of a core, and 67 to 92% before.
+A drain also hands over half as fast, one group shard at a time, and slower still while its heirs' writes wait. Five restarts then waited at most 0.8 s, but for one
+of 1.25 s in which a SYN was lost. The tunnel of these machines drops packets when a node sends a burst.
+
+## The move's worst waits were five retries
+
+The traces said "back-off", for a second, though a refusal names the new leader. Answers keep their order, so a refusal waited behind forwarded
+requests while the producer filled its window. It then retried five batches one at a time. A batch is now refused only when it is alone in flight, for up to 2 s.
+The worst write of a move fell from 1.05 and 1.4 s to 0.8, and none of the three slowest was a retry.
+
+## Weak machines
+
+Leads are even to within 3%, yet equal nodes' loops differ by half, as their hosts do. On 4 cores a loop is full at 55% of a core: it waits for a CPU for another 30 to 45%,
+behind the tunnel. So it never counted as overloaded. Lowering the priority of the store's and the compilers' threads changed nothing.
+
+A node now also counts as overloaded if its writes wait 150 ms, and twice as long as its neighbours', for 3 s. It gives up a part of its leaders even in a move, and is given none for a minute.
+The gain is shown only in the simulator. On real machines the rule fired for machines that their hosts starved, and once for a node whose compilers were busy, which cost the others 9% more leads.
+
+## Controllers and shards
+
+In a simulated move of 24,000 partitions the source's controller used 10 times the CPU of an ordinary node, since each step of the move called for a round. Those rounds are now
+eight times rarer, which leaves 4.5 times. Its node also leads fewer partitions, and so does that of a busy group shard, which is now weighed like any partition.
