@@ -80,7 +80,7 @@ public final class Directory {
 
   public void setStanding(Standing.Builder changed) {
     Standing before = standing;
-    standing = changed.build();
+    standing = changed.setWallClockMinutes((int) (scheduler.wallClockMs() / 60_000)).build();
     compare(before, standing);
   }
 

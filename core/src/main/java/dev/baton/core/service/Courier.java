@@ -151,7 +151,7 @@ final class Courier {
 
     /** It stops at a payload that no holder could give, which keeps the messages in order. */
     private void deliver() {
-      long nowMs = host.scheduler().wallClockMs();
+      long nowMs = retention.appendMs();
       Deliver.Builder deliver = Deliver.newBuilder().setAppendTimeMs(nowMs);
       long closes = retention.chunkToClose(nowMs);
       if (closes >= 0) {

@@ -147,7 +147,7 @@ final class DataService implements Service {
   private Stamp stamp(Records records) {
     int level = host.directory().standing().getFeatureLevel();
     boolean ages = records.hasProducerId() && level >= FeatureLevel.STEADY_AGES;
-    long nowMs = host.scheduler().wallClockMs();
+    long nowMs = retention.appendMs();
     return new Stamp(
         ages ? Math.min(level, FeatureLevel.FENCES) : 0,
         nowMs,

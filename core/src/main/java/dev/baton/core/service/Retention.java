@@ -25,12 +25,10 @@ final class Retention {
   /** Whole chunks expire, so a partition keeps up to about this share more than it must. */
   private static final int CHUNKS_PER_RETENTION = 8;
 
-  /** Long waits are taken in steps, in case the wall clock is set meanwhile. */
-  private static final long MAX_WAIT_MS = 3_600_000;
-
   private final Host host;
   private final Replica replica;
   private final Leadership term;
+  private final RetentionClock clock;
   private long keepMs = Long.MAX_VALUE;
   private long keepBytes = Long.MAX_VALUE;
   private Scheduler.@Nullable Timer expiry;
@@ -40,6 +38,7 @@ final class Retention {
     this.host = host;
     this.replica = replica;
     this.term = term;
+    clock = new RetentionClock(host, replica);
     term.whenEnded(this::cancelExpiry);
     // The last records of an idle partition may be among the inherited entries.
     term.whenOpen(this::onAppended);
@@ -54,6 +53,11 @@ final class Retention {
       keepBytes = bytes;
       enforce();
     }
+  }
+
+  /** The time to give a batch that is appended now. */
+  long appendMs() {
+    return clock.appendMs();
   }
 
   /** The first offset of the open chunk if it has grown large or old enough, or else -1. */
@@ -76,14 +80,15 @@ final class Retention {
     if (trimming || !term.takesWrites()) {
       return;
     }
-    long nowMs = host.scheduler().wallClockMs();
+    long nowMs = clock.expiryMs();
     long bytes = records().bytes();
     long trimBefore = 0;
     for (Chunk chunk : records().chunks()) {
       long ageMs = Math.max(nowMs - chunk.getLastAppendMs(), 0);
       if (ageMs < keepMs && !isSurplus(chunk, bytes)) {
         if (trimBefore == 0 && keepMs != Long.MAX_VALUE) {
-          expiry = host.scheduler().after(Math.min(keepMs - ageMs, MAX_WAIT_MS), this::enforce);
+          expiry =
+              host.scheduler().after(Math.min(keepMs - ageMs, clock.nextLookMs()), this::enforce);
         }
         break;
       }
