@@ -51,6 +51,7 @@ window, and `recover` gave up a record that its disk held.
 
 - That a replica may vanish for one sync while its recovered state goes to disk. Without control the node had no floors, and took a seal as a shadow would. Without the
   catalog it had no topics. The old state now lasts until the new one is durable.
+- That erasing an old disk's rivals of the tail was the end of them. Its journal replayed them over the kept records, and the node could not start.
 - That the recovered snapshot should vouch for the tail. A replay then folded it in as if it had committed.
 - That the survivor's committed state is the best copy. A follower hears of a commit after the producer does, so the last acknowledged write is nearly always in
   its tail. The tail is kept, which has a cost: if the survivor was a deposed leader, an old disk holds other records there. That one case still erases.

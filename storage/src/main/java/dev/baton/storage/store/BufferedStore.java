@@ -43,6 +43,7 @@ public final class BufferedStore implements RecordStore {
   private final Buffer buffer;
   private final WriteBehind writeBehind;
   private Consumer<PartitionId> damageListener = _ -> {};
+  private boolean started;
 
   // Where the batch that is being added goes.
   private ByteBuffer room = ByteBuffer.allocate(0);
@@ -70,6 +71,7 @@ public final class BufferedStore implements RecordStore {
    * @param onRoom told whenever the store may have come back within its budget
    */
   public void start(Runnable onRoom) {
+    started = true;
     writeBehind.start(onRoom);
   }
 
@@ -304,13 +306,17 @@ public final class BufferedStore implements RecordStore {
     writeBehind.added();
   }
 
-  private static boolean isNew(PartitionState state, long from, long to) {
+  private boolean isNew(PartitionState state, long from, long to) {
     Range<Boolean> next = state.held().atOrAfter(from);
     if (next == null || next.from() >= to) {
       return true;
     }
+    // A replay may bring batches that a recovery has overruled. Their erasure follows in the
+    // journal.
     Invariants.check(
-        next.from() <= from && to <= next.to(), "a batch is held whole or not at all", state.id);
+        !started || (next.from() <= from && to <= next.to()),
+        "a batch is held whole or not at all",
+        state.id);
     return false;
   }
 

@@ -242,6 +242,25 @@ class RecoveryStoriesTest extends Stories {
     demandThatAnOldDiskFallsInLine(others.getFirst());
   }
 
+  @Test
+  void suchADiskStartsAgainWhileItsJournalStillHasThem() {
+    begin(Layout.wide(3, 0), _ -> {});
+    write(2);
+    List<Machine> others = overrule(leader());
+    lose(others);
+    Machine found = others.getFirst();
+    demandThatAnOldDiskFallsInLine(found);
+    Incarnation process = found.process();
+    process.run(() -> process.store().flush(() -> {}));
+    scenario.runFor(1_000);
+
+    found.kill();
+    realm.heal();
+
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+    demandThatAllIsWhole();
+  }
+
   /** Both it and its successor count the same leader epoch, as its own never began. */
   @Test
   void soDoesItIfTheSurvivorWasCutOffAsItWasElected() {
