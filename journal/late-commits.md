@@ -59,7 +59,7 @@ One without may be stored after newer ones, where Kafka's deposed leader would r
 
 **What no broker can tell.** Let A and B be no members, and B's connection the newer. "B commits, A is refused, A commits again" is byte for byte both two living clients that share an offset, and
 one client that left two commits on A. Asking A for a new connection would make B the older, and so on for ever, failing half of their commits. So within one term, on connections that opened
-in it, the retry passes, as any commit does in Kafka. Likewise librdkafka really sends an old commit after a newer one when it repeats it, which is a seek back to any broker.
+in it, the retry passes, as any commit does in Kafka. Likewise librdkafka really sends an old commit after a newer one when it repeats it, which is a seek back to any broker. From 2.1 its positions carry a leader epoch and its resets none, so an `assign` consumer's are guarded like a member's.
 
 ## Two owners in a forming KIP-848 group
 

@@ -240,6 +240,45 @@ final class CommitTest extends RealmFixture {
   }
 
   @Test
+  void anAssignConsumerDoesNotRewindByRepeatingOldCommitsAfterAFailover() {
+    commitPosition(Connection.ofLibrdkafka(realm.one), 50);
+    shard.elect(realm.two);
+    realm.clock.advance(60_000);
+    var again = Connection.ofLibrdkafka(realm.two);
+
+    assertThat(commitPosition(again, 70)).isEqualTo(Errors.NONE);
+    assertThat(commitPosition(again, 60)).isEqualTo(OffsetWriter.REFUSED);
+    assertThat(again.committed()).isEqualTo(70);
+  }
+
+  @Test
+  void norByRepeatingOneThatFailed() {
+    var consumer = Connection.ofLibrdkafka(realm.one);
+    commitPosition(consumer, 50);
+    realm.partitionsDown = true;
+    assertThat(commitPosition(consumer, 60)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    realm.partitionsDown = false;
+
+    assertThat(commitPosition(consumer, 70)).isEqualTo(Errors.NONE);
+    assertThat(commitPosition(consumer, 60)).isEqualTo(OffsetWriter.REFUSED);
+  }
+
+  @Test
+  void oneThatRestartsLongAfterAChangeMayReadFromTheBeginning() {
+    commitPosition(Connection.ofLibrdkafka(realm.one), 50);
+    shard.handOff(realm.two);
+    realm.clock.advance(200_000);
+
+    assertThat(commitPosition(Connection.ofLibrdkafka(realm.two), 1)).isEqualTo(Errors.NONE);
+  }
+
+  private static Errors commitPosition(Connection consumer, long offset) {
+    var request = Connection.commitRequest(Member.NONE, 0, offset);
+    request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(3);
+    return consumer.await(consumer.sendCommit(request));
+  }
+
+  @Test
   void aJavaAdminsResetAppliesThoughItsLastOneWasForwarded() {
     var admin = Connection.ofJava(realm.one);
     admin.commit(Member.NONE, 30);

@@ -18,6 +18,9 @@ import dev.baton.groups.request.Moment;
 public final class Committer {
   public static final long GUARD_MS = 10_000;
 
+  /** For how long librdkafka repeats a commit: three tries of a minute. */
+  private static final long REPLAY_MS = 180_000;
+
   private static final int NOT_STORED = -1;
 
   /** Zero if nobody has written, or a coordinator of 0.1.0, which did not say. */
@@ -43,6 +46,7 @@ public final class Committer {
 
   private long guardedUntilMs = Long.MIN_VALUE;
   private boolean forwarded;
+  private boolean mayReplay;
 
   Committer(Commit stored) {
     connection = stored.getConnection();
@@ -70,14 +74,18 @@ public final class Committer {
   boolean note(Commit.Builder commit, Origin origin, boolean local, long nowMs, long termSinceMs) {
     boolean member = commit.getGeneration() > 0;
     boolean moved = connection != origin.getConnection();
-    if (identity != commit.getCommitter() || epoch != commit.getToken().getShardEpoch()) {
+    boolean newTerm = epoch != commit.getToken().getShardEpoch();
+    // A position that was reached by reading has a leader epoch, and a reset has none.
+    mayReplay = member || (!origin.getJava() && commit.getLeaderEpoch() >= 0 && commit.hasOffset());
+    boolean failedOver = mayReplay && newTerm && nowMs - termSinceMs < REPLAY_MS;
+    if (identity != commit.getCommitter() || newTerm) {
       guardedUntilMs = member ? termSinceMs + GUARD_MS : Long.MIN_VALUE;
     }
     // An admin's resets must apply, so a non-member is suspected only when it has changed nodes.
     // Java's never is: without a heartbeat thread, its commits cannot pass each other.
     if (moved
         && identity == commit.getCommitter()
-        && (member || (forwarded && !origin.getJava()))) {
+        && (member || failedOver || (forwarded && !origin.getJava()))) {
       guardedUntilMs = nowMs + GUARD_MS;
     }
     if (moved) {
@@ -122,7 +130,7 @@ public final class Committer {
 
   /** The client was told to try again, and may do so out of order. */
   void failed(long nowMs) {
-    if (generation > 0) {
+    if (mayReplay) {
       guardedUntilMs = nowMs + GUARD_MS;
     }
   }
