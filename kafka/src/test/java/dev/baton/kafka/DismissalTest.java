@@ -131,6 +131,21 @@ class DismissalTest extends OnFakeRealm {
     assertThat(client.call(metadata(), 13, MetadataResponseData.class).brokers()).hasSize(2);
   }
 
+  @Test
+  void norForAnOldOneThatIsKnownOnlyByItsVersions() throws Exception {
+    client.call(metadata(), 7, MetadataResponseData.class);
+    try (var other = new RawClient(realm.old)) {
+      other.call(metadata(), 6, MetadataResponseData.class);
+      vacate();
+      realm.skipMs(20_000);
+
+      assertThat(other.isClosedByBroker()).isTrue();
+      realm.skipMs(2_000);
+      realm.await(() -> realm.old.dependentClients == 0);
+      assertThat(client.call(metadata(), 7, MetadataResponseData.class).brokers()).hasSize(2);
+    }
+  }
+
   private void vacate() {
     realm.move(TOPIC, 0);
     realm.move(TOPIC, 1);

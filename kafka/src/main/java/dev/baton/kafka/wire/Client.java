@@ -215,7 +215,7 @@ public final class Client {
     requestsInFlight++;
     ApiKeys key = exchange.header().apiKey();
     if (key != ApiKeys.API_VERSIONS) {
-      profile.sent(key, exchange.header().clientId());
+      profile.sent(key, exchange.version(), exchange.header().clientId());
     }
     if (resident != null && key != ApiKeys.FETCH) {
       resident.hurry();

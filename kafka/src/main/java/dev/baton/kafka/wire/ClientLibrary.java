@@ -18,6 +18,7 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
 import dev.baton.groups.routing.GroupClient;
 import java.nio.ByteBuffer;
 import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** What Baton knows of each client library, and how it tells them apart. */
 public enum ClientLibrary {
@@ -215,6 +216,18 @@ public enum ClientLibrary {
       return KAFKA_GO;
     }
     return id.equals("sarama") ? SARAMA : id.equals("kafkajs") ? KAFKAJS : UNKNOWN;
+  }
+
+  /**
+   * Sarama 1.45 asks for no versions, and speaks those of Kafka 2.1 unless it is told otherwise.
+   */
+  static boolean isDefaultOfOldSarama(ApiKeys key, short version) {
+    return switch (key) {
+      case METADATA -> version == 7;
+      case FETCH -> version == 10;
+      case JOIN_GROUP -> version == 3;
+      default -> false;
+    };
   }
 
   /**

@@ -34,6 +34,7 @@ public final class ClientProfile {
   private String clientId = "";
   private short apiVersionsVersion = -1;
   private boolean pastHandshake;
+  private boolean mayBeOldSarama;
   private boolean doneWork;
 
   private long servedAtMs = NEVER;
@@ -60,7 +61,8 @@ public final class ClientProfile {
   }
 
   /** It has sent a request other than ApiVersions. */
-  void sent(ApiKeys key, @Nullable String id) {
+  void sent(ApiKeys key, short version, @Nullable String id) {
+    mayBeOldSarama |= apiVersionsVersion < 0 && ClientLibrary.isDefaultOfOldSarama(key, version);
     if (!doneWork) {
       doneWork = !SETTING_UP.contains(key);
     }
@@ -135,7 +137,9 @@ public final class ClientProfile {
   }
 
   public boolean has(ClientLibrary.Trait trait) {
-    return library.has(trait);
+    // Too weak a sign to decide how a producer is sent on.
+    boolean suspected = mayBeOldSarama && library == ClientLibrary.UNKNOWN && produceVersion < 0;
+    return library.has(trait) || (suspected && trait == ClientLibrary.Trait.OVERLOOKS_CLOSE);
   }
 
   /** As given in ApiVersions, cut short and printable. So are the version and the client id. */
