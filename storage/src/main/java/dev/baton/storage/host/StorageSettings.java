@@ -42,13 +42,14 @@ public record StorageSettings(
 
   /**
    * Whatever can grow after a disk counts as full takes only a share of its reserve. Memory grows
-   * with the heap, so that a slow write does not hold back the answers of a large node.
+   * with the heap, so that a slow write does not hold back the answers of a large node, and so that
+   * each write gives a partition more.
    */
   public static StorageSettings fitting(DiskSpace disk, long heapBytes) {
     long reserve = disk.reserveBytes();
     return new StorageSettings(
         Math.clamp(reserve / 32, 64 << 10, 32 << 20),
-        Math.clamp(Math.min(reserve / 8, heapBytes / 16), 1 << 20, 256 << 20),
+        Math.clamp(Math.min(reserve / 8, heapBytes / 8), 1 << 20, 256 << 20),
         Math.clamp(heapBytes / 64, 8 << 20, 64 << 20),
         64 << 10,
         Math.clamp(reserve / 16, 1 << 20, 64 << 20),
