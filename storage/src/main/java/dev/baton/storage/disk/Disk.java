@@ -26,7 +26,7 @@ public interface Disk {
 
   /**
    * Like {@link #open}, but past the page cache where the file system allows it. A write's place
-   * and size are multiples of {@link DiskFile#alignment}, and its bytes start a {@link
+   * and size are multiples of {@link DiskFile#alignment}, and so is where its bytes lie in a {@link
    * NativeMemory} buffer. It still needs a sync.
    */
   DiskFile openDirect(String name) throws IOException;

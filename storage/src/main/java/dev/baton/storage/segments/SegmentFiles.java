@@ -35,6 +35,7 @@ public final class SegmentFiles extends RecordFiles {
   private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
   private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
   private final Queue<RunFile> unused;
+  private final FileReaders readers = new FileReaders();
   private boolean namesUnsynced;
 
   private SegmentFiles(Disk folder, StorageSettings settings, Queue<RunFile> unused)
@@ -52,6 +53,7 @@ public final class SegmentFiles extends RecordFiles {
 
   @Override
   public void write(List<BatchCursor> batches, IntConsumer progress) throws IOException {
+    readers.beforeWrite();
     try (Writeback writeback = folder.startWriteback()) {
       for (BatchCursor batch : batches) {
         while (batch.hasBatch()) {
@@ -59,6 +61,11 @@ public final class SegmentFiles extends RecordFiles {
         }
       }
     }
+  }
+
+  @Override
+  public void expectReads(PartitionId partition) {
+    readers.noteRead(partition);
   }
 
   /** This may take a sync for each partition, so it holds no lock meanwhile, and writes go on. */
@@ -108,9 +115,16 @@ public final class SegmentFiles extends RecordFiles {
       namesUnsynced = true;
     }
     long from = segment.run().end().position();
-    segment.append(batch, Writeback.STEP_BYTES, progress);
+    segment.append(batch, Writeback.STEP_BYTES, bypassesCache(batch), progress);
     use(segment);
     writeback.add(segment.run().file().name(), from, segment.run().end().position());
+  }
+
+  /** For smaller batches the page cache is a small part of the cost. */
+  private boolean bypassesCache(BatchCursor batch) {
+    return batch.bytes() >= settings.blockBytes()
+        && !readers.areBehindOn(batch.partition())
+        && !Boolean.getBoolean("baton.cached");
   }
 
   private void sync(RunFile segment) throws IOException {

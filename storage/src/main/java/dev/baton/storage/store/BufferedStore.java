@@ -181,6 +181,7 @@ public final class BufferedStore implements RecordStore {
     query(
         state,
         () -> {
+          files.expectReads(partition);
           files.read(partition, offset, end, answer::offerFromFile);
           return answer;
         },
