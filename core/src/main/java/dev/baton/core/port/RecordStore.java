@@ -24,11 +24,7 @@ public interface RecordStore extends BatchSink {
   void add(PartitionId partition, Batch batch);
 
   /** Adds all that the cursor has left. */
-  default void addAll(BatchCursor batches) {
-    for (; batches.hasBatch(); batches.next()) {
-      add(batches.partition(), batches.copy(new byte[batches.payloadBytes()]));
-    }
-  }
+  void addAll(BatchCursor batches);
 
   /** Those of which anything is held. */
   List<PartitionId> partitions();

@@ -1,5 +1,6 @@
 package dev.baton.core.testing;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
@@ -25,6 +26,11 @@ public final class MemoryStore implements RecordStore {
   @Override
   public void add(PartitionId partition, Batch batch) {
     batches(partition).putIfAbsent(batch.getBaseOffset(), batch);
+  }
+
+  @Override
+  public void addAll(BatchCursor batches) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

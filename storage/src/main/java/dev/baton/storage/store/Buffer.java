@@ -56,7 +56,15 @@ final class Buffer {
     if (before != null && before.value().continuesAt(offset)) {
       return before.value();
     }
-    Arena arena = partition.held().atOrAfter(offset) == null ? live : backfill;
+    return open(partition, partition.held().atOrAfter(offset) == null ? live : backfill, offset);
+  }
+
+  /** A new stretch at the partition's end. */
+  Stretch liveStretchAt(PartitionState partition, long offset) {
+    return open(partition, live, offset);
+  }
+
+  private static Stretch open(PartitionState partition, Arena arena, long offset) {
     var stretch = new Stretch(partition, arena, offset, partition.takeExpectedBatches());
     arena.stretches.add(stretch);
     return stretch;

@@ -118,17 +118,34 @@ public final class BufferedStore implements RecordStore {
 
   @Override
   public void add(PartitionId partition, Batch batch) {
-    int length = batch.getPayload().size();
-    if (makeRoom(stateOf(partition), batch.getBaseOffset(), batch.getCount(), length)) {
-      BatchCursor.putHeader(
-          room,
-          roomPosition,
-          batch.getCount(),
-          batch.getLeaderEpoch(),
-          batch.getMaxTimestamp(),
-          batch.getChecksum(),
-          length);
-      batch.getPayload().copyTo(room.position(roomPosition + BatchCursor.HEADER_BYTES));
+    if (makeRoom(
+        stateOf(partition), batch.getBaseOffset(), batch.getCount(), batch.getPayload().size())) {
+      BatchCursor.put(room, roomPosition, batch);
+      added();
+    }
+  }
+
+  /** A run of batches that fill a hole costs one look at the partition's maps, and not one each. */
+  @Override
+  public void addAll(BatchCursor batch) {
+    while (batch.hasBatch()) {
+      PartitionState state = stateOf(batch.partition());
+      long from = batch.offset();
+      if (!isNew(state, from, batch.endOffset())) {
+        batch.next();
+        continue;
+      }
+      files.expectReads(state.id); // It will be verified, and other members will copy it.
+      long holeEnd = firstHeld(state.id, from);
+      Stretch stretch = buffer.stretchAt(state, from);
+      do {
+        long address = stretch.add((int) (batch.endOffset() - batch.offset()), batch.bytes());
+        batch.copyTo(stretch.arena.slab(address), Arena.position(address));
+        batch.next();
+      } while (batch.hasBatch()
+          && batch.endOffset() <= holeEnd
+          && stretch.continuesAt(batch.offset()));
+      state.placed(stretch, from);
       added();
     }
   }
@@ -287,12 +304,17 @@ public final class BufferedStore implements RecordStore {
   /** Unless the batch is held already, takes it as held and sets {@link #room} to its place. */
   private boolean makeRoom(PartitionState state, long offset, int count, int payloadBytes) {
     Invariants.check(offset >= 0 && count > 0, "a batch has offsets", state.id);
-    Stretch tail = state.tail();
-    boolean atTail = tail != null && tail.continuesAt(offset);
-    if (!atTail && !isNew(state, offset, offset + count)) {
-      return false;
+    Stretch stretch = state.tail();
+    boolean atTail = stretch != null && stretch.endOffset == offset;
+    if (stretch == null || !atTail) {
+      if (!isNew(state, offset, offset + count)) {
+        return false;
+      }
+      stretch = buffer.stretchAt(state, offset);
+    } else if (!stretch.continuesAt(offset)) {
+      stretch = buffer.liveStretchAt(state, offset);
+      state.followTail(stretch);
     }
-    Stretch stretch = tail != null && atTail ? tail : buffer.stretchAt(state, offset);
     long address = stretch.add(count, BatchCursor.HEADER_BYTES + payloadBytes);
     if (!atTail) {
       state.placed(stretch, offset);

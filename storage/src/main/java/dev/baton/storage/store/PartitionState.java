@@ -75,6 +75,13 @@ final class PartitionState {
     }
   }
 
+  /** An empty stretch goes on where the tail ends. */
+  void followTail(Stretch next) {
+    mapTail();
+    tail = next;
+    tailFrom = next.firstOffset;
+  }
+
   /** Returns whether any of the range was held. */
   boolean remove(long from, long to) {
     if (held().remove(from, to).isEmpty()) {

@@ -1,10 +1,12 @@
 package dev.baton.sim.world;
 
+import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Member;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,10 +30,33 @@ final class TappedStore implements RecordStore {
 
   @Override
   public void add(PartitionId key, Batch batch) {
-    boolean isNew = store.firstMissing(key, batch.getBaseOffset()) == batch.getBaseOffset();
-    Batch written = isNew && drive.garblesNow(key) ? Garbling.garble(batch) : batch;
-    store.add(key, written);
-    realm.witnesses().forEach(witness -> witness.stored(member, key, written, isNew));
+    tap(key, List.of(batch), written -> store.add(key, written.getFirst()));
+  }
+
+  @Override
+  public void addAll(BatchCursor cursor) {
+    PartitionId key = cursor.partition();
+    var batches = new ArrayList<Batch>();
+    for (; cursor.hasBatch(); cursor.next()) {
+      batches.add(cursor.copy(new byte[cursor.payloadBytes()]));
+    }
+    tap(
+        key,
+        batches,
+        written -> store.addAll(PackedBatches.of(written).batches(key, 0, Long.MAX_VALUE)));
+  }
+
+  private void tap(PartitionId key, List<Batch> batches, Consumer<List<Batch>> add) {
+    var written = new ArrayList<Batch>();
+    var notes = new ArrayList<Consumer<Witness>>();
+    for (Batch batch : batches) {
+      boolean isNew = store.firstMissing(key, batch.getBaseOffset()) == batch.getBaseOffset();
+      Batch kept = isNew && drive.garblesNow(key) ? Garbling.garble(batch) : batch;
+      written.add(kept);
+      notes.add(witness -> witness.stored(member, key, kept, isNew));
+    }
+    add.accept(written);
+    notes.forEach(realm.witnesses()::forEach);
   }
 
   @Override
