@@ -121,12 +121,11 @@ job_hot() {
 # Every byte is written three times and read once.
 job_batches() {
   servers_up
-  run_load load --topics 4 --partitions 12 --producers 4 --groups 4 --members 1 --lagging-groups 0 \
+  run_costed load --topics 4 --partitions 12 --producers 4 --groups 4 --members 1 --lagging-groups 0 \
     --zipf 0 --min-value-bytes 10000 --max-value-bytes 10000 --rate $((MB_A_SECOND * 100)) \
     --linger-ms 200 -X batch.size=1000000 --warm-up 20s "$@"
   report load summary
-  report load "(.traffic.achievedPerSecond / 100) as \$mb
-    | \"Servers: $cores cores for \(\$mb | round) MB a second, \(\$mb / $cores | round) MB a second for a core\""
+  jq -r -L scripts/measuring 'include "costs"; byte_costs(10000)' "$work/load.costs"
 }
 
 require_disk_mb() {

@@ -53,6 +53,14 @@ def message_costs:
     + "; largest node \(.residentKb / 1000 | round) MB resident; \(.stolen | digits(2)) cores stolen",
   "Result: server \(.cpuUs | each(1)) µs, load \($report.counts.cpuMs * 1000 / $report.timedSeconds | each(1)) µs, ack p99 \($report.latency.ack.p99Ms | ms) ms, delivery p99 \($report.latency.delivery.p99Ms | ms) ms, \($rate) a second, \($report | verdict[:6])";
 
+# Large requests are few, so a JVM goes on compiling for minutes, which a short run would count.
+def byte_costs($message_bytes):
+  (.report.traffic.achievedPerSecond * $message_bytes / 1e6) as $mb
+  | ([.threads[] | select(.name == "compilers") | .userUs + .systemUs] | add // 0) as $compilers
+  | def cores: . / 1e6 | digits(2);
+  "Servers: \(.cpuUs | cores) cores for \($mb | round) MB a second, \($mb * 1e6 / .cpuUs | round) MB a second for a core, or \($mb * 1e6 / (.cpuUs - $compilers) | round) without the compilers",
+  "  Threads, user + system cores: \([.threads[:6][] | "\(.name[:24]) \(.userUs | cores) + \(.systemUs | cores)"] | join(", "))";
+
 # From the costs of two runs that differ only in their commits.
 def commit_costs:
   map(.commits = .report.latency.commit.count / .report.timedSeconds) as [$few, $many]
