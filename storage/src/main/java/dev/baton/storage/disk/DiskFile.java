@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** An open file. */
-public interface DiskFile extends FileSink, Closeable {
+public interface DiskFile extends Closeable {
   long size() throws IOException;
 
   /** A power of two, which is 1 unless the file came from {@link Disk#openDirect}. */
@@ -18,6 +18,9 @@ public interface DiskFile extends FileSink, Closeable {
 
   /** Fills an empty buffer up to its limit or the file's end, and gives it back flipped. */
   ByteBuffer read(long position, ByteBuffer bytes) throws IOException;
+
+  /** Writes all the remaining bytes, and leaves the buffer as it was. */
+  void write(long position, ByteBuffer bytes) throws IOException;
 
   /** Does nothing if the file is no longer than the size. */
   void truncate(long size) throws IOException;

@@ -46,9 +46,6 @@ public abstract class RecordFiles {
    */
   public abstract void write(List<BatchCursor> batches, IntConsumer progress) throws IOException;
 
-  /** Says, on any thread, that what is next written for a partition is likely to be read soon. */
-  public void expectReads(PartitionId partition) {}
-
   /** Makes all that was held of these partitions before the call durable. */
   public abstract void sync(Predicate<PartitionId> partitions) throws IOException;
 

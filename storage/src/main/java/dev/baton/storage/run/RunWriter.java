@@ -4,7 +4,6 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.model.Invariants;
 import dev.baton.storage.disk.Checksums;
 import dev.baton.storage.disk.DiskFile;
-import dev.baton.storage.disk.FileSink;
 import dev.baton.storage.disk.Scratch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +16,7 @@ public final class RunWriter {
   private static final ThreadLocal<Scratch> BLOCKS = ThreadLocal.withInitial(Scratch::new);
 
   private final Scratch scratch = BLOCKS.get();
-  private final FileSink file;
+  private final DiskFile file;
   private final Run start;
   private final int blockBytes;
   private final CompressionPolicy compression;
@@ -30,7 +29,7 @@ public final class RunWriter {
   private long openMaxTimestamp = Long.MIN_VALUE;
   private long endOffset;
 
-  public RunWriter(FileSink file, Run start, int blockBytes, CompressionPolicy compression) {
+  public RunWriter(DiskFile file, Run start, int blockBytes, CompressionPolicy compression) {
     this.file = file;
     this.start = start;
     this.blockBytes = blockBytes;
@@ -76,8 +75,8 @@ public final class RunWriter {
   }
 
   /** Takes in the whole blocks that already follow the run in its file, up to the first bad one. */
-  public void adoptWrittenBlocks(DiskFile source) throws IOException {
-    var blocks = new BlockCursor(source, start.partition(), end, source.size());
+  public void adoptWrittenBlocks() throws IOException {
+    var blocks = new BlockCursor(file, start.partition(), end, file.size());
     for (Block block = blocks.next(); block != null && block.isIntact(); block = blocks.next()) {
       advanceOver(block.header());
     }

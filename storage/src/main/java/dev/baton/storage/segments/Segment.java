@@ -5,8 +5,6 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
-import dev.baton.storage.disk.FileSink;
-import dev.baton.storage.disk.UncachedAppend;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Mark;
@@ -91,29 +89,25 @@ final class Segment {
         recoverIndex(file.size());
       }
       var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
-      writer.adoptWrittenBlocks(file);
+      writer.adoptWrittenBlocks();
       finish(writer);
       file.truncate(run.end().position());
     }
   }
 
   /** Appends batches for as long as there is room, up to about this many bytes. */
-  void append(BatchCursor batch, long maxBytes, boolean uncached, IntConsumer progress)
-      throws IOException {
+  void append(BatchCursor batch, long maxBytes, IntConsumer progress) throws IOException {
     try (DiskFile file = folder.openOrCreate(run.file().name())) {
       if (run.bytes() == 0) {
         file.write(0, FileKind.SEGMENT.header());
       }
-      if (!uncached) {
-        finish(writeBlocks(file, batch, maxBytes, progress));
-        return;
+      var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
+      long limit = Math.min(settings.runBytes(), run.bytes() + maxBytes);
+      for (; batch.hasBatch() && writer.runBytes() < limit; batch.next()) {
+        writer.add(batch);
+        progress.accept(batch.bytes());
       }
-      try (DiskFile direct = folder.openDirect(run.file().name())) {
-        var append = new UncachedAppend(file, direct, run.end().position());
-        RunWriter writer = writeBlocks(append, batch, maxBytes, progress);
-        append.finish();
-        finish(writer);
-      }
+      finish(writer);
     }
   }
 
@@ -145,19 +139,8 @@ final class Segment {
     folder.delete(run.file().indexName());
   }
 
-  private RunWriter writeBlocks(
-      FileSink file, BatchCursor batch, long maxBytes, IntConsumer progress) throws IOException {
-    var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
-    long limit = Math.min(settings.runBytes(), run.bytes() + maxBytes);
-    for (; batch.hasBatch() && writer.runBytes() < limit; batch.next()) {
-      writer.add(batch);
-      progress.accept(batch.bytes());
-    }
-    writer.finishBlocks();
-    return writer;
-  }
-
   private void finish(RunWriter writer) throws IOException {
+    writer.finishBlocks();
     if (writer.hasNewIndexEntries()) {
       try (DiskFile index = folder.openOrCreate(run.file().indexName())) {
         writer.writeIndex(index, INDEX_HEADER_BYTES);

@@ -35,7 +35,6 @@ public final class SegmentFiles extends RecordFiles {
   private final SortedMap<Long, Segment> unsynced = new TreeMap<>();
   private final SortedMap<Long, Segment> byNumber = new TreeMap<>();
   private final Queue<RunFile> unused;
-  private final FileReaders readers = new FileReaders();
   private boolean namesUnsynced;
 
   private SegmentFiles(Disk folder, StorageSettings settings, Queue<RunFile> unused)
@@ -53,7 +52,6 @@ public final class SegmentFiles extends RecordFiles {
 
   @Override
   public void write(List<BatchCursor> batches, IntConsumer progress) throws IOException {
-    readers.beforeWrite();
     try (Writeback writeback = folder.startWriteback()) {
       for (BatchCursor batch : batches) {
         while (batch.hasBatch()) {
@@ -61,11 +59,6 @@ public final class SegmentFiles extends RecordFiles {
         }
       }
     }
-  }
-
-  @Override
-  public void expectReads(PartitionId partition) {
-    readers.noteRead(partition);
   }
 
   /** This may take a sync for each partition, so it holds no lock meanwhile, and writes go on. */
@@ -115,16 +108,9 @@ public final class SegmentFiles extends RecordFiles {
       namesUnsynced = true;
     }
     long from = segment.run().end().position();
-    segment.append(batch, Writeback.STEP_BYTES, bypassesCache(batch), progress);
+    segment.append(batch, Writeback.STEP_BYTES, progress);
     use(segment);
     writeback.add(segment.run().file().name(), from, segment.run().end().position());
-  }
-
-  /** For smaller batches the page cache is a small part of the cost. */
-  private boolean bypassesCache(BatchCursor batch) {
-    return batch.bytes() >= settings.blockBytes()
-        && !readers.areBehindOn(batch.partition())
-        && !Boolean.getBoolean("baton.cached");
   }
 
   private void sync(RunFile segment) throws IOException {

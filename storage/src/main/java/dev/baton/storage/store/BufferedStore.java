@@ -135,7 +135,6 @@ public final class BufferedStore implements RecordStore {
         batch.next();
         continue;
       }
-      files.expectReads(state.id); // It will be verified, and other members will copy it.
       long holeEnd = firstHeld(state.id, from);
       Stretch stretch = buffer.stretchAt(state, from);
       do {
@@ -198,7 +197,6 @@ public final class BufferedStore implements RecordStore {
     query(
         state,
         () -> {
-          files.expectReads(partition);
           files.read(partition, offset, end, answer::offerFromFile);
           return answer;
         },
