@@ -43,7 +43,7 @@ to the journal's pages, into a block, and to the store's pages. It takes three c
 - Parsing a frame straight from native memory. Protobuf parses only arrays, and makes one.
 
 `O_DIRECT` cost a small C program 0.2 ms of CPU for a megabyte, against 0.45. That would save a node under a tenth, and send every reader that
-is a little behind to the disk, so it was not built.
+is a little behind to the disk, so it was not built then. [The second attempt](#a-second-attempt) built it.
 
 ## Twice or once
 
@@ -59,3 +59,37 @@ before each acknowledgement, and take uncommitted records back out of it. That o
 **Choice: twice.** Once would halve the disk's writes, but saves 13% of CPU at best, far from the target. The profile agrees: the journal's
 whole thread is 15%, and a safe design would keep its syncs. From 1.1 times Kafka's bytes, that gives at most 1.3. It would also cost the rule that
 the store holds only committed records, on which copying and repair rest. Look again if disks, not cores, set the limit.
+
+## A second attempt
+
+**Problem.** The rebuilt data path gave 68 MB/s a core, where the release gave 81. One and a half times Kafka's is required, and it is **still missed**.
+
+**Most of the regression is the compilers.** Large requests are few, so methods reach the JIT's thresholds one by one, and a node still compiles eight a second after a minute.
+The job now reports that share. On an idle 32-core VM, after 18 s of warm-up, in cores for 120 MB/s:
+
+| | All | Compilers | The rest | MB/s a core; without the compilers |
+|---|---|---|---|---|
+| Kafka 4.4, three runs | 1.44, 1.45, 1.38 | 0.32 to 0.37 | 1.05 to 1.09 | 83 to 87; 110 to 114 |
+| Now, alternating with those | 1.64, 1.66, 1.66 | 0.59 to 0.62 | 1.03 to 1.06 | 72 to 74; 113 to 117 |
+| 0.1.0, one run on another such machine | 1.34 | 0.19 | 1.15 | 90; 104 |
+
+A node that has run for long should therefore equal Kafka, but no run was long enough to show it.
+
+**The roofline.** Of the 1.04 cores, the kernel takes 0.44: six passes through a socket, three through the page cache, and the journal's I/O. The goal is 0.71, which leaves 0.27 for
+user time, where we spend 0.60. About half of that is some 24 copies of each byte, at 1 to 4% of the whole each, as most read memory that is cold. The goal needs nearly all of them gone:
+one native buffer from the socket to the journal, the links and the store, with counted references. [That is another data path](encode-once.md#options), for a load that is not ours.
+
+| Change | Gain by itself |
+|---|---|
+| The journal is written past the page cache, from huge pages | A C program: 0.5 ms of CPU for a megabyte falls to 0.35, and to 0.16 with huge pages. The journal's system time fell from 0.13 cores, in 0.1.0, to 0.05 |
+| A large frame is gathered straight into the array that it is read from | One copy less on each follower, 1.5% of a profile |
+| A large batch is written from where it lies in the buffer | One copy less on each replica, 2.6% of a profile |
+
+The first has a price: a restart reads the journal from the disk, which at 240 MB/s should add about a second.
+
+**The store past the page cache** is built in "Write large batches past the page cache while nobody reads the files", and taken out again in the commit "Keep writing the store through the page cache". In one pair of runs the store's threads fell from
+0.21 cores to 0.14, which is 7% of the rest above. But a consumer that restarts would then read its backlog from the disk that the journal needs, and Linux advises against mixing both kinds of
+I/O in one file. It gains far more where a VM's host has yet to back the page cache's memory: there the store took up to 1.5 cores, and single runs mislead.
+
+**Wrong guesses.** The pools' powers of two, their 16 MB of spares and humongous arrays: zeroing and the collector were each under 1% of a profile.
+Lending an entry's array to the journal and the links would save about 4% by the same profile, and was not built.

@@ -88,3 +88,28 @@ This has not been run on real machines.
 Three nodes freed 34 GB to serve 4 GB. A read gives at least one batch, so a Fetch answer with a few bytes of room left read a batch of every
 other partition, and dropped each. It now stops when its largest batch would not fit again. The reader of 3 GB then took 19 s against 60, in one pair
 at loads of 160 and 260, and no node freed more than about 2 GB.
+
+## Connections of its own
+
+**Problem.** History shared each link's one TCP stream, so a node copied at most a stream's worth from each peer, and a live message could wait behind 2 MiB of it: 55 ms at 38 MB/s.
+The protocol loop also checked, encoded and parsed every batch, and Northwind's batches hold one record each.
+
+The kernel here has no `netem`, so a small proxy stood before each peer port, with a round trip of 2.5 ms and 38 MB/s for a stream. Three nodes moved 745 MB of one-record batches to three others.
+The old code then copied 72 MB/s a node, as it does on real machines, against 179 without the proxy. So the streams are the limit, and not windows, syncs or digests.
+
+| Option | Verdict |
+|---|---|
+| A smaller window on the link | Shortens the live wait, and lowers the rate further. Not built |
+| Pushing replies over further connections | A lost reply needs a reset of the link, or a timer. Not built |
+| **The copier asks on a connection of its own, one for each read under way** | A failure is a closed connection, and the link is the fall-back that 0.1.0 needs anyway |
+
+Batches travel in the store's layout. A reader thread fills the buffer that the socket sends, and the copier's loop adds it to its store with one look at the partition's maps.
+
+| One run each, on a loaded 32-core VM | Before | After |
+|---|--:|--:|
+| Through the proxy, MB/s a node, with the release's 1 to 2 s. Only the first had live traffic | 72 | 170 |
+| Without it | 179 | 155 |
+| The holder's protocol loop, µs for a MB, by the profile | 1,700 | 100 to 150 |
+| The copier's | 1,400 | 450 to 650 |
+
+The copier's loop still copies each byte once, into memory that these short runs touch for the first time. Whether real machines limit a stream or a whole machine is not known: this has not been run on them.

@@ -53,3 +53,13 @@ programs' pages in a burst. So writeback runs with each write, which keeps nodes
 dirty pages gets the third row.
 
 A handoff now writes and syncs only its own partition, and such rounds are a second apart.
+
+## What is left in `share`
+
+The aim was to halve the store's 6.5 µs a message and the journal's 5.5. Neither was reached.
+
+**The store** pays for each partition in each write, and not for bytes: three opens, an I/O to submit, an index page and an inode. A budget of an eighth of the heap, and not a sixteenth, makes one write between checkpoints
+in place of two. `StoreCostBenchmark` on `segments`, alternating, in µs beside the loop: 2.88, 2.25 and 2.58 before, and 2.36, 1.77 and 2.30 after. Halving it needs fewer files, which is what `packs` is.
+
+**The journal** pays for each sync. A C program that wrote and synced 48 KB took 106 to 127 µs of CPU through the page cache, and 88 to 116 past it, with or without `O_DSYNC` and huge pages. Most of it is three sleeps:
+for the work, the write and the flush. A thousand syncs a second on each node are 4 µs a message, so only fewer syncs can halve it.

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Transfers {
   /**
+   * Asks a node for consecutive batches.
+   *
    * @param done called once, later, on the protocol loop: with batches that are lent for the call,
    *     or with null if the connection failed. A silent node may take long to fail.
    */
