@@ -59,7 +59,9 @@ public final class EntryPool {
     writer.reset(buffer(handle)).number(Entry.LEG_FIELD_NUMBER, leg);
     writer.number(Entry.TERM_FIELD_NUMBER, term);
     stamp.writeEntry(writer, sent);
-    check(writer.array().length == buffer(handle).length, "a stamp fits the room that is left for it");
+    check(
+        writer.array().length == buffer(handle).length,
+        "a stamp fits the room that is left for it");
     return handle | writer.size();
   }
 

@@ -55,7 +55,11 @@ public final class FetchApi {
     this.leaders = leaders;
     this.context =
         new LongPoll.Context(
-            broker, directory, redirects, new FetchSpacing(loops), new WriterPool(MAX_SPARE_BYTES));
+            broker,
+            directory,
+            redirects,
+            new FetchSpacing(loops, broker::usualCallMs),
+            new WriterPool(MAX_SPARE_BYTES));
 
     this.waiting = new WaitingPolls(broker.scheduler());
     leaders.onGain(waiting::gained);

@@ -35,6 +35,8 @@ public final class Mirror implements RealmView {
     void ask(Broker broker, Consumer<T> answer);
   }
 
+  private static final int CALLS_PER_SAMPLE = 64;
+
   /** Only the protocol loop uses it. */
   private final Broker broker;
 
@@ -49,6 +51,8 @@ public final class Mirror implements RealmView {
   private Runnable cutOffListener = () -> {};
   private volatile CatalogSnapshot catalog;
   private NodesSnapshot nodes;
+  private long calls;
+  private int usualCallMs;
 
   Mirror(
       Broker broker,
@@ -87,7 +91,13 @@ public final class Mirror implements RealmView {
 
   /** See {@link Broker#call}. */
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
-    toProtocol.execute(new Call(partition, request, done));
+    toProtocol.execute(
+        new Call(partition, request, calls++ % CALLS_PER_SAMPLE == 0 ? timed(done) : done));
+  }
+
+  /** How long calls have lately taken. It follows the median, by a millisecond at a time. */
+  public int usualCallMs() {
+    return usualCallMs;
   }
 
   /** See {@link Broker#read}. The arrays are asked for on the protocol loop. */
@@ -255,6 +265,14 @@ public final class Mirror implements RealmView {
         }
       }
     }
+  }
+
+  private Consumer<Reply> timed(Consumer<Reply> done) {
+    long startMs = scheduler.nowMs();
+    return reply -> {
+      usualCallMs += Long.signum(scheduler.nowMs() - startMs - usualCallMs);
+      done.accept(reply);
+    };
   }
 
   private void indexNodes() {

@@ -55,6 +55,8 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
 
   private static final int WRITABLE_BACKLOG_BYTES = 64 << 10;
   private static final int HANDSHAKE_MS = 10_000;
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_THIN_LINEAR_TIMEOUTS = 16;
 
   private final SocketLoop loop;
   private final Owner owner;
@@ -84,6 +86,8 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     loop.open.add(this);
     try {
       setTcpNoDelay(true);
+      // A connection has a packet or two in flight, so each loss in a row would double its wait.
+      setIntOpt(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
       if (port != null) {
         tlsFailures = cause -> port.failed(client, cause);
         tls = new TlsStream(port.newEngine(), loop.tlsBuffers(), this::sendOrKeep);

@@ -245,7 +245,7 @@ final class Connection implements ClientSocket.Owner {
         break;
       } else if (bytes.remaining() < Frames.PREFIX_BYTES + size) {
         break;
-      } else if (!admission.admits(flow, isWrite(apiKey))) {
+      } else if (takesTurns(apiKey) && !admission.admits(flow, isWrite(apiKey))) {
         endArrival();
         wantsBytes = socket.isOpen() && bytes.remaining() < READ_AHEAD_BYTES;
         break;
@@ -288,6 +288,11 @@ final class Connection implements ClientSocket.Owner {
       unread.release();
       unread = null;
     }
+  }
+
+  /** Most fetches never reach the protocol loop, so they must not use up the writes' room there. */
+  private static boolean takesTurns(short apiKey) {
+    return apiKey != ApiKeys.FETCH.id;
   }
 
   private static boolean isWrite(short apiKey) {
@@ -378,7 +383,9 @@ final class Connection implements ClientSocket.Owner {
     toHandlers.execute(() -> client.received(exchange));
     boolean write = isWrite(exchange.header().apiKey().id);
     exchange.writingWork = write ? work : 0;
-    admission.started(work, write);
+    if (takesTurns(exchange.header().apiKey().id)) {
+      admission.started(work, write);
+    }
   }
 
   private void write(Exchange exchange) {

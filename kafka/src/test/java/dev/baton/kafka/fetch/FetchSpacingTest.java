@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class FetchSpacingTest {
-  private final FetchSpacing spacing = new FetchSpacing(1);
+  private int writeMs;
+  private final FetchSpacing spacing = new FetchSpacing(1, () -> writeMs);
 
   @Test
   void aQuietNodeSpacesNothing() {
@@ -21,6 +22,15 @@ class FetchSpacingTest {
     assertThat(spacing.nextAnswerAtMs(1, 500, 1_000)).isBetween(1_002L, 1_010L);
     assertThat(spacing.nextAnswerAtMs(0, 0, 1_000)).isEqualTo(1_000);
     assertThat(spacing.nextAnswerAtMs(1, 1 << 20, 1_000)).isEqualTo(1_000);
+  }
+
+  @Test
+  void theSpacingGrowsWithTheWaitOfWritesOnlyOnABusyNode() {
+    writeMs = 40;
+    deliverForASecond(25);
+    assertThat(spacing.nextAnswerAtMs(1, 500, 1_000)).isEqualTo(1_040);
+
+    assertThat(spacing.nextAnswerAtMs(1, 500, 60_000)).isEqualTo(60_000);
   }
 
   @Test
