@@ -72,12 +72,12 @@ final class RawClient implements AutoCloseable {
     return ByteBuffer.wrap(in.readNBytes(in.readInt()));
   }
 
-  /** Waits for the broker to close the connection. False if it sends something instead. */
   /** Fails if the connection is reset instead. */
   boolean isEndedByBroker() throws IOException {
     return in.read() < 0;
   }
 
+  /** Waits for the broker to close the connection. False if it sends something instead. */
   boolean isClosedByBroker() throws IOException {
     try {
       return in.read() < 0;
