@@ -114,6 +114,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
    */
   @Override
   public void reopened(int node, RecordStore store, List<JournalRecord> journal) {
+    forgetReleased(node, journal);
     Set<ByteString> journaled =
         journal.stream()
             .flatMap(
@@ -171,6 +172,24 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
             () -> stored.place() + " was on a surviving disk, and is gone");
       }
     };
+  }
+
+  /** A replay also stores what a full disk had skipped, though the partition has since left it. */
+  private void forgetReleased(int node, List<JournalRecord> journal) {
+    var latest = new HashMap<PartitionId, JournalRecord>();
+    journal.forEach(it -> latest.put(PartitionId.unpack(it.getPartition()), it));
+    of(node, byNode)
+        .removeIf(
+            it -> {
+              PartitionId partition = it.place().partition();
+              JournalRecord last =
+                  latest.getOrDefault(partition, JournalRecord.getDefaultInstance());
+              return last.hasTombstone()
+                  && latestLegs.getOrDefault(partition, 0L)
+                          - last.getTombstone().getLeg().getNumber()
+                      >= LEAP
+                  && !recovered.contains(it);
+            });
   }
 
   /** Those that it gives offsets. Clients give a scheduled message a payload of its own. */
