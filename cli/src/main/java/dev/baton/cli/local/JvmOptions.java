@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param touched the node takes its whole heap at the start. Fresh memory is slow in a virtual
  *     machine, and a node would otherwise first touch it just as a move brings it load
  * @param cores null to size its threads for all of the host's
+ * @param pauseThreads null to follow {@code cores}. A paused node may use its whole share
  */
-public record JvmOptions(long heapBytes, boolean touched, @Nullable Integer cores) {
+public record JvmOptions(
+    long heapBytes, boolean touched, @Nullable Integer cores, @Nullable Integer pauseThreads) {
   private static final long DEFAULT_HEAP_BYTES = 1L << 30;
   private static final long MIN_HEAP_BYTES = 64L << 20;
 
@@ -43,12 +45,13 @@ public record JvmOptions(long heapBytes, boolean touched, @Nullable Integer core
     return new JvmOptions(
         orDefault(heapBytes),
         heapBytes != null && heapBytes <= roomBytes,
-        Math.clamp(cores / sharers, 2, 3));
+        Math.clamp(cores / sharers, 2, 3),
+        Math.clamp(cores / sharers, 2, 8));
   }
 
   /** For a host whose memory is unknown, so only a node that has it alone may take its heap. */
   public static JvmOptions onHost(int nodes, @Nullable Long heapBytes, @Nullable Integer cores) {
-    return new JvmOptions(orDefault(heapBytes), heapBytes != null && nodes == 1, cores);
+    return new JvmOptions(orDefault(heapBytes), heapBytes != null && nodes == 1, cores, null);
   }
 
   private static long orDefault(@Nullable Long heapBytes) {
@@ -62,6 +65,9 @@ public record JvmOptions(long heapBytes, boolean touched, @Nullable Integer core
     }
     if (cores != null) {
       options.add("-XX:ActiveProcessorCount=" + cores);
+    }
+    if (pauseThreads != null) {
+      options.add("-XX:ParallelGCThreads=" + pauseThreads);
     }
     Files.write(nodeFolder.resolve(LocalNode.JVM_OPTIONS), options);
   }

@@ -16,7 +16,9 @@ class JvmOptionsTest {
     JvmOptions.sharing(5, HEAP_BYTES, 32, MEMORY_BYTES).writeTo(folder);
 
     assertThat(folder.resolve(LocalNode.JVM_OPTIONS))
-        .hasContent("-Xmx2048m\n-Xms2048m\n-XX:+AlwaysPreTouch\n-XX:ActiveProcessorCount=3");
+        .hasContent(
+            "-Xmx2048m\n-Xms2048m\n-XX:+AlwaysPreTouch\n-XX:ActiveProcessorCount=3\n"
+                + "-XX:ParallelGCThreads=6");
     assertThat(JvmOptions.onHost(1, HEAP_BYTES, null).touched()).isTrue();
   }
 

@@ -23,12 +23,14 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A share of a run in a {@link Worker} process that this one starts. Thread-safe. */
 final class WorkerPart implements Part {
-  /** Besides those of jvm.options. A small young generation keeps pauses short. */
+  /**
+   * Besides those of jvm.options. Little survives, so a larger young generation only pauses less.
+   */
   private static final List<String> OWN_FLAGS =
       List.of(
-          "-Xms384m",
+          "-Xms512m",
           "-Xmx2g",
-          "-Xmn128m",
+          "-Xmn256m",
           "-XX:ActiveProcessorCount=4",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+DisplayVMOutputToStderr",
