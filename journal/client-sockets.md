@@ -34,8 +34,31 @@ Over half of `send` is the receiver's side, which only loopback charges to the s
 
 TLS took 15% of a client loop in `depot`, and 11 of those were inside BoringSSL. ACLs took about 1%.
 
+## Packets, and the tail of a write's wait
+
+A message takes 4.6 packets and 4.7 system calls. Of the packets, 1.75 are requests and 1.75 answers. The producers' kernels add 0.72 pure ACKs, which no server can prevent, and
+the servers 0.13, nearly all for long polls. So socket options have little to save.
+
+Single runs of `share --warm-up 16s`, timed for 10 s, on one idle machine and after the Kafka layer had moved to the client loops. A row changes a socket option and the collector
+together, and each has its own columns. The first row was also the machine's first run. `ss` counted the ACKs during the timing.
+
+| Collector | Other change | Client loops' system µs | Servers' ACKs for a fetch | Longest pause, ms | Acknowledgement p99, ms |
+|---|---|--:|--:|--:|--:|
+| As it was, on three threads | | 26.0 | 0.15 | 26 | 39 |
+| Promotes at the second collection | `TCP_QUICKACK` off after each send | 26.3 | 0.08 | 13 | 27 |
+| The same on six threads (kept) | Cubic in place of BBR | 24.4 | 0.15 | 8.4 | 23 |
+| Promotes at once, on six | A beat of 2 ms | 24.1 | 0.15 | 13 | 33 |
+| As kept, with a goal of 8 ms | | 23.6 | 0.15 | 8.9 | 23 |
+
+- **No socket option was kept.** Delaying ACKs saves about one packet in a hundred, for 1.7 more calls. Cubic is within the drift between runs.
+- **Promotion.** A node collects every 10 s, and G1 copied all its live objects fifteen times: 65 MB a pause, of which 23 were new. In a sample, the largest part of those was the client loops' latest batches.
+  Nodes that had run for minutes gain less, since their lasting objects had been promoted anyway.
+- **The goal of 8 ms** halved the young generation and so doubled the pauses, which got no shorter.
+- **The load's workers** paused for 5 to 17 ms every 3 s, with under 1 MB surviving. Their young generation is now twice as large. That was not timed by itself.
+- **Not traced:** in four of eleven runs, a worker sent 30 to 120 ms late for a moment, which is longer than its pauses. That sets the slowest write.
+
 ## Wrong guesses
 
 - **That extending Netty's `Socket` was free.** It saves a cache miss for each call, but inherits equality by descriptor. A second close of a socket took the one that had
   its number now out of the loop's set, which could then never be closed. No test noticed. Error Prone's warning about `==` led to it.
-- **That the slowest writes were the servers'.** In four of six runs the slowest came in the first tenth of a second. The load ran its timing code for the first time then. It now runs it in the warm-up too.
+- **That the slowest writes were the servers'.** In four of six runs the slowest came in the first tenth of a second. The load ran its timing code for the first time then. It now runs it in the warm-up too, and since then that happened in one run of five.
