@@ -59,11 +59,14 @@ enum Evidence {
     if (Math.max(busy, judge.getBusyPercent()) < WORKING_PERCENT) {
       return IDLE;
     }
-    if (peer.getLagMs() < PUNCTUAL_LAG_MS
-        && (busy < UNHURRIED_PERCENT || diskMs >= OBSTRUCTED.allowedMs)) {
+    boolean hasRoom = judge.getBusyPercent() + busy / 2 <= FULL_PERCENT;
+    if (peer.getLagMs() < PUNCTUAL_LAG_MS && busy < UNHURRIED_PERCENT) {
       return OBSTRUCTED;
     }
-    boolean hasRoom = judge.getBusyPercent() + busy / 2 <= FULL_PERCENT;
+    if (peer.getLagMs() < PUNCTUAL_LAG_MS && diskMs >= OBSTRUCTED.allowedMs) {
+      // Full heirs would soon wait as long, so one stall of a busy disk is not enough.
+      return hasRoom ? OBSTRUCTED : WORKING;
+    }
     return busy < LOADED_PERCENT || (hasRoom && !inherited) ? WORKING : LOADED;
   }
 }
