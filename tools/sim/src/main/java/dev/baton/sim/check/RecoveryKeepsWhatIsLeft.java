@@ -11,6 +11,7 @@ import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.sim.world.Violation;
 import dev.baton.sim.world.Witness;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -51,8 +52,8 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** What each node has stored, and no flush has covered yet. A crash may take nothing else. */
   private final Map<Integer, Set<Stored>> unflushed = new HashMap<>();
 
-  /** What the nodes had stored when a recovered leg began. No later crash excuses its loss. */
-  private final Set<Stored> recovered = new HashSet<>();
+  /** What the nodes had stored when a recovered leg began. Only more lost disks excuse its loss. */
+  private final Set<Stored> recovered = new LinkedHashSet<>();
 
   /** A deposed leader may have journaled a delivery of the message that its successor delivered. */
   private final Set<Entry> committed = new HashSet<>();
@@ -131,8 +132,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
                 of(node, unflushed).contains(it)
                     && store.firstMissing(it.place().partition(), it.place().offset())
                         == it.place().offset()
-                    && !journaled.contains(it.payload())
-                    && !recovered.contains(it));
+                    && !journaled.contains(it.payload()));
   }
 
   public void acknowledged(PartitionId partition, long offset, ByteString payload) {
@@ -149,6 +149,7 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
           of(giver, byNode).removeAll(batches);
         });
     handedOver.clear();
+    recovered.clear();
     recoveredSinceLoss.clear();
   }
 
@@ -160,7 +161,10 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
 
   /** All that the nodes have stored so far must be among a later reading of the partition. */
   public Consumer<List<Batch>> expectation(PartitionId partition) {
-    List<Stored> expected = storedOf(partition);
+    List<Stored> expected = new ArrayList<>(storedOf(partition));
+    recovered.stream()
+        .filter(it -> it.place().partition().equals(partition))
+        .forEach(expected::add);
     return batches -> {
       var read = new HashSet<Stored>();
       batches.forEach(
