@@ -27,6 +27,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Moves and upgrades
 
 - [Holding, forwarding and shedding clients](shedding-clients.md): how each library is sent to a new node.
+- [Stock clients, library by library](stock-clients.md): the timing of each, and a run of the client test.
 - [Forwarding or redirecting](forward-or-redirect.md): the same choice, measured on real nodes.
 - [Draining by proxy](proxy-or-source.md): who serves history that the target has yet to copy.
 - [Proof and gates](proof-and-gates.md): a move's report is written at the seal.
@@ -42,6 +43,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Slow nodes](slow-nodes.md): finding a node that runs but makes others wait, and working round it.
 - [Silent nodes](silent-nodes.md): freeing the clients of a frozen node.
 - [Heirs and drains](heirs-and-drains.md): placement, and the waits of restarts and moves on real machines.
+- [Admission on an overloaded node](admission.md): bounding the work that clients hand to the protocol loop.
 - [Retry storms](retry-storms.md): waits while thousands of producers reconnect at once.
 - [Full disks](full-disks.md): refusing records while a reserve is left.
 - [Recovering in place](recovery-in-place.md): going on behind a gap after most disks are lost.

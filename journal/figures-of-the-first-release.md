@@ -3,7 +3,7 @@
 This was the page on performance at 0.1.0, with the targets of that time. [Performance](../docs/performance.md) has the current figures.
 
 Baton fsyncs on a quorum before each acknowledgement. Kafka 4.4.0 ran without fsync, except [where it says so](#kafka-with-fsync).
-[The bench](../docs/benchmarks.md) checks every answer. [Measuring](../docs/benchmarks.md#experiments) describes the jobs and Kafka's settings, and [scale](../docs/scale.md) has larger realms.
+[The bench](../docs/testing.md#the-bench) checks every answer. [Measuring](../docs/testing.md#experiments) describes the jobs and Kafka's settings, and [scale](../docs/scale.md) has larger realms.
 
 The **worst wait** of a partition is its longest time from a message's intended send to its acknowledgement, or to its delivery to
 a caught-up group if that is longer. The tables give its p99 and maximum over partitions. The **send delay** is how late the load itself
@@ -90,7 +90,7 @@ The plot has all of Baton's runs, and Kafka's second, which has its best p99.
 | Send delay max, ms | 137, 66, 71 | 133, 134, 184 |
 | Until released, or reassigned, s | 12.1, 12.1, 12.0 | 68.8, 73.8, 68.8 |
 | Until retired, s | 16.7, 16.4, 16.5 | |
-| Checks | No violation, client error or rebalance | [`CommitsKept`](../docs/benchmarks.md#experiments) broke 160, 0 and 40 times |
+| Checks | No violation, client error or rebalance | [`CommitsKept`](../docs/testing.md#experiments) broke 160, 0 and 40 times |
 
 Four more moves at this commit, on another such machine, had worst waits of 104 to 129 ms. Fourteen on three machines, shortly before it, had 109 to 665 ms,
 mostly [as the last partitions left](waits-in-a-move.md#the-end-of-a-move). One possible cause remains: the old nodes delete their files on the disk that all share.

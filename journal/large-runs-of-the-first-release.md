@@ -1,6 +1,6 @@
 # Large runs of the first release
 
-These were made before release 0.1.0. [Scale](../docs/scale.md) has the current figures.
+These were made before release 0.1.0. [Performance](../docs/performance.md) has the current figures.
 
 | Load | Reached | Missed |
 |---|---|---|
@@ -9,7 +9,7 @@ These were made before release 0.1.0. [Scale](../docs/scale.md) has the current 
 | [One node's share](#one-nodes-share) | 25,000 one-record requests a second | A p99 of 25 ms |
 | [`wide`](#wide) | 1,000 nodes and 102,000 partitions, of which a fifth were moved | The full rate, the 3 s, and a whole move |
 
-No run had a violation. Each is a single run by [`baton fleet`](../docs/benchmarks.md#many-hosts), trained unless it says otherwise, on AMD EPYC virtual machines 1 to 4 ms apart,
+No run had a violation. Each is a single run by [`baton fleet`](../docs/testing.md#many-hosts), trained unless it says otherwise, on AMD EPYC virtual machines 1 to 4 ms apart,
 whose speeds differ by up to a factor of two. The commit is "Bound what a crowd of shadows has in flight", but for `wide`, which is earlier, and
 `northwind` at 30,000 a second, which is "Test how a relay holds its charges".
 
@@ -40,7 +40,7 @@ baton fleet load plan ... --load counts --commit mixed --churning-groups 200 --r
 | Failed commits | 480 | 480 | 690 |
 | Cores of the median node, old / new | 1.18 / 1.03 | 1.61 / 1.03 | 1.72 / 1.01 |
 
-- There was no rebalance. The 480 failures are `NOT_COORDINATOR`, which [asynchronous commits of `assign` consumers](../docs/benchmarks.md#light-clients) report in any move.
+- There was no rebalance. The 480 failures are `NOT_COORDINATOR`, which [asynchronous commits of `assign` consumers](../docs/testing.md#light-clients) report in any move.
 - The first two kills cost 1.8 s at most. After at least two of the others, clients waited out their 30 s request timeout, on 60 connections in all, or
   until a storm reset them. The likely cause, which was not traced, is that the tunnel lost some of the thousands of resets that a kill sends at once.
 
@@ -69,7 +69,7 @@ The faster run had `--rate 300000 --topic-config retention.ms=75000 --workers 1`
 | Move with faults, at up to 300 and 450 a second | 131 s | 116 s |
 | Retire | 7 s | 8 s |
 
-The longest waits, in seconds. A [newcomer](../docs/benchmarks.md#loads) writes over fresh connections.
+The longest waits, in seconds. A [newcomer](../docs/testing.md#loads) writes over fresh connections.
 
 | Step | 30,000: write | delivery | newcomer | 300,000: write | delivery |
 |---|--:|--:|--:|--:|--:|

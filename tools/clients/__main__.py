@@ -41,14 +41,14 @@ PLANS = {
         ["kill-in-move", *["faulty-move", "faulty-upgrade"] * 2], 5, 100, 10, cuts_links=True
     ),
 }
-PAGE = ROOT / "docs/clients.md"
+PAGE = ROOT / "journal/stock-clients.md"
 EXAMPLES_SHOWN = 3
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="scripts/clients",
-        description="Runs stock clients, and checks every promise. See docs/clients.md.",
+        description="Runs stock clients, and checks every promise. See docs/testing.md.",
     )
     add = parser.add_argument
     add("form", choices=[*PLANS, "check", "lint"])
@@ -72,7 +72,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--rounds", type=int, default=1, help="how often to take the steps (1)")
     add("--seed", type=int, default=random.randrange(10**6), help="of the load and the faults")
     add("--baton", type=Path, help="the command to test, if not a build of these sources")
-    add("--publish", action="store_true", help="write the results into docs/clients.md")
+    add("--publish", action="store_true", help="write the results into the journal")
     arguments = parser.parse_args()
     forms = PLANS if arguments.form == "faults" else ["table"]
     known = sorted({step for form in forms for step in PLANS[form].steps})

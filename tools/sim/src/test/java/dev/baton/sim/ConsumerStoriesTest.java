@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What other brokers did to consumers and commits. The numbers are rows in docs/testing.md. */
+/** What other brokers did to consumers and commits. The numbers are rows in known-failures.md. */
 class ConsumerStoriesTest extends Stories {
   @ParameterizedTest // 11
   @EnumSource

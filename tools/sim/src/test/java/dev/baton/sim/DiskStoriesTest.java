@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Replication under crashes and bad disks. The numbers are rows in docs/testing.md. */
+/** Replication under crashes and bad disks. The numbers are rows in known-failures.md. */
 class DiskStoriesTest extends Stories {
   @ParameterizedTest // 17
   @EnumSource

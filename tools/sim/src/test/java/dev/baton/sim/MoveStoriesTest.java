@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Handoffs that meet faults. The numbers are rows in docs/testing.md. */
+/** Handoffs that meet faults. The numbers are rows in known-failures.md. */
 class MoveStoriesTest extends Stories {
   private static final int MESSAGES_OF_A_SEAL = 12;
 

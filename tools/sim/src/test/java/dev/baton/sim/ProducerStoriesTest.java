@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** What other brokers did to producers. The numbers are rows in docs/testing.md. */
+/** What other brokers did to producers. The numbers are rows in known-failures.md. */
 class ProducerStoriesTest extends Stories {
   private static final long KEPT_MS = 20_000;
 

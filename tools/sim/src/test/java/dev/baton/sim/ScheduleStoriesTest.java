@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Scheduled messages through faults and moves. The number is a row in docs/testing.md. */
+/** Scheduled messages through faults and moves. The number is a row in known-failures.md. */
 class ScheduleStoriesTest extends Stories {
   /** A minute, an hour, a day, a month and a year, which take a lane each. */
   private static final List<Long> DISTANT_MS =
