@@ -17,6 +17,9 @@ enum Evidence {
   /** It has work, and its loop keeps up with that. Its disk or its link does not. */
   OBSTRUCTED(400, 4),
 
+  /** Its disk has stalled, but its heir is full and would soon wait as long. One stall is borne. */
+  STALLED(400, 2),
+
   /** It or its heir is busy, or cold. Only a long and lasting wait is worth a handoff. */
   WORKING(1_000, 1),
 
@@ -64,8 +67,7 @@ enum Evidence {
       return OBSTRUCTED;
     }
     if (peer.getLagMs() < PUNCTUAL_LAG_MS && diskMs >= OBSTRUCTED.allowedMs) {
-      // Full heirs would soon wait as long, so one stall of a busy disk is not enough.
-      return hasRoom ? OBSTRUCTED : WORKING;
+      return hasRoom ? OBSTRUCTED : STALLED;
     }
     return busy < LOADED_PERCENT || (hasRoom && !inherited) ? WORKING : LOADED;
   }

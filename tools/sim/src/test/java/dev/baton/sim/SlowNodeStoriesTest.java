@@ -96,6 +96,19 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aBusyNodeAmongBusyOnesKeepsItsLeadsThroughOneStallOfItsDisk() {
+    startBusy(3, 0, PARTITIONS);
+    realm.machines().forEach(machine -> keepWorking(machine, () -> 7, 3));
+    scenario.runFor(1_000);
+
+    leader().drive().slowDownEvenly(1_000);
+    scenario.runFor(100);
+    leader().drive().slowDownEvenly(0);
+
+    assertThat(realm.timeline().runUntil(this::isAnySlow, 5_000)).isFalse();
+  }
+
+  @Test
   void aNodeWhoseLinkIsFullDropsItsClients() {
     startBusy(3, 0, PARTITIONS);
     Broker choked = leader().process().broker();
