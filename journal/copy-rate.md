@@ -112,4 +112,7 @@ Batches travel in the store's layout. A reader thread fills the buffer that the 
 | The holder's protocol loop, µs for a MB, by the profile | 1,700 | 100 to 150 |
 | The copier's | 1,400 | 450 to 650 |
 
+On an idle VM, old and new ran side by side through the proxy, at 60 MB/s a node under 3,000 live messages a second. The p99 over partitions of the longest write went from the control's 26 ms to 103 before,
+and from 20 to 33 after. That is 1.7 times the control, so the aim of 1.5 is still missed. It is one pair: two more were cut off by a time limit that was set too tight.
+
 The copier's loop still copies each byte once, into memory that these short runs touch for the first time. Whether real machines limit a stream or a whole machine is not known: this has not been run on them.

@@ -4,13 +4,13 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import dev.baton.core.model.DiskSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -73,11 +73,11 @@ public final class LocalDisk implements Disk {
     try {
       long blockBytes = store.getBlockSize();
       if (NativeMemory.PAGE_BYTES % blockBytes == 0) {
-        var channel = FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT);
+        var channel = FileChannel.open(file, WRITE, directOption());
         return new LocalFile(file, channel, (int) blockBytes);
       }
-    } catch (IOException | UnsupportedOperationException _) {
-      // The file system refuses. Any other fault comes again below.
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+      // The file system or the JDK refuses. Any other fault comes again below.
     }
     return open(name);
   }
@@ -122,6 +122,12 @@ public final class LocalDisk implements Disk {
   @Override
   public String toString() {
     return path.toString();
+  }
+
+  /** By reflection, as javac warns of this class and cannot be told not to. */
+  private static OpenOption directOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
   /** The portable way to keep a large file's sync short. */
