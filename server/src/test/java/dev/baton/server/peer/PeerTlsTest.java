@@ -14,7 +14,6 @@ import dev.baton.server.security.Certificates;
 import dev.baton.server.security.TestFiles;
 import dev.baton.server.security.Tls;
 import dev.baton.server.security.TlsFiles;
-import io.netty.channel.Channel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -92,7 +91,14 @@ class PeerTlsTest {
   private String listen(Encryption encryption) {
     var listener =
         new PeerListener(
-            loop, secret, encryption, lent -> received.add(lent.parse()), _ -> {}, Channel::close);
+            loop,
+            secret,
+            encryption,
+            lent -> received.add(lent.parse()),
+            _ -> {},
+            channel -> {
+              var _ = channel.close();
+            });
     return Loopback.address(Loopback.portOf(listener.bind(Loopback.ANY_PORT)));
   }
 

@@ -18,7 +18,6 @@ import dev.baton.server.net.Secret;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -190,7 +189,9 @@ class PeerTransportTest {
             Encryption.NONE,
             lent -> receive.accept(lent.parse()),
             lost::add,
-            Channel::close);
+            channel -> {
+              var _ = channel.close();
+            });
     return portOf(listener.bind(Loopback.at(port)));
   }
 
