@@ -7,7 +7,7 @@ import dev.baton.cli.ScriptedNode.Answer;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
-import dev.baton.server.admin.Route;
+import dev.baton.server.admin.AdminRoute;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ class OperatingTest {
   @BeforeEach
   void startNode() throws IOException {
     node = new ScriptedNode();
-    node.on(Route.AUDIT, trail());
+    node.on(AdminRoute.AUDIT, trail());
     Files.writeString(dir.resolve("secret"), "0123456789abcdef".repeat(4));
   }
 
@@ -35,7 +35,7 @@ class OperatingTest {
   void drainingWaitsForTheLastSealAndForConfirmation() throws IOException {
     List<String> polls =
         node.on(
-            Route.MOVE_STATUS,
+            AdminRoute.MOVE_STATUS,
             move("running", true, 1, 8, 0),
             Answer.notYet("no leader"),
             move("running", false, 0, 9, 0),
@@ -50,21 +50,21 @@ class OperatingTest {
 
   @Test
   void releasedWaitsForTheLastDrain() {
-    node.on(Route.MOVE_STATUS, move("paused", true, 0, 1, 8));
+    node.on(AdminRoute.MOVE_STATUS, move("paused", true, 0, 1, 8));
     run("move", "wait", "--phase", "released", "--timeout", "200ms")
         .assertFailsWith("1 of 9 partitions are not released yet, and the move is paused");
   }
 
   @Test
   void aCancelledMoveIsNotWaitedFor() {
-    node.on(Route.MOVE_STATUS, move("cancelled", true, 0, 0, 4));
+    node.on(AdminRoute.MOVE_STATUS, move("cancelled", true, 0, 0, 4));
     run("move", "wait").assertFailsWith("was cancelled");
   }
 
   @Test
   void startPassesItsLimitsOnAndOutlastsAChangeOfLeader() throws IOException {
-    List<String> starts = node.on(Route.START_MOVE, Answer.notYet("no leader"), Answer.DONE);
-    node.on(Route.MOVE_STATUS, move("running", true, 9, 0, 0));
+    List<String> starts = node.on(AdminRoute.START_MOVE, Answer.notYet("no leader"), Answer.DONE);
+    node.on(AdminRoute.MOVE_STATUS, move("running", true, 9, 0, 0));
 
     Invocation start =
         startMove("--topics", "orders-*,audit", "--handoffs-per-second", "7", "--copy-rate", "5MB");
@@ -81,7 +81,7 @@ class OperatingTest {
 
   @Test
   void anEmptySelectionOrZeroLimitIsNotTakenForTheDefault() {
-    List<String> starts = node.on(Route.START_MOVE, Answer.DONE);
+    List<String> starts = node.on(AdminRoute.START_MOVE, Answer.DONE);
     startMove("--topics", "").assertFailsWith("--topics");
     startMove("--topics", ",").assertFailsWith("--topics");
     startMove("--handoffs-per-second", "0").assertFailsWith("--handoffs-per-second");
@@ -92,9 +92,9 @@ class OperatingTest {
 
   @Test
   void aWaitAfterARefusedStartIsNotAboutTheOlderMove() {
-    node.on(Route.MOVE_STATUS, move("running", true, 0, 0, 9));
+    node.on(AdminRoute.MOVE_STATUS, move("running", true, 0, 0, 9));
     node.on(
-        Route.AUDIT,
+        AdminRoute.AUDIT,
         trail(action("start", "done"), action("start", "denied"), action("pause", "denied")));
 
     run("move", "wait").assertFailsWith("did not start: the reason");
@@ -106,9 +106,9 @@ class OperatingTest {
   void backSaysWhatItWillCopyAndIsRepeatedUntilItIsTaken() {
     var plan =
         new MovePlan("new", "old", 9, 1_000, 3_000, 1, 1, List.of(), List.of(), false, null, null);
-    node.on(Route.PLAN_MOVE_BACK, new Answer(200, plan));
-    List<String> requests = node.on(Route.MOVE_BACK, Answer.notYet("no leader"), Answer.DONE);
-    node.on(Route.MOVE_STATUS, move("running", true, 9, 0, 0));
+    node.on(AdminRoute.PLAN_MOVE_BACK, new Answer(200, plan));
+    List<String> requests = node.on(AdminRoute.MOVE_BACK, Answer.notYet("no leader"), Answer.DONE);
+    node.on(AdminRoute.MOVE_STATUS, move("running", true, 9, 0, 0));
     assertThat(run("move", "back", "--dry-run").out()).contains("3.0 kB to copy");
     assertThat(requests).isEmpty();
     assertThat(run("move", "back").out()).containsSubsequence("3.0 kB to copy", "9 sealed");
@@ -117,8 +117,8 @@ class OperatingTest {
 
   @Test
   void pauseReturnsOnlyOnceNothingIsSealed() {
-    node.on(Route.PAUSE_MOVE, Answer.DONE);
-    node.on(Route.MOVE_STATUS, move("paused", true, 2, 0, 0), move("paused", true, 0, 2, 0));
+    node.on(AdminRoute.PAUSE_MOVE, Answer.DONE);
+    node.on(AdminRoute.MOVE_STATUS, move("paused", true, 2, 0, 0), move("paused", true, 0, 2, 0));
 
     assertThat(run("move", "pause").out()).contains("paused, started", "0 sealed, 2 draining");
   }
@@ -126,7 +126,7 @@ class OperatingTest {
   @Test
   void retireWaitsOnlyWhenAsked() {
     Answer notYet = Answer.notYet("3 partitions remain");
-    node.on(Route.RETIRE, notYet, notYet, Answer.DONE);
+    node.on(AdminRoute.RETIRE, notYet, notYet, Answer.DONE);
 
     run("retire", "old").assertFailsWith("3 partitions remain");
     Invocation wait = run("retire", "old", "--wait");
@@ -136,7 +136,7 @@ class OperatingTest {
 
   @Test
   void retireDoesNotWaitOutARefusal() {
-    node.on(Route.RETIRE, Answer.refused("no move empties old"), Answer.DONE);
+    node.on(AdminRoute.RETIRE, Answer.refused("no move empties old"), Answer.DONE);
     run("retire", "old", "--wait").assertFailsWith("no move empties old");
   }
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.Bodies;
-import dev.baton.server.admin.Route;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,11 +31,11 @@ final class ScriptedNode implements AutoCloseable {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
 
-  private final Set<Route> scripted = EnumSet.noneOf(Route.class);
+  private final Set<AdminRoute> scripted = EnumSet.noneOf(AdminRoute.class);
 
   ScriptedNode() throws IOException {
     server.start();
-    on(Route.READY, Answer.DONE);
+    on(AdminRoute.READY, Answer.DONE);
   }
 
   String address() {
@@ -43,7 +43,7 @@ final class ScriptedNode implements AutoCloseable {
   }
 
   /** Replaces any earlier script. Returns a list that fills with the bodies of the requests. */
-  List<String> on(Route route, Answer... answers) {
+  List<String> on(AdminRoute route, Answer... answers) {
     List<String> requests = new CopyOnWriteArrayList<>();
     if (!scripted.add(route)) {
       server.removeContext(route.path);

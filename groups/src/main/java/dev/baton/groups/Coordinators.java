@@ -1,13 +1,13 @@
 package dev.baton.groups;
 
 import dev.baton.core.api.GroupShard;
-import dev.baton.groups.shard.Rehearsal;
+import dev.baton.groups.shard.CoordinatorWarmup;
 
 /** Opens a coordinator for each term of a group shard. */
 public final class Coordinators implements GroupShard.CoordinatorFactory {
   /** Loads Kafka's coordinator classes, so that the first real shard opens fast. Any thread. */
   public static void warmUp() {
-    Rehearsal.run();
+    CoordinatorWarmup.run();
   }
 
   @Override

@@ -5,10 +5,10 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.offsets.Committers;
-import dev.baton.groups.offsets.Ledger;
-import dev.baton.groups.offsets.Leftovers;
-import dev.baton.groups.proto.LedgerEntry;
-import dev.baton.groups.request.Exchange;
+import dev.baton.groups.offsets.GroupTopicIndex;
+import dev.baton.groups.offsets.OffsetCleaner;
+import dev.baton.groups.proto.GroupTopics;
+import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.RequestContext;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
@@ -37,8 +37,8 @@ final class GroupAdmin {
   private final Scheduler scheduler;
   private final ShardLog log;
   private final KafkaShard kafka;
-  private final Ledger ledger;
-  private final Leftovers leftovers;
+  private final GroupTopicIndex topicIndex;
+  private final OffsetCleaner cleaner;
   private final Committers committers;
   private Scheduler.Timer sweeper;
 
@@ -46,15 +46,15 @@ final class GroupAdmin {
       Broker broker,
       ShardLog log,
       KafkaShard kafka,
-      Ledger ledger,
-      Leftovers leftovers,
+      GroupTopicIndex topicIndex,
+      OffsetCleaner cleaner,
       Committers committers) {
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.log = log;
     this.kafka = kafka;
-    this.ledger = ledger;
-    this.leftovers = leftovers;
+    this.topicIndex = topicIndex;
+    this.cleaner = cleaner;
     this.committers = committers;
     sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
   }
@@ -62,7 +62,7 @@ final class GroupAdmin {
   /** Once the groups have loaded. */
   void start() {
     restoreGroupsWithOnlyOffsets();
-    leftovers.dropAll();
+    cleaner.dropAll();
   }
 
   /**
@@ -70,7 +70,7 @@ final class GroupAdmin {
    * its commit. An empty commit does just that.
    */
   private void restoreGroupsWithOnlyOffsets() {
-    var missing = new LinkedHashSet<>(ledger.groups());
+    var missing = new LinkedHashSet<>(topicIndex.groups());
     groupsIn(List.of()).forEach(missing::remove);
     for (String group : missing) {
       var commit = new OffsetCommitRequestData().setGroupId(group);
@@ -79,57 +79,57 @@ final class GroupAdmin {
     }
   }
 
-  void list(Exchange exchange, ListGroupsRequestData request) {
+  void list(PendingRequest pending, ListGroupsRequestData request) {
     var listed =
         kafka.read(
             groups ->
                 groups.listGroups(
                     request.statesFilter(), request.typesFilter(), KafkaShard.LATEST));
-    log.answerProven(exchange, new ListGroupsResponseData().setGroups(listed));
+    log.answerProven(pending, new ListGroupsResponseData().setGroups(listed));
   }
 
-  void describe(Exchange exchange, DescribeGroupsRequestData request) {
+  void describe(PendingRequest pending, DescribeGroupsRequestData request) {
     var described =
         kafka.read(
             groups ->
-                groups.describeGroups(exchange.context(), request.groups(), KafkaShard.LATEST));
-    log.answerProven(exchange, new DescribeGroupsResponseData().setGroups(described));
+                groups.describeGroups(pending.context(), request.groups(), KafkaShard.LATEST));
+    log.answerProven(pending, new DescribeGroupsResponseData().setGroups(described));
   }
 
-  void describe(Exchange exchange, ConsumerGroupDescribeRequestData request) {
+  void describe(PendingRequest pending, ConsumerGroupDescribeRequestData request) {
     var described =
         kafka.read(groups -> groups.consumerGroupDescribe(request.groupIds(), KafkaShard.LATEST));
     described.stream()
         .filter(group -> group.groupId().isEmpty())
         .forEach(group -> group.setErrorCode(Errors.INVALID_GROUP_ID.code()).setErrorMessage(null));
-    log.answerProven(exchange, new ConsumerGroupDescribeResponseData().setGroups(described));
+    log.answerProven(pending, new ConsumerGroupDescribeResponseData().setGroups(described));
   }
 
   /**
    * The groups' partitions are fenced first. Otherwise a deposed coordinator could acknowledge a
    * commit after the deletion, under a creation id that is void.
    */
-  void delete(Exchange exchange, DeleteGroupsRequestData request) {
+  void delete(PendingRequest pending, DeleteGroupsRequestData request) {
     log.stepWithCurrentCatalog(
-        exchange,
+        pending,
         () -> {
           var partitions = new LinkedHashMap<String, List<PartitionId>>();
           for (String group : request.groupsNames()) {
-            partitions.put(group, ledger.livePartitions(ledger.of(group)));
+            partitions.put(group, topicIndex.livePartitions(topicIndex.of(group)));
           }
-          committers.learn(exchange, partitions, () -> deleteFenced(exchange, request));
+          committers.learn(pending, partitions, () -> deleteFenced(pending, request));
         });
   }
 
-  private void deleteFenced(Exchange exchange, DeleteGroupsRequestData request) {
+  private void deleteFenced(PendingRequest pending, DeleteGroupsRequestData request) {
     var response = new DeleteGroupsResponseData();
-    var deleted = new LinkedHashMap<String, LedgerEntry>();
+    var deleted = new LinkedHashMap<String, GroupTopics>();
     for (String group : request.groupsNames()) {
-      LedgerEntry entry = ledger.of(group);
-      Errors doubt = committers.judgeDeletion(exchange, group);
+      GroupTopics entry = topicIndex.of(group);
+      Errors doubt = committers.judgeDeletion(pending, group);
       var result =
           doubt == Errors.NONE
-              ? deleteIfEmpty(exchange.context(), group)
+              ? deleteIfEmpty(pending.context(), group)
               : new DeletableGroupResult().setGroupId(group).setErrorCode(doubt.code());
       response.results().add(result);
       if (result.errorCode() == Errors.NONE.code()) {
@@ -137,15 +137,15 @@ final class GroupAdmin {
       }
     }
     if (deleted.isEmpty()) {
-      log.answerProven(exchange, response);
+      log.answerProven(pending, response);
       return;
     }
     // A committed write is proof enough. Handed back, the deletion would end in "not found".
     log.afterWrites(
-        exchange,
+        pending,
         () -> {
-          deleted.forEach(leftovers::drop);
-          exchange.answer(response);
+          deleted.forEach(cleaner::drop);
+          pending.answer(response);
         });
   }
 
@@ -154,8 +154,8 @@ final class GroupAdmin {
     var result = deletion.response().find(group).duplicate();
     if (result.errorCode() == Errors.NONE.code()) {
       var write = KeyedWrite.newBuilder();
-      leftovers.note(group, write);
-      ledger.remove(group, write);
+      cleaner.note(group, write);
+      topicIndex.remove(group, write);
       committers.forget(group);
       kafka.commit(deletion, write);
     }
@@ -168,11 +168,11 @@ final class GroupAdmin {
     if (log.isEnded() || log.isCatalogBehind()) {
       return;
     }
-    leftovers.dropAll();
+    cleaner.dropAll();
     committers.forgetDeletedTopics(broker.catalog());
     var context = RequestContext.internal(new DeleteGroupsRequestData());
     for (String group : groupsIn(List.of("Empty"))) {
-      if (ledger.liveTopics(ledger.of(group)).isEmpty()) {
+      if (topicIndex.liveTopics(topicIndex.of(group)).isEmpty()) {
         deleteIfEmpty(context, group);
       }
     }

@@ -4,7 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.RealmView;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
-import dev.baton.groups.routing.Directory;
+import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,11 +71,11 @@ public final class GroupApi {
                   versions(ApiKeys.DELETE_GROUPS, 0, 3))));
 
   private final Broker broker;
-  private final Directory directory;
+  private final CoordinatorLocator locator;
 
   public GroupApi(Broker broker) {
     this.broker = broker;
-    this.directory = new Directory(broker);
+    this.locator = new CoordinatorLocator(broker);
   }
 
   public static Map<ApiKeys, Versions> supported() {
@@ -84,7 +84,7 @@ public final class GroupApi {
 
   /** Whether another node coordinates the group, and is ready for its members. */
   public static boolean isServedElsewhere(RealmView realm, String group) {
-    return Directory.routeElsewhere(realm, PartitionId.shardOf(group)) != null;
+    return CoordinatorLocator.routeElsewhere(realm, PartitionId.shardOf(group)) != null;
   }
 
   /**
@@ -100,7 +100,7 @@ public final class GroupApi {
       ApiMessage request,
       Consumer<ApiMessage> done) {
     if (request instanceof FindCoordinatorRequestData find) {
-      done.accept(directory.find(find, header.apiVersion()));
+      done.accept(locator.find(find, header.apiVersion()));
       return;
     }
     String group = soleGroup(request, header.apiVersion());
@@ -108,7 +108,7 @@ public final class GroupApi {
       split(new Sender(client, header), request, done);
     } else {
       client
-          .lane(PartitionId.shardOf(group), broker, directory)
+          .queue(PartitionId.shardOf(group), broker, locator)
           .send(header, request, request instanceof HeartbeatRequestData ? sparedMs : 0, done);
     }
   }
@@ -182,7 +182,7 @@ public final class GroupApi {
 
   private void list(Sender sender, ListGroupsRequestData request, Consumer<ApiMessage> done) {
     var parts = new TreeMap<PartitionId, ApiMessage>();
-    directory.shardsToList().forEach(shard -> parts.put(shard, request));
+    locator.shardsToList().forEach(shard -> parts.put(shard, request));
     scatter(
         sender,
         parts,
@@ -208,7 +208,7 @@ public final class GroupApi {
         (shard, request) ->
             sender
                 .client()
-                .lane(shard, broker, directory)
+                .queue(shard, broker, locator)
                 .send(
                     sender.header(),
                     request,

@@ -8,14 +8,14 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.groups.offsets.Committers;
-import dev.baton.groups.offsets.Ledger;
-import dev.baton.groups.offsets.Leftovers;
+import dev.baton.groups.offsets.GroupTopicIndex;
+import dev.baton.groups.offsets.OffsetCleaner;
 import dev.baton.groups.offsets.OffsetReader;
 import dev.baton.groups.offsets.OffsetStore;
 import dev.baton.groups.offsets.OffsetWriter;
 import dev.baton.groups.proto.GroupCall;
 import dev.baton.groups.request.ClientCall;
-import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.Term;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Membership;
@@ -44,7 +44,7 @@ import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /** One term of a shard's coordinator: it puts the parts together, and gives each its requests. */
-final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler {
+final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.Handler {
   private final GroupShard shard;
   private final ShardLog log;
   private final KafkaShard kafka;
@@ -55,7 +55,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
   private final GroupAdmin admin;
 
   /** The requests that wait for the groups to load: at most one for each connection. */
-  private final Queue<Exchange> early = new ArrayDeque<>(0);
+  private final Queue<PendingRequest> early = new ArrayDeque<>(0);
 
   private boolean loaded;
 
@@ -64,15 +64,15 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
     Broker broker = shard.broker();
     log = new ShardLog(shard);
     kafka = new KafkaShard(shard, log);
-    var ledger = new Ledger(shard, log);
+    var topicIndex = new GroupTopicIndex(shard, log);
     sequencer = new Sequencer(shard);
     var store = new OffsetStore(shard, log);
-    var committers = new Committers(log, ledger, store, sequencer);
+    var committers = new Committers(log, topicIndex, store, sequencer);
     membership = new Membership(shard, log, kafka, sequencer);
-    writer = new OffsetWriter(broker, log, kafka, ledger, store, sequencer, committers);
-    reader = new OffsetReader(broker, log, kafka, ledger, store);
-    var leftovers = new Leftovers(shard, log, ledger, store);
-    admin = new GroupAdmin(broker, log, kafka, ledger, leftovers, committers);
+    writer = new OffsetWriter(broker, log, kafka, topicIndex, store, sequencer, committers);
+    reader = new OffsetReader(broker, log, kafka, topicIndex, store);
+    var cleaner = new OffsetCleaner(shard, log, topicIndex, store);
+    admin = new GroupAdmin(broker, log, kafka, topicIndex, cleaner, committers);
     kafka.load(shard, this::start);
   }
 
@@ -95,7 +95,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
     if (call == null) {
       done.accept(Replies.refused("The group request comes from a newer version of Baton."));
     } else {
-      handle(Exchange.forwarded(call, sequencer::next, done));
+      handle(PendingRequest.forwarded(call, sequencer::next, done));
     }
   }
 
@@ -105,17 +105,17 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
   }
 
   @Override
-  public void handle(Exchange exchange) {
+  public void handle(PendingRequest pending) {
     try {
       if (log.isEnded()) {
-        exchange.fail(Status.NO_LEADER);
+        pending.fail(Status.NO_LEADER);
       } else if (!loaded) {
-        early.add(exchange);
+        early.add(pending);
       } else if (log.isCatalogBehind()) {
-        log.stepWithCurrentCatalog(exchange, () -> dispatch(exchange));
+        log.stepWithCurrentCatalog(pending, () -> dispatch(pending));
       } else {
         shard.countRequest();
-        log.step(exchange, () -> dispatch(exchange));
+        log.step(pending, () -> dispatch(pending));
       }
     } catch (RuntimeException e) {
       // It may have left the term half changed, so it must cost more than the client's connection.
@@ -132,25 +132,24 @@ final class ShardCoordinator implements GroupShard.Coordinator, Exchange.Handler
     takeUpEarlyRequests();
   }
 
-  private void dispatch(Exchange exchange) {
-    switch (exchange.call().request()) {
-      case OffsetCommitRequestData commit -> writer.commit(exchange, commit);
-      case HeartbeatRequestData beat -> membership.heartbeat(exchange, beat);
-      case ConsumerGroupHeartbeatRequestData beat -> membership.heartbeat(exchange, beat);
-      case JoinGroupRequestData join -> membership.join(exchange, join);
-      case SyncGroupRequestData _ ->
-          membership.sync(exchange, (SyncGroupRequest) exchange.request());
+  private void dispatch(PendingRequest pending) {
+    switch (pending.call().request()) {
+      case OffsetCommitRequestData commit -> writer.commit(pending, commit);
+      case HeartbeatRequestData beat -> membership.heartbeat(pending, beat);
+      case ConsumerGroupHeartbeatRequestData beat -> membership.heartbeat(pending, beat);
+      case JoinGroupRequestData join -> membership.join(pending, join);
+      case SyncGroupRequestData _ -> membership.sync(pending, (SyncGroupRequest) pending.request());
       case LeaveGroupRequestData _ ->
-          membership.leave(exchange, (LeaveGroupRequest) exchange.request());
+          membership.leave(pending, (LeaveGroupRequest) pending.request());
       case OffsetFetchRequestData _ ->
-          reader.fetch(exchange, (OffsetFetchRequest) exchange.request());
-      case OffsetDeleteRequestData delete -> writer.delete(exchange, delete);
-      case ListGroupsRequestData list -> admin.list(exchange, list);
-      case DescribeGroupsRequestData describe -> admin.describe(exchange, describe);
-      case ConsumerGroupDescribeRequestData describe -> admin.describe(exchange, describe);
-      case DeleteGroupsRequestData delete -> admin.delete(exchange, delete);
+          reader.fetch(pending, (OffsetFetchRequest) pending.request());
+      case OffsetDeleteRequestData delete -> writer.delete(pending, delete);
+      case ListGroupsRequestData list -> admin.list(pending, list);
+      case DescribeGroupsRequestData describe -> admin.describe(pending, describe);
+      case ConsumerGroupDescribeRequestData describe -> admin.describe(pending, describe);
+      case DeleteGroupsRequestData delete -> admin.delete(pending, delete);
       default ->
-          throw new InvalidRequestException("Not for a coordinator: " + exchange.call().key());
+          throw new InvalidRequestException("Not for a coordinator: " + pending.call().key());
     }
   }
 

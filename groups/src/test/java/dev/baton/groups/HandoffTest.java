@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.offsets.OffsetWriter;
-import dev.baton.groups.routing.Directory;
+import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +117,7 @@ final class HandoffTest extends RealmFixture {
     Member member = client.join();
     shard.handOff(realm.three);
     assertThat(heartbeatBetweenCommits(member)).isEqualTo(Errors.NONE);
-    realm.clock.advance(Directory.SHED_PATIENCE_MS);
+    realm.clock.advance(CoordinatorLocator.SHED_PATIENCE_MS);
     assertThat(heartbeatBetweenCommits(member)).isEqualTo(Errors.NOT_COORDINATOR);
   }
 

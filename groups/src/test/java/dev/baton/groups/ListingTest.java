@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.Connection.Member;
-import dev.baton.groups.routing.Directory;
+import dev.baton.groups.routing.CoordinatorLocator;
 import org.junit.jupiter.api.Test;
 
 final class ListingTest extends RealmFixture {
@@ -19,7 +19,7 @@ final class ListingTest extends RealmFixture {
     realm.one.routeListener.accept(PartitionId.shardOf(GROUP));
 
     assertThat(client.listGroups()).containsExactly(GROUP);
-    realm.clock.advance(Directory.KEEP_LISTING_MS);
+    realm.clock.advance(CoordinatorLocator.KEEP_LISTING_MS);
     assertThat(client.listGroups()).isEmpty();
   }
 }

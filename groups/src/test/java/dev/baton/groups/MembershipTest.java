@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.groups.Connection.Member;
-import dev.baton.groups.routing.Lane;
-import dev.baton.groups.shard.Room;
+import dev.baton.groups.routing.RequestQueue;
+import dev.baton.groups.shard.ShardBudget;
 import dev.baton.groups.shard.ShardLog;
 import java.util.List;
 import java.util.stream.Stream;
@@ -59,7 +59,7 @@ final class MembershipTest extends RealmFixture {
     assertThat(joinError(Connection.joinRequest("").setSessionTimeoutMs(10)))
         .isEqualTo(Errors.INVALID_SESSION_TIMEOUT);
     var huge = Connection.joinRequest("");
-    huge.protocols().find("range").setMetadata(new byte[Lane.MAX_REQUEST_BYTES]);
+    huge.protocols().find("range").setMetadata(new byte[RequestQueue.MAX_REQUEST_BYTES]);
     assertThat(joinError(huge)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
     assertThat(joinError(Connection.joinRequest(client.newMemberId()).setGroupInstanceId("late")))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
@@ -69,7 +69,7 @@ final class MembershipTest extends RealmFixture {
   void aFullShardTakesNoNewcomerAndStillServesItsMembers() {
     Member member = client.join();
     client.commit(member, 1);
-    for (int i = 0; i < Room.MAX_KEYS; i++) {
+    for (int i = 0; i < ShardBudget.MAX_KEYS; i++) {
       shard.current().state().put(ByteString.copyFromUtf8("filler" + i), ByteString.EMPTY);
     }
     assertThat(joinError(Connection.joinRequest(""))).isEqualTo(Errors.GROUP_MAX_SIZE_REACHED);

@@ -31,7 +31,7 @@ final class SilenceTest extends RealmFixture {
     assertThat(heartbeat.get()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
     realm.clock.advance(65_000);
     assertThat(shard.current().state().keySet())
-        .noneMatch(key -> key.startsWith(ShardLog.SILENCES_PREFIX));
+        .noneMatch(key -> key.startsWith(ShardLog.SESSIONS_PREFIX));
   }
 
   @Property(tries = 100)

@@ -1,12 +1,12 @@
 package dev.baton.kafka;
 
-import dev.baton.kafka.access.Gate;
+import dev.baton.kafka.access.AccessGate;
 import dev.baton.kafka.admin.AclsApi;
 import dev.baton.kafka.admin.UsersApi;
 import dev.baton.kafka.login.SaslApi;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
 import java.util.Map;
@@ -37,7 +37,7 @@ final class AccessServices {
       Mirror broker,
       Map<ApiKeys, Api> apis,
       Clients clients,
-      Directory directory,
+      MetadataCache metadataCache,
       Optional<SaslSettings> sasl,
       Executor loop) {
     this.broker = broker;
@@ -45,7 +45,8 @@ final class AccessServices {
     this.clients = clients;
     addAdminApis(sasl.isPresent());
     if (sasl.isPresent()) {
-      protect(new Gate(broker, clients, directory, sasl.get().leaseMs()), sasl.get(), loop);
+      protect(
+          new AccessGate(broker, clients, metadataCache, sasl.get().leaseMs()), sasl.get(), loop);
     } else {
       apis.put(ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, ApiMessage.class, SaslApi::refuse));
       apis.put(ApiKeys.SASL_AUTHENTICATE, Api.of(0, 2, ApiMessage.class, SaslApi::refuse));
@@ -65,7 +66,7 @@ final class AccessServices {
     stop.run();
   }
 
-  private void protect(Gate gate, SaslSettings settings, Executor loop) {
+  private void protect(AccessGate gate, SaslSettings settings, Executor loop) {
     var logins = new SaslApi(broker, settings, gate, loop);
     apis.put(
         ApiKeys.SASL_HANDSHAKE, Api.of(0, 1, SaslHandshakeRequestData.class, logins::handshake));

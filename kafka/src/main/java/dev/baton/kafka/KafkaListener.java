@@ -3,7 +3,7 @@ package dev.baton.kafka;
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.proto.ClientKind;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
@@ -35,14 +35,14 @@ import java.util.stream.StreamSupport;
 public final class KafkaListener implements AutoCloseable {
   private final EventLoop protocolLoop;
   private final Publisher publisher;
-  private final Map<EventLoop, Services> services;
+  private final Map<EventLoop, ClientServices> services;
   private final Acceptor acceptor;
   private final Port port;
 
   private KafkaListener(
       EventLoop protocolLoop,
       Publisher publisher,
-      Map<EventLoop, Services> services,
+      Map<EventLoop, ClientServices> services,
       Acceptor acceptor,
       Port port) {
     this.protocolLoop = protocolLoop;
@@ -72,17 +72,17 @@ public final class KafkaListener implements AutoCloseable {
             .map(EventLoop.class::cast)
             .toList();
     var shared =
-        new Services.Shared(
+        new ClientServices.Shared(
             sasl,
             on(protocolLoop, () -> new GroupApi(broker)),
             new SharedByLoops(loops.size(), broker.scheduler()::nowMs),
             new AtomicLong());
     Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop));
-    var services = new LinkedHashMap<EventLoop, Services>();
+    var services = new LinkedHashMap<EventLoop, ClientServices>();
     var handlers = new HashMap<EventLoop, Acceptor.Handlers>();
     for (EventLoop loop : loops) {
       Mirror mirror = on(protocolLoop, () -> publisher.mirrorOn(loop));
-      Services own = on(loop, () -> new Services(mirror, shared, loop));
+      ClientServices own = on(loop, () -> new ClientServices(mirror, shared, loop));
       services.put(loop, own);
       handlers.put(loop, own.handlers());
     }
@@ -104,9 +104,9 @@ public final class KafkaListener implements AutoCloseable {
   }
 
   /** Answered on the protocol loop. */
-  public void addVitals(Vitals.Builder vitals, Runnable done) {
-    vitals.setDeferredRequests(acceptor.deferredRequests());
-    inTurn(own -> own.addVitals(vitals), done);
+  public void addStats(NodeStats.Builder stats, Runnable done) {
+    stats.setDeferredRequests(acceptor.deferredRequests());
+    inTurn(own -> own.addStats(stats), done);
   }
 
   /** Answered on the protocol loop. */
@@ -129,13 +129,13 @@ public final class KafkaListener implements AutoCloseable {
   }
 
   private static void closeServices(
-      EventLoop protocolLoop, Publisher publisher, Map<EventLoop, Services> services) {
+      EventLoop protocolLoop, Publisher publisher, Map<EventLoop, ClientServices> services) {
     services.forEach((loop, own) -> loop.execute(own::close));
     protocolLoop.execute(publisher::close);
   }
 
   /** Visits each client loop, one after another. */
-  private void inTurn(Consumer<Services> visit, Runnable done) {
+  private void inTurn(Consumer<ClientServices> visit, Runnable done) {
     CompletableFuture<Void> visits = CompletableFuture.completedFuture(null);
     for (var each : services.entrySet()) {
       visits = visits.thenRunAsync(() -> visit.accept(each.getValue()), each.getKey());

@@ -9,7 +9,7 @@ import static dev.baton.kafka.Samples.produce;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,14 +83,14 @@ class DismissalTest extends OnFakeRealm {
       again.call(hello("lib"), 3, ApiVersionsResponseData.class);
       realm.skipMs(1_000);
       write(again, 0, batch(1));
-      assertThat(vitals().getDependentClients()).isOne();
+      assertThat(stats().getDependentClients()).isOne();
     }
 
     realm.skipMs(10_000);
     try (var again = new RawClient(realm.old)) {
       again.call(hello("lib"), 3, ApiVersionsResponseData.class);
       write(again, 0, batch(1));
-      assertThat(vitals().getDependentClients()).isZero();
+      assertThat(stats().getDependentClients()).isZero();
       realm.await(() -> realm.old.dependentClients == 0);
     }
   }
@@ -99,13 +99,13 @@ class DismissalTest extends OnFakeRealm {
   void waitsSixMinutesForAProducerThatMayBeKafkajs() throws Exception {
     vacate();
     sendAfter(350_000, idempotentBatch(0));
-    assertThat(vitals().getDependentExamplesList())
+    assertThat(stats().getDependentExamplesList())
         .singleElement()
         .asString()
         .contains("up to 6 minutes");
 
     sendAfter(10_000, idempotentBatch(1));
-    assertThat(vitals().getDependentClients()).isZero();
+    assertThat(stats().getDependentClients()).isZero();
   }
 
   @Test
@@ -113,7 +113,7 @@ class DismissalTest extends OnFakeRealm {
     vacate();
     sendAfter(3_600_000, LibrariesTest.withZeroSequence((short) 0));
 
-    assertThat(vitals().getDependentExamplesList())
+    assertThat(stats().getDependentExamplesList())
         .singleElement()
         .asString()
         .contains("is a busy kafkajs producer");
@@ -150,7 +150,7 @@ class DismissalTest extends OnFakeRealm {
     realm.move(TOPIC, 0);
     realm.move(TOPIC, 1);
     realm.run(() -> realm.old.vacating = true);
-    vitals();
+    stats();
   }
 
   /** On a new connection, as the last would have been idle meanwhile. */
@@ -161,8 +161,8 @@ class DismissalTest extends OnFakeRealm {
     client.call(produce(0, records), 7, ProduceResponseData.class);
   }
 
-  private Vitals vitals() {
-    return realm.vitals(realm.old);
+  private NodeStats stats() {
+    return realm.stats(realm.old);
   }
 
   private void countClose(RawClient idle, AtomicInteger closed) {

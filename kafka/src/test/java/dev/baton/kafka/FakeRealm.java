@@ -12,13 +12,13 @@ import dev.baton.core.proto.AccessState;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeStats;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.core.proto.Vitals;
 import dev.baton.core.state.AccessTable;
 import dev.baton.kafka.login.SaslSettings;
 import io.netty.bootstrap.ServerBootstrap;
@@ -155,13 +155,13 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   }
 
   int connections(FakeBroker broker) {
-    return vitals(broker).getConnections();
+    return stats(broker).getConnections();
   }
 
-  Vitals vitals(FakeBroker broker) {
-    var vitals = Vitals.newBuilder();
-    var done = new CompletableFuture<Vitals>();
-    listeners.get(broker == old ? 0 : 1).addVitals(vitals, () -> done.complete(vitals.build()));
+  NodeStats stats(FakeBroker broker) {
+    var stats = NodeStats.newBuilder();
+    var done = new CompletableFuture<NodeStats>();
+    listeners.get(broker == old ? 0 : 1).addStats(stats, () -> done.complete(stats.build()));
     return done.join();
   }
 

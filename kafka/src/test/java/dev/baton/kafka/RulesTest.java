@@ -23,7 +23,7 @@ import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.access.Rules;
-import dev.baton.kafka.wire.Phase;
+import dev.baton.kafka.wire.ConnectionPhase;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -65,7 +65,7 @@ class RulesTest extends OnSecuredRealm {
     List<ApiKeys> guarded =
         versions.apiKeys().stream()
             .map(api -> ApiKeys.forId(api.apiKey()))
-            .filter(key -> !Phase.LOGIN_APIS.contains(key))
+            .filter(key -> !ConnectionPhase.LOGIN_APIS.contains(key))
             .toList();
 
     assertThat(guarded).allMatch(Rules::covers);

@@ -18,11 +18,11 @@ import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.server.AdminException.Kind;
+import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.Bodies;
 import dev.baton.server.admin.HttpCall;
 import dev.baton.server.admin.HttpCall.Response;
 import dev.baton.server.admin.NodeSearch;
-import dev.baton.server.admin.Route;
 import dev.baton.server.admin.Users;
 import dev.baton.server.net.Address;
 import java.io.IOException;
@@ -46,8 +46,8 @@ public final class AdminClient {
   /**
    * Only the first seed can start a cluster, and only a node that kept its disk can recover one.
    */
-  private static final Set<Route> FOR_CERTAIN_NODES =
-      Set.of(Route.INIT, Route.PLAN_RECOVERY, Route.RECOVER);
+  private static final Set<AdminRoute> FOR_CERTAIN_NODES =
+      Set.of(AdminRoute.INIT, AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER);
 
   /** A little longer than a node takes to answer that it has given up. */
   private static final long MAX_ANSWER_WAIT_MS = 12_000;
@@ -87,103 +87,104 @@ public final class AdminClient {
 
   /** Only a cluster's first seed accepts this, so it goes on after a refusal too. */
   public void init() throws AdminException {
-    call(Route.INIT, NO_BODY);
+    call(AdminRoute.INIT, NO_BODY);
   }
 
   public RealmStatus status() throws AdminException {
-    return ask(Route.STATUS, NO_BODY, RealmStatus.class);
+    return ask(AdminRoute.STATUS, NO_BODY, RealmStatus.class);
   }
 
   public List<PartitionStatus> partitions() throws AdminException {
-    return ask(Route.PARTITIONS, NO_BODY, PartitionStatus.All.class).partitions();
+    return ask(AdminRoute.PARTITIONS, NO_BODY, PartitionStatus.All.class).partitions();
   }
 
   public Audit.Trail audit() throws AdminException {
-    return ask(Route.AUDIT, NO_BODY, Audit.Trail.class);
+    return ask(AdminRoute.AUDIT, NO_BODY, Audit.Trail.class);
   }
 
   public Inspection inspect(Inspection.Request request) throws AdminException {
-    return ask(Route.INSPECT, Bodies.write(request), Inspection.class);
+    return ask(AdminRoute.INSPECT, Bodies.write(request), Inspection.class);
   }
 
   public MovePlan planMove(MoveRequest request) throws AdminException {
-    return ask(Route.PLAN_MOVE, Bodies.writeSetFields(request), MovePlan.class);
+    return ask(AdminRoute.PLAN_MOVE, Bodies.writeSetFields(request), MovePlan.class);
   }
 
   public void limitMove(Operator.MoveLimits limits) throws AdminException {
-    call(Route.LIMIT_MOVE, Bodies.write(limits));
+    call(AdminRoute.LIMIT_MOVE, Bodies.write(limits));
   }
 
   public void startMove(MoveRequest request) throws AdminException {
-    call(Route.START_MOVE, Bodies.writeSetFields(request));
+    call(AdminRoute.START_MOVE, Bodies.writeSetFields(request));
   }
 
   public void pauseMove() throws AdminException {
-    call(Route.PAUSE_MOVE, NO_BODY);
+    call(AdminRoute.PAUSE_MOVE, NO_BODY);
   }
 
   public void resumeMove() throws AdminException {
-    call(Route.RESUME_MOVE, NO_BODY);
+    call(AdminRoute.RESUME_MOVE, NO_BODY);
   }
 
   public void cancelMove() throws AdminException {
-    call(Route.CANCEL_MOVE, NO_BODY);
+    call(AdminRoute.CANCEL_MOVE, NO_BODY);
   }
 
   public MovePlan planMoveBack(List<Risk> accept) throws AdminException {
-    return ask(Route.PLAN_MOVE_BACK, Bodies.write(new Bodies.Acceptance(accept)), MovePlan.class);
+    return ask(
+        AdminRoute.PLAN_MOVE_BACK, Bodies.write(new Bodies.Acceptance(accept)), MovePlan.class);
   }
 
   public void moveBack(List<Risk> accept) throws AdminException {
-    call(Route.MOVE_BACK, Bodies.write(new Bodies.Acceptance(accept)));
+    call(AdminRoute.MOVE_BACK, Bodies.write(new Bodies.Acceptance(accept)));
   }
 
   public void releaseMove(List<Risk> accept) throws AdminException {
-    call(Route.RELEASE_MOVE, Bodies.write(new Bodies.Acceptance(accept)));
+    call(AdminRoute.RELEASE_MOVE, Bodies.write(new Bodies.Acceptance(accept)));
   }
 
   public Optional<MoveStatus> moveStatus() throws AdminException {
-    Response answer = call(Route.MOVE_STATUS, NO_BODY);
+    Response answer = call(AdminRoute.MOVE_STATUS, NO_BODY);
     return answer.code() == HTTP_NO_CONTENT
         ? Optional.empty()
         : Optional.of(read(answer, MoveStatus.class));
   }
 
   public Users.All users() throws AdminException {
-    return ask(Route.USERS, NO_BODY, Users.All.class);
+    return ask(AdminRoute.USERS, NO_BODY, Users.All.class);
   }
 
   /** Creates a Kafka user, or replaces its password and standing. */
   public void setUser(String name, String password, boolean superUser) throws AdminException {
-    call(Route.SET_USER, Bodies.write(new Users.Setting(name, password, superUser)));
+    call(AdminRoute.SET_USER, Bodies.write(new Users.Setting(name, password, superUser)));
   }
 
   public void removeUser(String name) throws AdminException {
-    call(Route.REMOVE_USER, Bodies.write(new Users.Removal(name)));
+    call(AdminRoute.REMOVE_USER, Bodies.write(new Users.Removal(name)));
   }
 
   public Losses abandon(Operator.AbandonRequest request) throws AdminException {
-    return ask(Route.ABANDON, Bodies.write(request), Losses.class);
+    return ask(AdminRoute.ABANDON, Bodies.write(request), Losses.class);
   }
 
   public RecoveryPlan planRecovery() throws AdminException {
-    return ask(Route.PLAN_RECOVERY, NO_BODY, RecoveryPlan.class);
+    return ask(AdminRoute.PLAN_RECOVERY, NO_BODY, RecoveryPlan.class);
   }
 
   /** One round, which may give up data. */
   public RecoveryPlan recover() throws AdminException {
-    return ask(Route.RECOVER, Bodies.write(new Bodies.Recover(true)), RecoveryPlan.class);
+    return ask(AdminRoute.RECOVER, Bodies.write(new Bodies.Recover(true)), RecoveryPlan.class);
   }
 
   public void retire(String cluster, List<Risk> accept) throws AdminException {
-    call(Route.RETIRE, Bodies.writeSetFields(new Bodies.Retire(cluster, accept)));
+    call(AdminRoute.RETIRE, Bodies.writeSetFields(new Bodies.Retire(cluster, accept)));
   }
 
-  <T extends Record> T ask(Route route, byte[] body, Class<T> answer) throws AdminException {
+  <T extends Record> T ask(AdminRoute route, byte[] body, Class<T> answer) throws AdminException {
     return read(call(route, body), answer);
   }
 
-  Response call(Route route, byte[] body) throws AdminException {
+  Response call(AdminRoute route, byte[] body) throws AdminException {
     var search = new NodeSearch(nodes, access.tls(), timeout.toMillis(), searchPatience.toMillis());
     AdminException failure = null;
     int opinions = 0;
@@ -203,7 +204,7 @@ public final class AdminClient {
       if (answer.code() == HTTP_OK || answer.code() == HTTP_NO_CONTENT) {
         return answer;
       }
-      if (answer.code() == HTTP_NOT_FOUND && route == Route.PLAN_MOVE_BACK) {
+      if (answer.code() == HTTP_NOT_FOUND && route == AdminRoute.PLAN_MOVE_BACK) {
         search.failed(node, new IOException("its build is too old to plan the way back"));
         continue;
       }
@@ -221,7 +222,7 @@ public final class AdminClient {
         : new AdminException(Kind.UNREACHABLE, "cannot reach " + search.failures());
   }
 
-  private static boolean isWorthAnotherNode(Route route, int code) {
+  private static boolean isWorthAnotherNode(AdminRoute route, int code) {
     return switch (route) {
       case INIT -> code != HTTP_UNAUTHORIZED;
 

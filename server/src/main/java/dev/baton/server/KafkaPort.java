@@ -2,7 +2,7 @@ package dev.baton.server;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.proto.ClientKind;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.KafkaListener;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.socket.TlsPort;
@@ -95,10 +95,10 @@ final class KafkaPort {
   }
 
   /** For the protocol loop. */
-  void addVitals(Vitals.Builder vitals, Runnable done) {
+  void addStats(NodeStats.Builder stats, Runnable done) {
     KafkaListener open = listener;
     if (open != null) {
-      open.addVitals(vitals, done);
+      open.addStats(stats, done);
     } else {
       done.run();
     }

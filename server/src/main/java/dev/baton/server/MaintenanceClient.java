@@ -6,12 +6,12 @@ import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.Maintenance.StopCheck;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.api.UpgradeStatus;
+import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.Bodies;
 import dev.baton.server.admin.MaintenanceApi.Advance;
 import dev.baton.server.admin.MaintenanceApi.Halt;
 import dev.baton.server.admin.MaintenanceApi.Level;
 import dev.baton.server.admin.MaintenanceApi.Nodes;
-import dev.baton.server.admin.Route;
 import java.util.List;
 
 /** Asks a realm's nodes what {@link Maintenance} describes. */
@@ -23,43 +23,45 @@ public final class MaintenanceClient {
   }
 
   public void drain(List<Integer> nodes) throws AdminException {
-    client.call(Route.DRAIN, Bodies.write(new Nodes(nodes)));
+    client.call(AdminRoute.DRAIN, Bodies.write(new Nodes(nodes)));
   }
 
   public void undrain(List<Integer> nodes) throws AdminException {
-    client.call(Route.UNDRAIN, Bodies.write(new Nodes(nodes)));
+    client.call(AdminRoute.UNDRAIN, Bodies.write(new Nodes(nodes)));
   }
 
   public StopCheck checkStop(List<Integer> nodes) throws AdminException {
-    return client.ask(Route.CHECK_STOP, Bodies.write(new Nodes(nodes)), StopCheck.class);
+    return client.ask(AdminRoute.CHECK_STOP, Bodies.write(new Nodes(nodes)), StopCheck.class);
   }
 
   public void decommission(List<Integer> nodes) throws AdminException {
-    client.call(Route.DECOMMISSION, Bodies.write(new Nodes(nodes)));
+    client.call(AdminRoute.DECOMMISSION, Bodies.write(new Nodes(nodes)));
   }
 
   public void raiseFeatureLevel(int level) throws AdminException {
-    client.call(Route.RAISE_LEVEL, Bodies.write(new Level(level)));
+    client.call(AdminRoute.RAISE_LEVEL, Bodies.write(new Level(level)));
   }
 
   public void startUpgrade(UpgradeRequest request) throws AdminException {
-    client.call(Route.START_UPGRADE, Bodies.write(request));
+    client.call(AdminRoute.START_UPGRADE, Bodies.write(request));
   }
 
   public UpgradeStatus advanceUpgrade(String driver, boolean restarting) throws AdminException {
     return client.ask(
-        Route.ADVANCE_UPGRADE, Bodies.write(new Advance(driver, restarting)), UpgradeStatus.class);
+        AdminRoute.ADVANCE_UPGRADE,
+        Bodies.write(new Advance(driver, restarting)),
+        UpgradeStatus.class);
   }
 
   public void haltUpgrade(String driver, String reason) throws AdminException {
-    client.call(Route.HALT_UPGRADE, Bodies.write(new Halt(driver, reason)));
+    client.call(AdminRoute.HALT_UPGRADE, Bodies.write(new Halt(driver, reason)));
   }
 
   public void cancelUpgrade() throws AdminException {
-    client.call(Route.CANCEL_UPGRADE, NO_BODY);
+    client.call(AdminRoute.CANCEL_UPGRADE, NO_BODY);
   }
 
   public UpgradeStatus upgradeStatus() throws AdminException {
-    return client.ask(Route.UPGRADE_STATUS, NO_BODY, UpgradeStatus.class);
+    return client.ask(AdminRoute.UPGRADE_STATUS, NO_BODY, UpgradeStatus.class);
   }
 }

@@ -1,7 +1,7 @@
 package dev.baton.server;
 
 import dev.baton.control.node.Node;
-import dev.baton.core.leg.Relaying;
+import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
@@ -60,7 +60,7 @@ record Recovery(
                 text(config.seeds()),
                 text(config.link()),
                 Math.min(config.checkpointBytes(), storage.maxCheckpointBytes()),
-                Relaying.DEFAULT,
+                RelaySettings.DEFAULT,
                 ProducerLimits.forHeap(Runtime.getRuntime().maxMemory()),
                 Runtime.getRuntime().maxMemory()),
             new Node.Ports(

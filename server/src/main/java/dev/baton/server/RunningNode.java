@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.control.node.Node;
-import dev.baton.core.proto.Standing.Stage;
+import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.server.admin.AdminApi;
+import dev.baton.server.admin.AdminGate;
 import dev.baton.server.admin.AdminListener;
-import dev.baton.server.admin.Gate;
 import dev.baton.server.admin.Users;
 import dev.baton.server.monitor.Meters;
 import dev.baton.server.monitor.Monitor;
@@ -176,7 +176,7 @@ final class RunningNode implements AutoCloseable {
         new NodeLog(
             loop,
             meters,
-            kafka::addVitals,
+            kafka::addStats,
             this::stageChanged,
             reason -> turns.add(new Turn.Refused(reason)));
     var format = StoreFormat.valueOf(config.store().toUpperCase(Locale.ROOT));
@@ -216,7 +216,7 @@ final class RunningNode implements AutoCloseable {
     var api =
         new AdminApi(
             loop, node.operator(), node.maintenance(), monitor, users, () -> whyNotReady(node));
-    var gate = new Gate(security::holderOf, api, loop, node.audit());
+    var gate = new AdminGate(security::holderOf, api, loop, node.audit());
     var admin = new AdminListener(adminLoop.next(), security.on(Port.ADMIN), gate);
     InetSocketAddress adminAddress = config.admin().listen();
     awaitBound("admin.listen", adminAddress, admin.bind(adminAddress, loop::fail));

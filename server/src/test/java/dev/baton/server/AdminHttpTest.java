@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator.MoveRequest;
-import dev.baton.server.admin.Route;
+import dev.baton.server.admin.AdminRoute;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ class AdminHttpTest {
 
   @ParameterizedTest
   @EnumSource(names = "HEALTH|READY|METRICS|PAGE.*", mode = EnumSource.Mode.MATCH_NONE)
-  void allElseNeedsTheSecret(Route route) throws IOException {
+  void allElseNeedsTheSecret(AdminRoute route) throws IOException {
     for (String header : List.of(ANONYMOUS, "Authorization: Bearer", AUTHORIZED + "x")) {
       assertThat(send(route.method + " " + route.path, header, ""))
           .startsWith("HTTP/1.1 401")
@@ -92,7 +92,7 @@ class AdminHttpTest {
 
   @ParameterizedTest
   @EnumSource
-  void theManualListsEveryRoute(Route route) throws IOException {
+  void theManualListsEveryRoute(AdminRoute route) throws IOException {
     assertThat(Files.readString(Path.of("../docs/reference.md")))
         .contains("`" + route.method + " " + route.path + "`");
   }

@@ -15,8 +15,8 @@ import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.server.admin.AdminApi;
+import dev.baton.server.admin.AdminGate;
 import dev.baton.server.admin.AdminListener;
-import dev.baton.server.admin.Gate;
 import dev.baton.server.admin.Users;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.Sockets;
@@ -57,7 +57,7 @@ final class FakeAdminNode implements Operator, AutoCloseable {
             new FakeMetricsSource().monitor(loop),
             new Users(null, false),
             () -> whyNotReady);
-    var gate = new Gate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
+    var gate = new AdminGate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
     var listener = new AdminListener(loop.next(), Encryption.NONE, gate);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT, Throwable::printStackTrace));
   }

@@ -4,7 +4,7 @@ import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.Usage;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import dev.baton.server.monitor.Meters;
 import dev.baton.server.monitor.Monitor;
 import java.nio.file.Path;
@@ -28,8 +28,8 @@ final class FakeMetricsSource implements MetricsSource {
   public void usage(Consumer<Usage> done) {}
 
   @Override
-  public void ownVitals(Consumer<Vitals> done) {}
+  public void ownStats(Consumer<NodeStats> done) {}
 
   @Override
-  public void allVitals(Consumer<List<Vitals>> done) {}
+  public void allStats(Consumer<List<NodeStats>> done) {}
 }

@@ -9,8 +9,8 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.OperatorAction.Outcome;
 import dev.baton.core.proto.Status;
+import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.HttpCall;
-import dev.baton.server.admin.Route;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
@@ -27,27 +27,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GateTest {
   @AutoClose private final FakeAdminNode node = new FakeAdminNode();
 
-  static Stream<Route> changes() {
-    Set<Route> questionsWithABody =
-        Set.of(Route.PLAN_MOVE, Route.PLAN_MOVE_BACK, Route.INSPECT, Route.CHECK_STOP);
-    return Arrays.stream(Route.values())
+  static Stream<AdminRoute> changes() {
+    Set<AdminRoute> questionsWithABody =
+        Set.of(
+            AdminRoute.PLAN_MOVE,
+            AdminRoute.PLAN_MOVE_BACK,
+            AdminRoute.INSPECT,
+            AdminRoute.CHECK_STOP);
+    return Arrays.stream(AdminRoute.values())
         .filter(route -> route.method.equals("POST") && !questionsWithABody.contains(route));
   }
 
-  static Stream<Route> recordedChanges() {
-    return changes().filter(route -> route != Route.ADVANCE_UPGRADE);
+  static Stream<AdminRoute> recordedChanges() {
+    return changes().filter(route -> route != AdminRoute.ADVANCE_UPGRADE);
   }
 
   @ParameterizedTest
   @MethodSource("changes")
-  void aViewerChangesNothing(Route route) throws IOException {
+  void aViewerChangesNothing(AdminRoute route) throws IOException {
     assertThat(send(route, FakeAdminNode.VIEWERS_SECRET, "{}")).isEqualTo(403);
     assertThat(node.asked).isEmpty();
   }
 
   @ParameterizedTest
   @MethodSource("recordedChanges")
-  void everyChangeIsRecordedWithItsOperator(Route route) throws IOException {
+  void everyChangeIsRecordedWithItsOperator(AdminRoute route) throws IOException {
     node.audit.reply = Replies.of(Status.NO_LEADER); // What would follow does not matter here.
     send(route, Loopback.SECRET, "{}");
 
@@ -59,8 +63,8 @@ class GateTest {
 
   @Test
   void readingIsNotRecorded() throws IOException {
-    assertThat(send(Route.STATUS, FakeAdminNode.VIEWERS_SECRET, "")).isEqualTo(200);
-    assertThat(send(Route.AUDIT, FakeAdminNode.VIEWERS_SECRET, "")).isEqualTo(200);
+    assertThat(send(AdminRoute.STATUS, FakeAdminNode.VIEWERS_SECRET, "")).isEqualTo(200);
+    assertThat(send(AdminRoute.AUDIT, FakeAdminNode.VIEWERS_SECRET, "")).isEqualTo(200);
     assertThat(node.audit.saved).isEmpty();
   }
 
@@ -68,7 +72,7 @@ class GateTest {
   void theRequestIsRecordedFirstAndItsOutcomeAfterwards() throws IOException {
     node.reply = Replies.refused("there is no move");
 
-    assertThat(send(Route.PAUSE_MOVE, Loopback.SECRET, "")).isEqualTo(409);
+    assertThat(send(AdminRoute.PAUSE_MOVE, Loopback.SECRET, "")).isEqualTo(409);
 
     assertThat(node.audit.saved)
         .extracting(OperatorAction::getOutcome, OperatorAction::getReason)
@@ -78,7 +82,7 @@ class GateTest {
   @ParameterizedTest
   @ValueSource(strings = {"{\"pasword\": \"hunter2\"}", "{\"password\": hunter2}", "\"hunter2\""})
   void aPasswordIsNeverRecorded(String body) throws IOException {
-    send(Route.RETIRE, Loopback.SECRET, body);
+    send(AdminRoute.RETIRE, Loopback.SECRET, body);
 
     assertThat(node.audit.saved).hasSize(2).asString().doesNotContain("hunter2");
   }
@@ -87,7 +91,7 @@ class GateTest {
   void allOfAMoveIsRecorded() throws IOException {
     for (RecordComponent field : MoveRequest.class.getRecordComponents()) {
       String body = "{\"" + field.getName() + "\":7}";
-      send(Route.START_MOVE, Loopback.SECRET, body);
+      send(AdminRoute.START_MOVE, Loopback.SECRET, body);
 
       assertThat(node.audit.saved.getLast().getBody()).isEqualTo(body);
     }
@@ -97,11 +101,11 @@ class GateTest {
   void whatCannotBeRecordedIsNotDone() throws IOException {
     node.audit.reply = Replies.of(Status.NO_LEADER);
 
-    assertThat(send(Route.PAUSE_MOVE, Loopback.SECRET, "")).isEqualTo(503);
+    assertThat(send(AdminRoute.PAUSE_MOVE, Loopback.SECRET, "")).isEqualTo(503);
     assertThat(node.asked).isEmpty();
   }
 
-  private int send(Route route, String secret, String body) throws IOException {
+  private int send(AdminRoute route, String secret, String body) throws IOException {
     var address = Address.parse(Loopback.address(node.port));
     return HttpCall.send(address, null, route, secret, body.getBytes(UTF_8), 30_000).code();
   }

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Maintenance.UpgradeRequest;
+import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.HttpCall;
-import dev.baton.server.admin.Route;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
@@ -28,14 +28,14 @@ class MaintenanceHttpTest {
           START_UPGRADE | {"driver": "a"}
           HALT_UPGRADE  | {"driver": "a", "reason": "two\\nlines"}
           """)
-  void aMalformedRequestNeverReachesTheCore(Route route, String body) throws IOException {
+  void aMalformedRequestNeverReachesTheCore(AdminRoute route, String body) throws IOException {
     assertThat(send(route, Loopback.SECRET, body)).isEqualTo(400);
     assertThat(node.asked).isEmpty();
   }
 
   @Test
   void anUpgradeHasDefaults() throws IOException {
-    send(Route.START_UPGRADE, Loopback.SECRET, "{\"driver\": \"a\", \"cluster\": \"main\"}");
+    send(AdminRoute.START_UPGRADE, Loopback.SECRET, "{\"driver\": \"a\", \"cluster\": \"main\"}");
 
     assertThat(node.asked).containsExactly(new UpgradeRequest("a", "main", "", false, 600_000));
   }
@@ -44,12 +44,12 @@ class MaintenanceHttpTest {
   void advancingNeedsAnOperatorButIsNotRecorded() throws IOException {
     String body = "{\"driver\": \"a\"}";
 
-    assertThat(send(Route.ADVANCE_UPGRADE, FakeAdminNode.VIEWERS_SECRET, body)).isEqualTo(403);
-    assertThat(send(Route.ADVANCE_UPGRADE, Loopback.SECRET, body)).isEqualTo(200);
+    assertThat(send(AdminRoute.ADVANCE_UPGRADE, FakeAdminNode.VIEWERS_SECRET, body)).isEqualTo(403);
+    assertThat(send(AdminRoute.ADVANCE_UPGRADE, Loopback.SECRET, body)).isEqualTo(200);
     assertThat(node.audit.saved).isEmpty();
   }
 
-  private int send(Route route, String secret, String body) throws IOException {
+  private int send(AdminRoute route, String secret, String body) throws IOException {
     var address = Address.parse(Loopback.address(node.port));
     return HttpCall.send(address, null, route, secret, body.getBytes(UTF_8), 30_000).code();
   }

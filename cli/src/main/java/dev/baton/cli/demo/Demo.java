@@ -12,7 +12,7 @@ import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.ScratchRealm;
 import dev.baton.cli.operate.Admin;
-import dev.baton.cli.operate.Phase;
+import dev.baton.cli.operate.MovePhase;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.server.AdminException;
 import java.io.IOException;
@@ -113,7 +113,7 @@ public final class Demo {
         client -> client.startMove(new MoveRequest("old", "new", List.of(), handoffsPerSecond, 0)));
     try (ProgressDisplay display = new ProgressDisplay(out)) {
       admin.awaitPhase(
-          Phase.RELEASED,
+          MovePhase.RELEASED,
           OptionalLong.empty(),
           deadline(),
           phases -> display.show("  " + phases, traffic(bench)));

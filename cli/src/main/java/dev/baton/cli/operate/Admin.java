@@ -9,7 +9,7 @@ import dev.baton.server.AdminAccess;
 import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import dev.baton.server.AdminException.Kind;
-import dev.baton.server.admin.Route;
+import dev.baton.server.admin.AdminRoute;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +21,8 @@ public record Admin(AdminClient client) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
 
-  private static final List<String> STARTS = List.of(Route.START_MOVE.path, Route.MOVE_BACK.path);
+  private static final List<String> STARTS =
+      List.of(AdminRoute.START_MOVE.path, AdminRoute.MOVE_BACK.path);
 
   /** A request that is safe to repeat. */
   public interface Request {
@@ -66,7 +67,7 @@ public record Admin(AdminClient client) {
    * its place. With no id it is the latest move.
    */
   public MoveStatus awaitPhase(
-      Phase phase, OptionalLong id, Deadline deadline, Consumer<String> onProgress)
+      MovePhase phase, OptionalLong id, Deadline deadline, Consumer<String> onProgress)
       throws AdminException, InterruptedException {
     while (true) {
       String obstacle;

@@ -12,7 +12,7 @@ import dev.baton.cli.local.LocalNode;
 import dev.baton.cli.local.LocalRealm;
 import dev.baton.cli.local.ScratchRealm;
 import dev.baton.cli.operate.Admin;
-import dev.baton.cli.operate.Phase;
+import dev.baton.cli.operate.MovePhase;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
@@ -107,7 +107,7 @@ public final class Training {
       throws AdminException, InterruptedException {
     var request = new MoveRequest(from, to, List.of(), HANDOFFS_PER_SECOND, 0);
     admin.insist(client -> client.startMove(request));
-    admin.awaitPhase(Phase.RELEASED, OptionalLong.empty(), deadline(), _ -> {});
+    admin.awaitPhase(MovePhase.RELEASED, OptionalLong.empty(), deadline(), _ -> {});
   }
 
   /** What a rolling upgrade does to each node. */

@@ -47,20 +47,20 @@ final class Balancer {
   private static final int[] TOPIC_GAPS = {2, 1, Integer.MIN_VALUE};
 
   private final Host host;
-  private final Steering steering;
+  private final PlacementClient placementClient;
   private List<Integer> lightestNodes = List.of();
-  private final Relief relief;
+  private final LeaderOffload offload;
   private @Nullable TopicShares shares;
   private int pass;
   private boolean putOff;
-  private boolean onlyRelief;
+  private boolean onlyOffload;
   private int copies;
   private long stepsLeft;
 
-  Balancer(Host host, Steering steering, Relief relief) {
+  Balancer(Host host, PlacementClient placementClient, LeaderOffload offload) {
     this.host = host;
-    this.steering = steering;
-    this.relief = relief;
+    this.placementClient = placementClient;
+    this.offload = offload;
   }
 
   static boolean isSettled(Host host, int node) {
@@ -83,8 +83,8 @@ final class Balancer {
   }
 
   /** Begins a round, of which there is one in each such interval. */
-  void begin(int copiesUnderWay, long intervalMs, Placer placer, boolean onlyRelief) {
-    this.onlyRelief = onlyRelief;
+  void begin(int copiesUnderWay, long intervalMs, Placer placer, boolean onlyOffload) {
+    this.onlyOffload = onlyOffload;
     shares = null;
     pass = 0;
     putOff = false;
@@ -107,9 +107,9 @@ final class Balancer {
   void consider(Survey.Item item, Placer placer) {
     Route route = item.route();
     if (stepsLeft == 0
-        || (onlyRelief && !relief.isOverloaded(route.getLeader()))
+        || (onlyOffload && !offload.isOverloaded(route.getLeader()))
         || route.hasPlanned()
-        || steering.awaits(item)
+        || placementClient.awaits(item)
         || item.id().topic() < PartitionId.GROUPS_TOPIC) {
       return;
     }
@@ -117,7 +117,7 @@ final class Balancer {
     if (!members.stream().allMatch(this::isUp)) {
       return;
     }
-    if (relief.isOverloaded(route.getLeader())) {
+    if (offload.isOverloaded(route.getLeader())) {
       stepsLeft -= relieve(item, members, placer) ? 1 : 0;
     } else if (route.getUnreleased()) {
       stepsLeft -= swapSeat(item, members, returnedHolders(route), 0, placer) ? 1 : 0;
@@ -171,14 +171,14 @@ final class Balancer {
     int weight = Routes.weight(item.route());
     Optional<Integer> heir =
         lightestLeader(
-            members.stream().filter(node -> relief.allows(leader, node, weight, placer)).toList(),
+            members.stream().filter(node -> offload.allows(leader, node, weight, placer)).toList(),
             placer);
     if (!item.id().isData()
         || heir.isEmpty()
         || !isDue(sharesOf(item).leads(leader) - sharesOf(item).leads(heir.get()))) {
       return false;
     }
-    relief.count(leader, heir.get(), weight);
+    offload.count(leader, heir.get(), weight);
     replan(item, members, heir.get(), placer);
     return true;
   }
@@ -197,7 +197,7 @@ final class Balancer {
   /** A topic's partitions come one after another, so it is counted at most once in a pass. */
   private TopicShares sharesOf(Survey.Item item) {
     if (shares == null || !shares.covers(item.id())) {
-      shares = new TopicShares(host, steering, item);
+      shares = new TopicShares(host, placementClient, item);
     }
     return shares;
   }
@@ -221,8 +221,9 @@ final class Balancer {
 
   private void replan(Survey.Item item, List<Integer> nodes, int leader, Placer placer) {
     host.observer().on(Observer.Event.REBALANCED, item.id());
-    sharesOf(item).reseat(item.route(), nodes, leader);
-    steering.plan(item, item.route().getMoveId(), placer.reseat(item.route(), nodes, leader));
+    sharesOf(item).reassign(item.route(), nodes, leader);
+    placementClient.plan(
+        item, item.route().getMoveId(), placer.reassign(item.route(), nodes, leader));
   }
 
   private List<Integer> returnedHolders(Route route) {
@@ -238,7 +239,7 @@ final class Balancer {
         && isSettled(host, node)
         && !host.directory().isDraining(node)
         && !host.directory().isSlow(node)
-        && !relief.spares(node);
+        && !offload.spares(node);
   }
 
   private boolean mayTakeSeats(int node) {

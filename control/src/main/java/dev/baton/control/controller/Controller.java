@@ -13,8 +13,8 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -43,13 +43,13 @@ public final class Controller {
   private final Host host;
   private final Replicas replicas;
   private final CatalogCopy catalog;
-  private final Steering steering;
+  private final PlacementClient placementClient;
   private final Mover mover;
   private final Repairer repairer;
-  private final Relief relief;
+  private final LeaderOffload offload;
   private final Balancer balancer;
-  private final Reseater reseater;
-  private final StandIns standIns;
+  private final Reassigner reassigner;
+  private final TemporaryMembers temporaryMembers;
   private final UpgradeWatch upgrade;
   private final Purger purger;
   private @Nullable Round round;
@@ -65,13 +65,13 @@ public final class Controller {
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
-    this.steering = new Steering(calls, this::lookAgain);
-    this.mover = new Mover(host, steering);
-    this.repairer = new Repairer(host, steering);
-    this.relief = new Relief(host);
-    this.balancer = new Balancer(host, steering, relief);
-    this.reseater = new Reseater(host, steering);
-    this.standIns = new StandIns(host, steering);
+    this.placementClient = new PlacementClient(calls, this::lookAgain);
+    this.mover = new Mover(host, placementClient);
+    this.repairer = new Repairer(host, placementClient);
+    this.offload = new LeaderOffload(host);
+    this.balancer = new Balancer(host, placementClient, offload);
+    this.reassigner = new Reassigner(host, placementClient);
+    this.temporaryMembers = new TemporaryMembers(host, placementClient);
     this.upgrade = new UpgradeWatch(host, catalog);
     this.purger = new Purger(host, catalog, calls, this::lookAgain);
     host.routes().onChange(this::onRouteChanged);
@@ -119,7 +119,7 @@ public final class Controller {
   }
 
   private boolean isBehind() {
-    return steering.isFull() || repairer.isSpent() || standIns.isSpent();
+    return placementClient.isFull() || repairer.isSpent() || temporaryMembers.isSpent();
   }
 
   private long intervalMs() {
@@ -130,7 +130,7 @@ public final class Controller {
     Replica control = replicas.get(PartitionId.control(host.cluster()));
     return control != null
         && control.leadership() != null
-        && host.directory().standing().getStage() != Standing.Stage.RETIRED;
+        && host.directory().nodeState().getStage() != NodeState.Stage.RETIRED;
   }
 
   private void reconcile() {
@@ -146,13 +146,13 @@ public final class Controller {
 
   /**
    * One look at every partition. It takes many turns of the loop, so that traffic passes it. What
-   * it has seen may be old by its end, which is harmless: see {@link Steering}.
+   * it has seen may be old by its end, which is harmless: see {@link PlacementClient}.
    */
   private final class Round {
     private final MoveScope scope = new MoveScope(catalog.content().move());
     private final Placer placer = new Placer(host.cluster(), host.directory());
     private final Mover.Backlog backlog = mover.new Backlog(scope);
-    private final Standbys standbys = new Standbys(host, steering, scope.move());
+    private final Standbys standbys = new Standbys(host, placementClient, scope.move());
     private final List<Survey.Item> ours = new ArrayList<>();
     private int copies;
     private boolean someStay;
@@ -168,7 +168,7 @@ public final class Controller {
     }
 
     private void survey(Survey.Item item) {
-      placer.count(steering.expected(item));
+      placer.count(placementClient.expected(item));
       backlog.add(item);
       if (isOursToSteer(item)) {
         ours.add(item);
@@ -179,30 +179,30 @@ public final class Controller {
 
     private void tendAll() {
       repairer.begin(intervalMs());
-      standIns.begin(intervalMs());
-      forOurs(item -> tend(item, scope, placer, standbys), this::reseatAll);
+      temporaryMembers.begin(intervalMs());
+      forOurs(item -> tend(item, scope, placer, standbys), this::reassignAll);
     }
 
-    private void reseatAll() {
+    private void reassignAll() {
       purger.advance(requireNonNull(replicas.control()).floors());
-      reseater.begin(copies);
-      forOurs(item -> reseater.consider(item, placer), this::moveOrBalance);
+      reassigner.begin(copies);
+      forOurs(item -> reassigner.consider(item, placer), this::moveOrBalance);
     }
 
     private void moveOrBalance() {
       Move move = scope.move();
       // A move that was paused during the round must not be taken up again.
       boolean current = isInCharge() && move.equals(catalog.content().move());
-      relief.beginRound(placer);
+      offload.beginRound(placer);
       boolean unfinished = !current || mover.advance(backlog, placer) || isBehind();
       if (unfinished) {
         lookAgain();
       }
-      boolean onlyRelief = unfinished || isBalancingInVain(move);
-      if (onlyRelief && !(current && relief.isNeeded() && !restsForUpgrade)) {
+      boolean onlyOffload = unfinished || isBalancingInVain(move);
+      if (onlyOffload && !(current && offload.isNeeded() && !restsForUpgrade)) {
         end();
       } else {
-        balancer.begin(copies, intervalMs(), placer, onlyRelief);
+        balancer.begin(copies, intervalMs(), placer, onlyOffload);
         balance();
       }
     }
@@ -240,7 +240,7 @@ public final class Controller {
       if (anotherIsDue) {
         scheduleRound();
       }
-      wakeLaterIf(restsForUpgrade || relief.isUnderWay() || isAnyNodeUnsettled());
+      wakeLaterIf(restsForUpgrade || offload.isUnderWay() || isAnyNodeUnsettled());
     }
   }
 
@@ -248,7 +248,7 @@ public final class Controller {
     Route route = item.route();
     return route.getLeg().getCluster().equals(host.cluster())
         && !route.getDeleted()
-        && !steering.awaits(item)
+        && !placementClient.awaits(item)
         && host.directory().isUp(route.getLeader());
   }
 
@@ -262,15 +262,15 @@ public final class Controller {
             ? move.getState() != Move.State.RUNNING && route.getMoveId() < move.getId()
             : !scope.isKnownTo(route);
     if (item.topic().getDeleting()) {
-      steering.delete(item);
-    } else if (steering.isFull()) {
+      placementClient.delete(item);
+    } else if (placementClient.isFull()) {
       lookAgain();
     } else if (outdatedPlan || (unaware && scope.selects(item))) {
       // Once a partition has this entry, no earlier move can take it away.
-      steering.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
+      placementClient.plan(item, move.getId(), plannedHere ? route.getPlanned() : null);
     } else if (plannedHere && host.directory().slowNodes().wouldLead(route.getPlanned())) {
-      steering.plan(item, route.getMoveId(), placer.seat(route.getPlanned().getNodesList()));
-    } else if (!standIns.consider(item, placer)) {
+      placementClient.plan(item, route.getMoveId(), placer.seat(route.getPlanned().getNodesList()));
+    } else if (!temporaryMembers.consider(item, placer)) {
       repairer.repair(item, placer);
       standbys.tend(item);
     }

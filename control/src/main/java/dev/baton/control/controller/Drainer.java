@@ -7,9 +7,9 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Duty;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.NodeState.Drain;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
-import dev.baton.core.proto.Standing.Drain;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -105,8 +105,8 @@ public final class Drainer {
 
   /** Drains for the rest of this run, and answers when waiting longer would help nobody. */
   public void prepareToStop(Runnable done) {
-    host.directory().setStanding(host.directory().standing().toBuilder().setStopping(true));
-    host.peers().announceStanding();
+    host.directory().setNodeState(host.directory().nodeState().toBuilder().setStopping(true));
+    host.peers().announceNodeState();
     awaitingStop.add(done);
     reconsider();
   }
@@ -147,9 +147,11 @@ public final class Drainer {
     }
     boolean shed =
         nowMs - ledAtMs >= MIN_SHEDDING_MS
-            && host.directory().standing().getDependentClients() == 0;
+            && host.directory().nodeState().getDependentClients() == 0;
     enter(!led.isEmpty() ? Drain.HANDING_OVER : shed ? Drain.EMPTY : Drain.SHEDDING);
-    if (!awaitingStop.isEmpty() && (drain() == Drain.EMPTY || isInVain()) && !awaitsStandIns()) {
+    if (!awaitingStop.isEmpty()
+        && (drain() == Drain.EMPTY || isInVain())
+        && !awaitsTemporaryMembers()) {
       awaitingStop.forEach(Runnable::run);
       awaitingStop.clear();
     }
@@ -160,8 +162,8 @@ public final class Drainer {
   private double slowdown() {
     int waitMs =
         host.directory().neighbours().stream()
-            .flatMap(node -> Stream.ofNullable(host.directory().standing(node)))
-            .mapToInt(Standing::getWriteWaitMs)
+            .flatMap(node -> Stream.ofNullable(host.directory().nodeState(node)))
+            .mapToInt(NodeState::getWriteWaitMs)
             .max()
             .orElse(0);
     double excess = waitMs / EASY_WAIT_MS;
@@ -185,7 +187,7 @@ public final class Drainer {
                     .thenComparingInt(placer::leads));
     if (heir.isPresent()) {
       withoutHeir.remove(replica);
-      placer.reseat(route, members, heir.get());
+      placer.reassign(route, members, heir.get());
     } else {
       withoutHeir.add(replica);
     }
@@ -194,20 +196,20 @@ public final class Drainer {
 
   /** Whether nobody is left to take over, as when the whole cluster is stopping. */
   private boolean isInVain() {
-    return host.directory().standing().getStage() != Standing.Stage.SERVING
+    return host.directory().nodeState().getStage() != NodeState.Stage.SERVING
         || (!led.isEmpty() && withoutHeir.size() == led.size())
         || host.directory().nodesOf(host.cluster()).stream().noneMatch(it -> mayLead(it.getId()));
   }
 
-  private boolean awaitsStandIns() {
+  private boolean awaitsTemporaryMembers() {
     return replicas.all().stream()
-        .anyMatch(replica -> StandIns.isAwaited(host.directory(), replica.route()));
+        .anyMatch(replica -> TemporaryMembers.isAwaited(host.directory(), replica.route()));
   }
 
   private boolean mayLead(int node) {
-    Standing standing = host.directory().standing(node);
-    return standing != null
-        && standing.getStage() == Standing.Stage.SERVING
+    NodeState nodeState = host.directory().nodeState(node);
+    return nodeState != null
+        && nodeState.getStage() == NodeState.Stage.SERVING
         && !host.directory().isDraining(node);
   }
 
@@ -216,13 +218,13 @@ public final class Drainer {
   }
 
   private Drain drain() {
-    return host.directory().standing().getDrain();
+    return host.directory().nodeState().getDrain();
   }
 
   private void enter(Drain next) {
     if (drain() != next) {
-      host.directory().setStanding(host.directory().standing().toBuilder().setDrain(next));
-      host.peers().announceStanding();
+      host.directory().setNodeState(host.directory().nodeState().toBuilder().setDrain(next));
+      host.peers().announceNodeState();
       host.observer().log("drain: " + next.name().toLowerCase(Locale.ROOT).replace('_', ' '));
     }
   }

@@ -5,7 +5,7 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 import java.util.List;
 
 /**
@@ -41,8 +41,8 @@ public final class FeatureGate {
   }
 
   public boolean admits(Envelope envelope) {
-    Standing sender = envelope.getStanding();
-    long realm = host.directory().standing().getRealmId();
+    NodeState sender = envelope.getNodeState();
+    long realm = host.directory().nodeState().getRealmId();
     if (realm == 0 || realm == sender.getRealmId()) {
       require(sender.getFeatureLevel());
     }

@@ -3,11 +3,11 @@ package dev.baton.control.controller;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -26,7 +26,7 @@ public final class HealthGate {
   private HealthGate() {}
 
   public static Optional<Closure> check(Host host, Move move, List<Survey.Item> items) {
-    Directory directory = host.directory();
+    NodeDirectory directory = host.directory();
     String target = move.getTo();
     IntPredicate isUp = node -> directory.participant(node, PartitionId.CATALOG) != null;
     List<Integer> nodes = directory.nodesOf(target).stream().map(NodeInfo::getId).toList();
@@ -38,7 +38,7 @@ public final class HealthGate {
           "nodes %s of %s are nearly out of disk".formatted(full, target),
           "make room on their disks, shorten retention, or move back");
     }
-    if (directory.standingsOf(move.getFrom()).findAny().isEmpty()) {
+    if (directory.nodeStatesOf(move.getFrom()).findAny().isEmpty()) {
       return closed(
           "no node of %s is within reach".formatted(move.getFrom()),
           "start its nodes, or mend the link between the clusters");
@@ -77,25 +77,25 @@ public final class HealthGate {
   }
 
   /** The node of either cluster whose producers have lately waited longest. */
-  static Wait worstWait(Directory directory, Move move) {
+  static Wait worstWait(NodeDirectory directory, Move move) {
     var worst = new Wait(0, 0);
     for (String cluster : List.of(move.getFrom(), move.getTo())) {
       for (NodeInfo node : directory.nodesOf(cluster)) {
-        Standing standing = directory.standing(node.getId());
-        if (standing != null && standing.getWriteWaitMs() > worst.ms()) {
-          worst = new Wait(node.getId(), standing.getWriteWaitMs());
+        NodeState nodeState = directory.nodeState(node.getId());
+        if (nodeState != null && nodeState.getWriteWaitMs() > worst.ms()) {
+          worst = new Wait(node.getId(), nodeState.getWriteWaitMs());
         }
       }
     }
     return worst;
   }
 
-  public static boolean isDiskLow(Directory directory, int node) {
-    Standing standing = directory.standing(node);
-    return standing != null && standing.getDiskLow();
+  public static boolean isDiskLow(NodeDirectory directory, int node) {
+    NodeState nodeState = directory.nodeState(node);
+    return nodeState != null && nodeState.getDiskLow();
   }
 
-  public static boolean lacksQuorumOn(String cluster, Route route, Directory directory) {
+  public static boolean lacksQuorumOn(String cluster, Route route, NodeDirectory directory) {
     return route.getLeg().getCluster().equals(cluster)
         && !route.getDeleted()
         && !Quorum.isReached(route.getLeg(), directory::incarnation);

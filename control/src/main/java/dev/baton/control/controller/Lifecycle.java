@@ -15,9 +15,9 @@ import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.MaintenanceTable;
@@ -48,7 +48,7 @@ public final class Lifecycle {
   private final CatalogCopy catalog;
   private final Runnable onServing;
   private final ProducerIds producerIds = new ProducerIds();
-  private final CatalogNews news;
+  private final CatalogChangeLogger changeLogger;
   private boolean registering;
   private long registrationsSeen;
 
@@ -59,13 +59,13 @@ public final class Lifecycle {
     this.shared = shared;
     this.catalog = catalog;
     this.onServing = onServing;
-    this.news = new CatalogNews(host);
+    this.changeLogger = new CatalogChangeLogger(host);
   }
 
   /** Returns false if the node must not run. */
   public boolean mayStart() {
     if (catalog.content().isRetired(host.cluster())) {
-      enter(Standing.Stage.RETIRED);
+      enter(NodeState.Stage.RETIRED);
       return false;
     }
     return !refuseIfUnfit();
@@ -85,9 +85,9 @@ public final class Lifecycle {
       registrationsSeen = control.registrations();
       control.nodes().forEach(host.peers()::introduce);
     }
-    if (host.directory().standing().getRealmId() == 0) {
+    if (host.directory().nodeState().getRealmId() == 0) {
       host.directory()
-          .setStanding(host.directory().standing().toBuilder().setRealmId(control.realmId()));
+          .setNodeState(host.directory().nodeState().toBuilder().setRealmId(control.realmId()));
       register();
     }
   }
@@ -96,9 +96,9 @@ public final class Lifecycle {
     MaintenanceTable maintenance = catalog.content().maintenance();
     host.directory().setDuties(maintenance.duties());
     host.directory()
-        .setStanding(
-            host.directory().standing().toBuilder().setFeatureLevel(maintenance.featureLevel()));
-    news.onChanged(catalog.content());
+        .setNodeState(
+            host.directory().nodeState().toBuilder().setFeatureLevel(maintenance.featureLevel()));
+    changeLogger.onChanged(catalog.content());
     for (Cluster cluster : catalog.content().clusters()) {
       if (cluster.getRetired()) {
         host.directory().markRetired(cluster.getName());
@@ -109,8 +109,8 @@ public final class Lifecycle {
         .forEach(host.peers()::introduce);
     boolean removed = maintenance.duty(host.node()) == Duty.REMOVED;
     if (catalog.content().isRetired(host.cluster())
-        || (removed && stage() == Standing.Stage.SERVING)) {
-      host.journal().whenDurable(() -> enter(Standing.Stage.RETIRED));
+        || (removed && stage() == NodeState.Stage.SERVING)) {
+      host.journal().whenDurable(() -> enter(NodeState.Stage.RETIRED));
     }
   }
 
@@ -138,8 +138,8 @@ public final class Lifecycle {
           }
           producerIds.startBlock(
               requireNonNull(replicas.control()).clusterNumber(), reply.getAssigned());
-          if (stage() == Standing.Stage.STARTING) {
-            enter(Standing.Stage.ADMITTED);
+          if (stage() == NodeState.Stage.STARTING) {
+            enter(NodeState.Stage.ADMITTED);
             replicas.onAdmitted();
             checkCatalog(host.scheduler().nowMs());
           }
@@ -150,7 +150,7 @@ public final class Lifecycle {
     NodeInfo self = host.directory().selfInfo();
     Consumer<Reply> checked =
         reply -> {
-          if (stage() != Standing.Stage.ADMITTED
+          if (stage() != NodeState.Stage.ADMITTED
               || catalog.content().isRetired(host.cluster())
               || refuseIfUnfit()) {
             return;
@@ -163,7 +163,7 @@ public final class Lifecycle {
           } else if (routesDueInMs > 0) {
             host.scheduler().after(routesDueInMs, () -> checkCatalog(admittedAtMs));
           } else if (Replies.isOk(reply) || (waitedMs > CATALOG_PATIENCE_MS && mayUseOwnCopy())) {
-            enter(Standing.Stage.SERVING);
+            enter(NodeState.Stage.SERVING);
             onServing.run();
           } else {
             host.scheduler().after(RETRY_MS, () -> checkCatalog(admittedAtMs));
@@ -183,14 +183,14 @@ public final class Lifecycle {
         && catalog.content().isEnlisted(host.directory().selfInfo());
   }
 
-  private Standing.Stage stage() {
-    return host.directory().standing().getStage();
+  private NodeState.Stage stage() {
+    return host.directory().nodeState().getStage();
   }
 
-  private void enter(Standing.Stage stage) {
+  private void enter(NodeState.Stage stage) {
     if (stage() != stage) {
-      host.directory().setStanding(host.directory().standing().toBuilder().setStage(stage));
-      host.peers().announceStanding();
+      host.directory().setNodeState(host.directory().nodeState().toBuilder().setStage(stage));
+      host.peers().announceNodeState();
       host.observer().stageChanged(stage);
     }
   }

@@ -24,16 +24,16 @@ final class Mover {
   private static final int MIN_SHADOWING = 128;
 
   private final Host host;
-  private final Steering steering;
+  private final PlacementClient placementClient;
   private final MovePace pace = new MovePace();
   private Scheduler.@Nullable Timer nextStep;
 
   private long completeMoveId;
   private String gateCause = "";
 
-  Mover(Host host, Steering steering) {
+  Mover(Host host, PlacementClient placementClient) {
     this.host = host;
-    this.steering = steering;
+    this.placementClient = placementClient;
   }
 
   /** What a survey finds left of a move. */
@@ -152,7 +152,7 @@ final class Mover {
 
   private boolean isUnderWay(Survey.Item item, Move move) {
     Route route = item.route();
-    return steering.awaits(item)
+    return placementClient.awaits(item)
         || (route.getMoveId() >= move.getId()
             && Routes.isPlannedOn(route, host.cluster())
             && !host.directory().slowNodes().wouldLead(route.getPlanned())
@@ -184,7 +184,7 @@ final class Mover {
     if (nodes.size() < count) {
       return false;
     }
-    steering.plan(
+    placementClient.plan(
         item,
         Plan.newBuilder()
             .setMoveId(move.getId())

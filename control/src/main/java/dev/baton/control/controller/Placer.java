@@ -3,7 +3,7 @@ package dev.baton.control.controller;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -55,7 +55,7 @@ public final class Placer {
   private static final long COST_OF_DISTANCE = 1L << 31;
 
   private final String cluster;
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final List<NodeInfo> nodes;
   private final Spread spread;
   private final Int2IntHashMap ringPlaces = new Int2IntHashMap(-1);
@@ -70,7 +70,7 @@ public final class Placer {
   /** What a partition that is seated here adds to a node's counts. */
   private int step = 1;
 
-  public Placer(String cluster, Directory directory) {
+  public Placer(String cluster, NodeDirectory directory) {
     this.cluster = cluster;
     this.directory = directory;
     this.nodes =
@@ -220,7 +220,7 @@ public final class Placer {
   }
 
   /** Seats a partition that was counted on its present members. */
-  Seats reseat(Route route, List<Integer> chosen, int leader) {
+  Seats reassign(Route route, List<Integer> chosen, int leader) {
     count(Routes.nodes(route.getLeg()), route.getLeader(), -1, Routes.weight(route));
     burden(leader, Routes.weight(route) - 1);
     return seat(chosen, leader);

@@ -3,8 +3,8 @@ package dev.baton.control.controller;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import java.util.LinkedHashSet;
 import java.util.List;
 
@@ -29,12 +29,12 @@ final class Repairer {
   private static final double REPLACEMENT_MS_PER_LAG_MS = 0.2;
 
   private final Host host;
-  private final Steering steering;
+  private final PlacementClient placementClient;
   private double budgetMs = REPLACEMENT_MS;
 
-  Repairer(Host host, Steering steering) {
+  Repairer(Host host, PlacementClient placementClient) {
     this.host = host;
-    this.steering = steering;
+    this.placementClient = placementClient;
   }
 
   static boolean isDead(Host host, int node) {
@@ -78,15 +78,16 @@ final class Repairer {
       budgetMs -= costMs(route);
       host.observer().on(Observer.Event.MEMBER_REPLACED, item.id());
       int leader = nodes.contains(route.getLeader()) ? route.getLeader() : nodes.getFirst();
-      steering.plan(item, route.getMoveId(), placer.reseat(route, List.copyOf(nodes), leader));
+      placementClient.plan(
+          item, route.getMoveId(), placer.reassign(route, List.copyOf(nodes), leader));
     } else if (Routes.isPlannedOn(route, host.cluster())) {
-      steering.plan(item, route.getMoveId(), null);
+      placementClient.plan(item, route.getMoveId(), null);
     }
   }
 
   /** One with no quorum will be tried again and again, and must not use up the others' turns. */
   private double costMs(Route route) {
-    Standing leader = host.directory().standing(route.getLeader());
+    NodeState leader = host.directory().nodeState(route.getLeader());
     return leader == null || HealthGate.lacksQuorumOn(host.cluster(), route, host.directory())
         ? 0
         : REPLACEMENT_MS + REPLACEMENT_MS_PER_LAG_MS * leader.getLagMs();

@@ -1,6 +1,6 @@
 package dev.baton.control.controller;
 
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** How evenly a partition's members lie over the zones and hosts of one cluster. */
 final class Spread {
   private final String cluster;
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final Map<String, Integer> zoneSizes = new HashMap<>();
   private final long hosts;
   private final boolean evenZones;
@@ -20,7 +20,7 @@ final class Spread {
   /** A round asks for every partition, and few sets of members differ. */
   private final Map<List<Integer>, Boolean> crowded = new HashMap<>();
 
-  Spread(String cluster, Directory directory, List<NodeInfo> nodes) {
+  Spread(String cluster, NodeDirectory directory, List<NodeInfo> nodes) {
     this.cluster = cluster;
     this.directory = directory;
     this.hosts = hostsOf(nodes);

@@ -17,13 +17,13 @@ import java.util.Map;
  */
 final class Standbys {
   private final Host host;
-  private final Steering steering;
+  private final PlacementClient placementClient;
   private final Move move;
   private final Map<String, Placer> placers = new HashMap<>();
 
-  Standbys(Host host, Steering steering, Move move) {
+  Standbys(Host host, PlacementClient placementClient, Move move) {
     this.host = host;
-    this.steering = steering;
+    this.placementClient = placementClient;
     this.move = move;
   }
 
@@ -31,13 +31,14 @@ final class Standbys {
     if (!item.route().hasStandbys()
         || item.route().hasPlanned()
         || item.route().getMoveId() > move.getId()
-        || steering.awaits(item)) {
+        || placementClient.awaits(item)) {
       return;
     }
     Seats present = item.route().getStandbys();
     Seats wanted = move.getHold() ? withoutLeavers(item, present) : Seats.getDefaultInstance();
     if (!wanted.equals(present)) {
-      steering.plan(item, Plan.newBuilder().setMoveId(move.getId()).setStandbys(wanted), null);
+      placementClient.plan(
+          item, Plan.newBuilder().setMoveId(move.getId()).setStandbys(wanted), null);
     }
   }
 

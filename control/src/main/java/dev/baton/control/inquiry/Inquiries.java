@@ -1,10 +1,10 @@
 package dev.baton.control.inquiry;
 
 import dev.baton.control.salvage.Salvager;
-import dev.baton.core.history.Examiner;
+import dev.baton.core.history.ReplicaInspector;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.peer.Awaited;
+import dev.baton.core.peer.PendingReplies;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Inquiry;
@@ -12,9 +12,9 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeStats;
 import dev.baton.core.proto.PeerMessage;
-import dev.baton.core.proto.Vitals;
-import dev.baton.core.proto.VitalsRequest;
+import dev.baton.core.proto.StatsRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,26 +24,26 @@ import java.util.stream.Stream;
 /** Puts questions to any node, this one included, and answers those of others. */
 public final class Inquiries {
   private static final Finding NOTHING = Finding.getDefaultInstance();
-  private static final long VITALS_PATIENCE_MS = 1_000;
+  private static final long STATS_PATIENCE_MS = 1_000;
 
   private final Host host;
   private final NodeCounter counter;
-  private final Examiner examiner;
-  private final VitalsCollector vitals;
+  private final ReplicaInspector inspector;
+  private final StatsCollector stats;
   private final Salvager salvager;
-  private final Awaited<Finding> awaited = new Awaited<>(NOTHING);
+  private final PendingReplies<Finding> awaited = new PendingReplies<>(NOTHING);
 
   public Inquiries(
       Host host,
       NodeCounter counter,
-      Examiner examiner,
-      VitalsCollector vitals,
+      ReplicaInspector inspector,
+      StatsCollector stats,
       Salvager salvager) {
     this.salvager = salvager;
-    this.vitals = vitals;
+    this.stats = stats;
     this.host = host;
     this.counter = counter;
-    this.examiner = examiner;
+    this.inspector = inspector;
   }
 
   /** Gives the counts of those nodes of the move's clusters that answer in time, by node. */
@@ -61,17 +61,17 @@ public final class Inquiries {
         });
   }
 
-  /** Gives the vitals of those of the nodes that answer in time. */
-  public void vitals(List<NodeInfo> nodes, Consumer<List<Vitals>> done) {
+  /** Gives the stats of those of the nodes that answer in time. */
+  public void stats(List<NodeInfo> nodes, Consumer<List<NodeStats>> done) {
     poll(
         nodes.stream().map(NodeInfo::getId).toList(),
-        Inquiry.newBuilder().setVitals(VitalsRequest.getDefaultInstance()),
-        VITALS_PATIENCE_MS,
-        findings -> done.accept(findings.values().stream().map(Finding::getVitals).toList()));
+        Inquiry.newBuilder().setStats(StatsRequest.getDefaultInstance()),
+        STATS_PATIENCE_MS,
+        findings -> done.accept(findings.values().stream().map(Finding::getStats).toList()));
   }
 
-  public void ownVitals(Consumer<Vitals> done) {
-    vitals.take(done);
+  public void ownStats(Consumer<NodeStats> done) {
+    stats.take(done);
   }
 
   public void onInquiry(Member from, PartitionId partition, Inquiry inquiry) {
@@ -145,8 +145,8 @@ public final class Inquiries {
       case COUNT ->
           counter.count(
               inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
-      case EXAMINE -> examiner.examine(partition, inquiry.getExamine(), done);
-      case VITALS -> vitals.take(own -> done.accept(Finding.newBuilder().setVitals(own)));
+      case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
+      case STATS -> stats.take(own -> done.accept(Finding.newBuilder().setStats(own)));
       case CLAIM -> done.accept(salvager.claim(inquiry.getClaim()));
       case HOLDINGS -> salvager.holdings(inquiry.getHoldings(), done);
       case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);

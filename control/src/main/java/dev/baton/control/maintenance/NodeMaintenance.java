@@ -9,8 +9,8 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.MaintenanceChange;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import java.util.List;
 import java.util.Optional;
@@ -131,13 +131,13 @@ public final class NodeMaintenance implements Maintenance {
 
   /** Acts once this node's catalog is current, and its view of the others can be trusted. */
   private void informed(Consumer<Reply> failed, Runnable action) {
-    Standing.Stage stage = host.directory().standing().getStage();
+    NodeState.Stage stage = host.directory().nodeState().getStage();
     boolean settled =
-        stage == Standing.Stage.SERVING
+        stage == NodeState.Stage.SERVING
             && host.directory().upForMs(host.node())
                 >= INFORMED_AFTER_MS + host.routes().retellingMs();
     // A retired node is told so by its catalog.
-    if (!settled && stage != Standing.Stage.RETIRED) {
+    if (!settled && stage != NodeState.Stage.RETIRED) {
       failed.accept(Replies.of(Status.NOT_YET, "node " + host.node() + " is not serving"));
       return;
     }

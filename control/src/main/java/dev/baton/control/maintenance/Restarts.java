@@ -1,13 +1,13 @@
 package dev.baton.control.maintenance;
 
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Upgrade;
 import java.util.Optional;
 
 /** Which nodes have restarted since an upgrade's step began, and with which build. */
-record Restarts(Directory directory, Upgrade upgrade) {
+record Restarts(NodeDirectory directory, Upgrade upgrade) {
   boolean hasRestarted(int node) {
     Member present = directory.incarnation(node);
     return present != null && present.getIncarnation() != upgrade.getIncarnationsOrDefault(node, 0);

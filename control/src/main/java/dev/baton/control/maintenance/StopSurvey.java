@@ -4,12 +4,12 @@ import dev.baton.control.controller.Survey;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.state.CatalogContent;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,24 +25,24 @@ import java.util.stream.Stream;
 
 /** One look at the realm's routes and links, for what stands in the way of stopping nodes. */
 final class StopSurvey {
-  private final Directory directory;
-  private final Collection<Lineup> lineups;
+  private final NodeDirectory directory;
+  private final Collection<Copyset> copysets;
   private final List<String> unheardClusters;
 
   private StopSurvey(
-      Directory directory, Collection<Lineup> lineups, List<String> unheardClusters) {
+      NodeDirectory directory, Collection<Copyset> copysets, List<String> unheardClusters) {
     this.directory = directory;
-    this.lineups = lineups;
+    this.copysets = copysets;
     this.unheardClusters = unheardClusters;
   }
 
   /** An upgrade asks all the time, so the partitions are gathered in slices between requests. */
   static void take(Host host, CatalogContent catalog, Consumer<StopSurvey> done) {
-    var lineups = new LinkedHashMap<Lineup.Key, Lineup>();
+    var copysets = new LinkedHashMap<Copyset.Key, Copyset>();
     Consumer<Survey.Item> gather =
         item -> {
           if (!item.route().getDeleted()) {
-            lineups.merge(Lineup.keyOf(item), Lineup.of(item), Lineup::plus);
+            copysets.merge(Copyset.keyOf(item), Copyset.of(item), Copyset::plus);
           }
         };
     Slices.run(
@@ -58,7 +58,7 @@ final class StopSurvey {
               unheardClusters.add(cluster);
             }
           }
-          done.accept(new StopSurvey(host.directory(), lineups.values(), unheardClusters));
+          done.accept(new StopSurvey(host.directory(), copysets.values(), unheardClusters));
         });
   }
 
@@ -114,8 +114,8 @@ final class StopSurvey {
 
   /** What keeps a running node from stopping unnoticed. */
   Optional<String> workOf(int node) {
-    Standing standing = directory.standing(node);
-    if (standing == null || standing.getStage() == Standing.Stage.RETIRED) {
+    NodeState nodeState = directory.nodeState(node);
+    if (nodeState == null || nodeState.getStage() == NodeState.Stage.RETIRED) {
       return Optional.empty();
     }
     if (!directory.isDraining(node)) {
@@ -124,11 +124,11 @@ final class StopSurvey {
     return some(route -> route.getLeader() == node, "are still led by node " + node)
         .or(
             () ->
-                standing.getDrain() == Standing.Drain.EMPTY
+                nodeState.getDrain() == NodeState.Drain.EMPTY
                     ? Optional.empty()
                     : Optional.of(
                         "node %d is shedding its clients, with %d connections to go"
-                            .formatted(node, standing.getDependentClients())));
+                            .formatted(node, nodeState.getDependentClients())));
   }
 
   /** The partitions that need one of the nodes as a member, for a plan or for its history. */
@@ -161,17 +161,17 @@ final class StopSurvey {
   /** What the node leads, as a share of what it would if all members led equally often. */
   double shareOfLeads(int node) {
     // A node may rightly lead one busy partition, or many light ones.
-    return Math.max(shareOfLeads(node, Lineup::partitions), shareOfLeads(node, Lineup::weight));
+    return Math.max(shareOfLeads(node, Copyset::partitions), shareOfLeads(node, Copyset::weight));
   }
 
-  private double shareOfLeads(int node, ToDoubleFunction<Lineup> measure) {
+  private double shareOfLeads(int node, ToDoubleFunction<Copyset> measure) {
     double due = 0;
     double led = 0;
-    for (Lineup lineup : lineups) {
-      Route route = lineup.route();
+    for (Copyset copyset : copysets) {
+      Route route = copyset.route();
       if (Routes.member(route.getLeg(), node) != null) {
-        due += measure.applyAsDouble(lineup) / route.getLeg().getMembersCount();
-        led += route.getLeader() == node ? measure.applyAsDouble(lineup) : 0;
+        due += measure.applyAsDouble(copyset) / route.getLeg().getMembersCount();
+        led += route.getLeader() == node ? measure.applyAsDouble(copyset) : 0;
       }
     }
     // The balancer leaves a gap of one alone.
@@ -230,12 +230,12 @@ final class StopSurvey {
   }
 
   private Stream<Route> routes() {
-    return lineups.stream().map(Lineup::route);
+    return copysets.stream().map(Copyset::route);
   }
 
   private Optional<String> some(Predicate<Route> test, String predicate) {
-    List<Lineup> found = lineups.stream().filter(lineup -> test.test(lineup.route())).toList();
-    int partitions = found.stream().mapToInt(Lineup::partitions).sum();
+    List<Copyset> found = copysets.stream().filter(copyset -> test.test(copyset.route())).toList();
+    int partitions = found.stream().mapToInt(Copyset::partitions).sum();
     return found.stream()
         .findFirst()
         .map(

@@ -1,10 +1,10 @@
 package dev.baton.control.maintenance;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Upgrade;
 import dev.baton.core.proto.Upgrade.Step;
 import dev.baton.core.state.CatalogContent;
@@ -43,7 +43,7 @@ final class Wave {
   /** Leads may be uneven for a good reason, so this wait ends without a halt. */
   private static final long MAX_RETURNING_MS = 30_000;
 
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final Upgrade upgrade;
   private final List<Integer> wave;
   private final List<NodeInfo> cluster;
@@ -144,8 +144,8 @@ final class Wave {
   private Optional<String> notServing() {
     for (NodeInfo node : cluster) {
       int id = node.getId();
-      Standing standing = directory.standing(id);
-      if (standing == null || standing.getStage() != Standing.Stage.SERVING) {
+      NodeState nodeState = directory.nodeState(id);
+      if (nodeState == null || nodeState.getStage() != NodeState.Stage.SERVING) {
         return Optional.of("node " + id + " is not serving");
       }
       if (directory.isDraining(id) && !wave.contains(id)) {

@@ -7,7 +7,7 @@ import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.Usage;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,12 +26,12 @@ public record NodeMetrics(
   }
 
   @Override
-  public void ownVitals(Consumer<Vitals> done) {
-    inquiries.ownVitals(done);
+  public void ownStats(Consumer<NodeStats> done) {
+    inquiries.ownStats(done);
   }
 
   @Override
-  public void allVitals(Consumer<List<Vitals>> done) {
-    inquiries.vitals(host.directory().nodes(), done);
+  public void allStats(Consumer<List<NodeStats>> done) {
+    inquiries.stats(host.directory().nodes(), done);
   }
 }

@@ -28,19 +28,19 @@ import java.util.stream.IntStream;
  */
 final class PartitionSummarizer {
   /** Partitions with consecutive indexes. */
-  private record Stretch(PartitionSummary.Run run, Topic topic, PartitionId first) {}
+  private record Section(PartitionSummary.Run run, Topic topic, PartitionId first) {}
 
   private static final MoveScope.Phase[] PHASES = MoveScope.Phase.values();
 
   private final Host host;
   private final MoveScope scope;
   private final StatusReport report;
-  private final List<Stretch> stretches = new ArrayList<>();
+  private final List<Section> sections = new ArrayList<>();
   private final Map<Integer, Integer> placeOfNode = new HashMap<>();
   private final int[] phaseCounts = new int[PHASES.length];
   private final List<RealmStatus.ClusterStatus> clusters;
   private final ByteBuffer cells;
-  private int stretchesDone;
+  private int sectionsDone;
   private int nextIndex;
 
   PartitionSummarizer(Host host, CatalogCopy catalog) {
@@ -64,7 +64,7 @@ final class PartitionSummarizer {
     nodeIds(clusters).forEach(node -> placeOfNode.put(node, placeOfNode.size()));
     this.cells =
         ByteBuffer.allocate(
-            Short.BYTES * stretches.stream().mapToInt(each -> each.run().partitions()).sum());
+            Short.BYTES * sections.stream().mapToInt(each -> each.run().partitions()).sum());
   }
 
   /** Gives up, and runs {@code again}, if the list of nodes changes meanwhile. */
@@ -85,28 +85,28 @@ final class PartitionSummarizer {
 
   private void add(String name, Topic topic, PartitionId first, int partitions) {
     if (!topic.getDeleting()) {
-      stretches.add(
-          new Stretch(new PartitionSummary.Run(name, partitions, !first.isData()), topic, first));
+      sections.add(
+          new Section(new PartitionSummary.Run(name, partitions, !first.isData()), topic, first));
     }
   }
 
   private void countNext() {
-    Stretch stretch = stretches.get(stretchesDone);
-    cells.putShort(cell(stretch, nextIndex++));
-    if (nextIndex == stretch.run().partitions()) {
-      stretchesDone++;
+    Section section = sections.get(sectionsDone);
+    cells.putShort(cell(section, nextIndex++));
+    if (nextIndex == section.run().partitions()) {
+      sectionsDone++;
       nextIndex = 0;
     }
   }
 
   @SuppressWarnings("EnumOrdinal")
-  private short cell(Stretch stretch, int index) {
-    var id = new PartitionId(stretch.first().topic(), stretch.first().index() + index);
+  private short cell(Section section, int index) {
+    var id = new PartitionId(section.first().topic(), section.first().index() + index);
     Route route = host.routes().get(id);
     if (route == null || route.getDeleted()) {
       return PartitionSummary.cell(0, PartitionSummary.Health.WELL, PartitionSummary.NO_LEADER);
     }
-    var item = new Survey.Item(id, stretch.topic(), route);
+    var item = new Survey.Item(id, section.topic(), route);
     int phase = 0;
     if (scope.selects(item)) {
       phase = scope.phase(route).ordinal() + 1;
@@ -121,7 +121,7 @@ final class PartitionSummarizer {
     for (int i = 0; i < PHASES.length; i++) {
       phases.put(PHASES[i].name().toLowerCase(Locale.ROOT), phaseCounts[i]);
     }
-    List<PartitionSummary.Run> runs = stretches.stream().map(Stretch::run).toList();
+    List<PartitionSummary.Run> runs = sections.stream().map(Section::run).toList();
     return new PartitionSummary(status, scope.move(), phases, runs, cells.array());
   }
 

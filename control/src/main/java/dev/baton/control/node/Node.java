@@ -1,17 +1,17 @@
 package dev.baton.control.node;
 
+import dev.baton.control.controller.ClusterBootstrap;
 import dev.baton.control.controller.Controller;
 import dev.baton.control.controller.Drainer;
 import dev.baton.control.controller.FeatureGate;
 import dev.baton.control.controller.FirstLegs;
-import dev.baton.control.controller.Founding;
 import dev.baton.control.controller.Lifecycle;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.TopicAdmin;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
+import dev.baton.control.inquiry.StatsCollector;
 import dev.baton.control.inquiry.UsageCollector;
-import dev.baton.control.inquiry.VitalsCollector;
 import dev.baton.control.maintenance.NodeMaintenance;
 import dev.baton.control.metrics.NodeMetrics;
 import dev.baton.control.operator.NodeAudit;
@@ -25,7 +25,7 @@ import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.Operator;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
-import dev.baton.core.call.Detours;
+import dev.baton.core.call.HedgedCommits;
 import dev.baton.core.call.SharedState;
 import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.codec.AckMessage;
@@ -33,25 +33,25 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.history.EarlyCopies;
-import dev.baton.core.history.Examiner;
 import dev.baton.core.history.HistoryPeers;
-import dev.baton.core.history.Keeper;
+import dev.baton.core.history.HistoryRepair;
 import dev.baton.core.history.Reader;
 import dev.baton.core.history.Releases;
+import dev.baton.core.history.ReplicaInspector;
 import dev.baton.core.history.Scrubber;
 import dev.baton.core.leg.Checkpointer;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
-import dev.baton.core.leg.Relaying;
+import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.leg.SlowPeers;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.peer.Directory;
 import dev.baton.core.peer.DiskWatch;
 import dev.baton.core.peer.HandoffTimes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.Probes;
 import dev.baton.core.peer.RouteTable;
@@ -65,11 +65,11 @@ import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.TransferRequest;
+import dev.baton.core.service.LeaderServices;
 import dev.baton.core.service.ProducerLimits;
-import dev.baton.core.service.Services;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -95,7 +95,7 @@ public final class Node {
       List<String> seeds,
       List<String> link,
       long checkpointBytes,
-      Relaying relaying,
+      RelaySettings relaySettings,
       ProducerLimits producerLimits,
       long heapBytes) {}
 
@@ -118,7 +118,7 @@ public final class Node {
   private final CatalogCopy catalog;
   private final HistoryPeers historyPeers;
   private final Releases releases;
-  private final Keeper keeper;
+  private final HistoryRepair historyRepair;
   private final EarlyCopies earlyCopies = new EarlyCopies();
   private final NodeCounter counter;
   private final UsageCollector usage;
@@ -128,7 +128,7 @@ public final class Node {
   private final Controller controller;
   private final Probes probes;
   private final Lifecycle lifecycle;
-  private final Services services;
+  private final LeaderServices services;
   private final Broker broker;
   private final Operator operator;
   private final FeatureGate gate;
@@ -139,8 +139,8 @@ public final class Node {
 
   public Node(Config config, Ports ports) {
     Scheduler scheduler = ports.scheduler();
-    var directory = new Directory(config.self(), config.info(), scheduler, ports.observer());
-    directory.setStanding(Standing.newBuilder().setBranches(true));
+    var directory = new NodeDirectory(config.self(), config.info(), scheduler, ports.observer());
+    directory.setNodeState(NodeState.newBuilder().setBranches(true));
     List<String> greet = Stream.concat(config.seeds().stream(), config.link().stream()).toList();
     var peers = new Peers(directory, greet, ports.network(), scheduler, new FromPeers());
     var routes = new RouteTable(directory, peers, scheduler);
@@ -154,7 +154,7 @@ public final class Node {
             directory,
             peers,
             routes);
-    replicas = new Replicas(host, config.relaying(), new FromReplicas());
+    replicas = new Replicas(host, config.relaySettings(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
     diskWatch = new DiskWatch(scheduler, host.journal(), directory, peers, host.observer());
     calls = new Calls(host);
@@ -162,15 +162,16 @@ public final class Node {
     catalog = new CatalogCopy(replicas, shared);
     historyPeers = new HistoryPeers(host, ports.transfers());
     releases = new Releases(host, calls);
-    keeper = new Keeper(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
-    counter = new NodeCounter(host, replicas, catalog, keeper.copied());
+    historyRepair =
+        new HistoryRepair(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
+    counter = new NodeCounter(host, replicas, catalog, historyRepair.copied());
     usage = new UsageCollector(host, replicas, catalog);
     inquiries =
         new Inquiries(
             host,
             counter,
-            new Examiner(host, replicas, keeper),
-            new VitalsCollector(host, replicas, calls, usage, counter),
+            new ReplicaInspector(host, replicas, historyRepair),
+            new StatsCollector(host, replicas, calls, usage, counter),
             new Salvager(host, replicas, checkpointer));
 
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
@@ -193,7 +194,7 @@ public final class Node {
             replicas,
             calls,
             new UnsequencedWrites(host, calls),
-            new Detours(host, calls),
+            new HedgedCommits(host, calls),
             catalog,
             new TopicAdmin(host, catalog),
             reader,
@@ -201,7 +202,7 @@ public final class Node {
             urgentListeners,
             lifecycle);
     services =
-        new Services(
+        new LeaderServices(
             host,
             replicas,
             reader,
@@ -214,8 +215,9 @@ public final class Node {
     gate = new FeatureGate(host);
     drainer = new Drainer(host, replicas);
     maintenance = new NodeMaintenance(host, catalog, drainer);
-    var founding = new Founding(host, replicas, calls, config.seeds(), !config.link().isEmpty());
-    operator = new NodeOperator(host, replicas, catalog, calls, founding, inquiries);
+    var bootstrap =
+        new ClusterBootstrap(host, replicas, calls, config.seeds(), !config.link().isEmpty());
+    operator = new NodeOperator(host, replicas, catalog, calls, bootstrap, inquiries);
   }
 
   /** Takes the journal's next record. All come before {@link #start}. */
@@ -232,7 +234,7 @@ public final class Node {
       replicas.all().forEach(this::onAdvanced);
       checkpointer.start();
       diskWatch.start();
-      new Scrubber(host.scheduler(), replicas, keeper).start();
+      new Scrubber(host.scheduler(), replicas, historyRepair).start();
       probes.start();
       new WriteWaits(host, calls::takeLongestWriteMs).start();
       host.peers().start();
@@ -338,7 +340,7 @@ public final class Node {
 
     @Override
     public void onChanged(Replica replica) {
-      keeper.reconsider(replica);
+      historyRepair.reconsider(replica);
     }
 
     @Override
@@ -351,7 +353,7 @@ public final class Node {
 
     @Override
     public void onDropped(PartitionId partition) {
-      keeper.onDropped(partition);
+      historyRepair.onDropped(partition);
     }
   }
 
@@ -396,7 +398,7 @@ public final class Node {
       calls.onReset(node);
       historyPeers.onReset(node);
       inquiries.onReset(node);
-      keeper.onReset();
+      historyRepair.onReset();
       host.routes().onReset(node);
       controller.wake();
     }

@@ -9,7 +9,7 @@ import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
-import dev.baton.core.call.Detours;
+import dev.baton.core.call.HedgedCommits;
 import dev.baton.core.call.UnsequencedWrites;
 import dev.baton.core.history.Reader;
 import dev.baton.core.leg.Host;
@@ -21,11 +21,11 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.service.ShardService;
 import java.util.Collection;
 import java.util.List;
@@ -41,7 +41,7 @@ record NodeBroker(
     Replicas replicas,
     Calls calls,
     UnsequencedWrites unsequenced,
-    Detours detours,
+    HedgedCommits hedgedCommits,
     CatalogCopy catalog,
     Broker.Topics topics,
     Reader reader,
@@ -49,9 +49,9 @@ record NodeBroker(
     List<Runnable> urgentListeners,
     Lifecycle lifecycle)
     implements Broker {
-  private static final Set<Standing.Drain> IN_SERVICE =
-      Set.of(Standing.Drain.UNDRAINED, Standing.Drain.HANDING_OVER);
-  private static final Set<Standing.Drain> SHEDDING = Set.of(Standing.Drain.SHEDDING);
+  private static final Set<NodeState.Drain> IN_SERVICE =
+      Set.of(NodeState.Drain.UNDRAINED, NodeState.Drain.HANDING_OVER);
+  private static final Set<NodeState.Drain> SHEDDING = Set.of(NodeState.Drain.SHEDDING);
 
   @Override
   public NodeInfo self() {
@@ -107,7 +107,7 @@ record NodeBroker(
 
   @Override
   public boolean isDraining() {
-    return host.directory().standing().getDrain() != Standing.Drain.UNDRAINED || isSlow();
+    return host.directory().nodeState().getDrain() != NodeState.Drain.UNDRAINED || isSlow();
   }
 
   @Override
@@ -167,8 +167,8 @@ record NodeBroker(
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     if (UnsequencedWrites.isUnsequenced(request)) {
       unsequenced.call(partition, request, done);
-    } else if (Detours.takes(request)) {
-      detours.call(partition, request, done);
+    } else if (HedgedCommits.takes(request)) {
+      hedgedCommits.call(partition, request, done);
     } else {
       calls.call(partition, request, done);
     }
@@ -222,29 +222,30 @@ record NodeBroker(
   @Override
   public void setDependentClients(int connections) {
     host.directory()
-        .setStanding(host.directory().standing().toBuilder().setDependentClients(connections));
+        .setNodeState(host.directory().nodeState().toBuilder().setDependentClients(connections));
   }
 
   @Override
   public void setLeaseLapsed(boolean lapsed) {
-    if (lapsed != host.directory().standing().getLeaseLapsed()) {
-      host.directory().setStanding(host.directory().standing().toBuilder().setLeaseLapsed(lapsed));
-      host.peers().announceStanding();
+    if (lapsed != host.directory().nodeState().getLeaseLapsed()) {
+      host.directory()
+          .setNodeState(host.directory().nodeState().toBuilder().setLeaseLapsed(lapsed));
+      host.peers().announceNodeState();
     }
   }
 
   /** No client is sent to a slow node. */
-  private Standing.Drain asClientsSeeIt(int node, Standing.Drain drain) {
+  private NodeState.Drain asClientsSeeIt(int node, NodeState.Drain drain) {
     return IN_SERVICE.contains(drain) && host.directory().isSlow(node)
-        ? Standing.Drain.SHEDDING
+        ? NodeState.Drain.SHEDDING
         : drain;
   }
 
-  private boolean serves(NodeInfo node, Set<Standing.Drain> drains) {
-    Standing standing = host.directory().standing(node.getId());
-    return standing != null
-        && standing.getStage() == Standing.Stage.SERVING
-        && drains.contains(asClientsSeeIt(node.getId(), standing.getDrain()))
+  private boolean serves(NodeInfo node, Set<NodeState.Drain> drains) {
+    NodeState nodeState = host.directory().nodeState(node.getId());
+    return nodeState != null
+        && nodeState.getStage() == NodeState.Stage.SERVING
+        && drains.contains(asClientsSeeIt(node.getId(), nodeState.getDrain()))
         && node(node.getId()) != null;
   }
 }

@@ -1,15 +1,15 @@
 package dev.baton.control.node;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Puts the longest recent wait of this node's producers in its standing, to steer moves by, and
+ * Puts the longest recent wait of this node's producers in its state, to steer moves by, and
  * whether its own load is the lasting cause.
  */
 final class WriteWaits {
@@ -44,33 +44,33 @@ final class WriteWaits {
 
   void start() {
     host.scheduler().after(INTERVAL_MS, this::start);
-    Standing standing = host.directory().standing();
+    NodeState nodeState = host.directory().nodeState();
     // A request has waited for the loop before it is timed.
-    longestMs[next] = takeLongestWriteMs.getAsLong() + standing.getLagMs();
-    boolean suffers = longestMs[next] >= LONG_WAIT_MS || standing.getLagMs() >= LONG_LAG_MS;
+    longestMs[next] = takeLongestWriteMs.getAsLong() + nodeState.getLagMs();
+    boolean suffers = longestMs[next] >= LONG_WAIT_MS || nodeState.getLagMs() >= LONG_LAG_MS;
     next = (next + 1) % INTERVALS_KEPT;
     int waitMs = (int) Arrays.stream(longestMs).max().orElseThrow();
-    if (waitMs != standing.getWriteWaitMs()) {
-      host.directory().setStanding(standing.toBuilder().setWriteWaitMs(waitMs));
+    if (waitMs != nodeState.getWriteWaitMs()) {
+      host.directory().setNodeState(nodeState.toBuilder().setWriteWaitMs(waitMs));
     }
     boolean weak =
         !host.directory().isSlow(host.node())
             && !host.directory().starvation().isOn()
-            && standing.getLagMs() >= WEAK_LAG_MS
+            && nodeState.getLagMs() >= WEAK_LAG_MS
             && waitMs >= WEAK_WAIT_MS
             && waitMs >= TIMES_THE_USUAL * neighboursWaitMs();
-    noteOverload(weak || (suffers && standing.getBusyPercent() >= FULL_PERCENT));
+    noteOverload(weak || (suffers && nodeState.getBusyPercent() >= FULL_PERCENT));
   }
 
   /** The median, or else so long that no wait stands out. */
   private long neighboursWaitMs() {
-    Directory directory = host.directory();
+    NodeDirectory directory = host.directory();
     int[] waits =
         directory.nodesOf(host.cluster()).stream()
             .map(NodeInfo::getId)
             .filter(node -> node != host.node() && directory.neighbours().contains(node))
-            .flatMap(node -> Stream.ofNullable(directory.standing(node)))
-            .mapToInt(Standing::getWriteWaitMs)
+            .flatMap(node -> Stream.ofNullable(directory.nodeState(node)))
+            .mapToInt(NodeState::getWriteWaitMs)
             .sorted()
             .toArray();
     return waits.length == 0 ? Integer.MAX_VALUE : waits[waits.length / 2];
@@ -80,10 +80,10 @@ final class WriteWaits {
     long nowMs = host.scheduler().nowMs();
     copedAtMs = struggles ? copedAtMs : nowMs;
     boolean overloaded = nowMs - copedAtMs >= LASTING_MS;
-    Standing standing = host.directory().standing();
-    if (overloaded != standing.getOverloaded()) {
-      host.directory().setStanding(standing.toBuilder().setOverloaded(overloaded));
-      host.peers().announceStanding();
+    NodeState nodeState = host.directory().nodeState();
+    if (overloaded != nodeState.getOverloaded()) {
+      host.directory().setNodeState(nodeState.toBuilder().setOverloaded(overloaded));
+      host.peers().announceNodeState();
       if (overloaded) {
         host.observer()
             .warn("this node is overloaded, so others will lead what they have room for");

@@ -87,15 +87,16 @@ final class Abandonment {
             .map(Cluster::getName)
             .filter(cluster -> nodesOf(cluster).findAny().isPresent())
             .toList();
-    this.round = RollCall.newRound(host, acts);
+    this.round = HoldingsPoll.newRound(host, acts);
   }
 
   void run(Consumer<Losses> done, Consumer<Reply> failed) {
-    var rollCall =
-        new RollCall(host, inquiries, heirs.stream().flatMap(this::nodesOf).toList(), this::veto);
+    var holdingsPoll =
+        new HoldingsPoll(
+            host, inquiries, heirs.stream().flatMap(this::nodesOf).toList(), this::veto);
     Runnable survey =
         () ->
-            rollCall.take(
+            holdingsPoll.take(
                 round,
                 holdings -> {
                   Losses found = giveUp(holdings);
@@ -107,7 +108,7 @@ final class Abandonment {
     } else if (heirs.isEmpty()) {
       failed.accept(Replies.refused("no other cluster could go on without " + lost));
     } else if (acts) {
-      rollCall.claim(round, Replies.then(_ -> survey.run(), failed));
+      holdingsPoll.claim(round, Replies.then(_ -> survey.run(), failed));
     } else {
       survey.run();
     }
@@ -129,7 +130,7 @@ final class Abandonment {
     } else if (nodesOf(lost).anyMatch(node -> host.directory().downForMs(node) < LOST_AFTER_MS)) {
       return Replies.of(Status.NOT_YET, lost + " has only just fallen silent");
     }
-    return absent.isEmpty() ? Replies.OK : RollCall.waitFor(absent);
+    return absent.isEmpty() ? Replies.OK : HoldingsPoll.waitFor(absent);
   }
 
   private boolean isAlive(int node, List<Holdings> holdings) {
@@ -228,7 +229,7 @@ final class Abandonment {
         others,
         partition,
         inquiry,
-        RollCall.PATIENCE_MS,
+        HoldingsPoll.PATIENCE_MS,
         findings -> {
           boolean erased =
               findings.values().stream().filter(Finding::getComplied).count() == others.size();
@@ -236,7 +237,7 @@ final class Abandonment {
               erased ? List.of(keeper) : List.of(),
               partition,
               inquiry,
-              RollCall.PATIENCE_MS,
+              HoldingsPoll.PATIENCE_MS,
               _ -> orders.partDone());
         });
   }

@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.NodeStats;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Vitals;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +23,13 @@ final class DependentClients {
    * @param lately what their heartbeats count, which includes clients that have just been
    *     disconnected and may yet come back untold
    */
-  static Reply verdict(String cluster, List<Integer> up, List<Vitals> answers, int lately) {
+  static Reply verdict(String cluster, List<Integer> up, List<NodeStats> answers, int lately) {
     List<Integer> silent =
         up.stream().filter(node -> answers.stream().noneMatch(a -> a.getNode() == node)).toList();
     if (!silent.isEmpty()) {
       return Replies.of(Status.NOT_YET, "nodes " + silent + " have not reported their clients");
     }
-    int connections = answers.stream().mapToInt(Vitals::getDependentClients).sum();
+    int connections = answers.stream().mapToInt(NodeStats::getDependentClients).sum();
     if (connections == 0) {
       return lately == 0
           ? Replies.OK

@@ -1,9 +1,9 @@
 package dev.baton.control.operator;
 
 import dev.baton.core.api.RealmStatus.Problem;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,32 +14,32 @@ final class DiskProblems {
   private DiskProblems() {}
 
   /** The full disks, which stop writes. */
-  static List<Problem> full(Directory directory) {
+  static List<Problem> full(NodeDirectory directory) {
     return find(directory, true);
   }
 
-  static List<Problem> warnings(Directory directory) {
+  static List<Problem> warnings(NodeDirectory directory) {
     return find(directory, false);
   }
 
-  private static List<Problem> find(Directory directory, boolean full) {
+  private static List<Problem> find(NodeDirectory directory, boolean full) {
     var problems = new ArrayList<Problem>();
     for (NodeInfo node : directory.nodes()) {
-      Standing standing = directory.standing(node.getId());
-      if (standing != null
-          && (standing.getDiskFilling() || standing.getDiskLow())
-          && standing.getDiskFull() == full) {
-        problems.add(new Problem("node " + node.getId(), cause(standing), REMEDY));
+      NodeState nodeState = directory.nodeState(node.getId());
+      if (nodeState != null
+          && (nodeState.getDiskFilling() || nodeState.getDiskLow())
+          && nodeState.getDiskFull() == full) {
+        problems.add(new Problem("node " + node.getId(), cause(nodeState), REMEDY));
       }
     }
     return problems;
   }
 
-  private static String cause(Standing standing) {
-    if (standing.getDiskFull()) {
+  private static String cause(NodeState nodeState) {
+    if (nodeState.getDiskFull()) {
       return "its disk is full, so its partitions refuse writes";
     }
-    return standing.getDiskLow()
+    return nodeState.getDiskLow()
         ? "its disk is nearly full, so it copies no history"
         : "its disk is filling up";
   }

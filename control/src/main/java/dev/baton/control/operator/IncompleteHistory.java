@@ -5,7 +5,7 @@ import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.LostRecords;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.proto.Holdings.Copy;
-import dev.baton.core.proto.Holdings.Stretch;
+import dev.baton.core.proto.Holdings.OffsetRange;
 import dev.baton.core.proto.Route;
 import java.util.List;
 import java.util.Optional;
@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 /**
  * A partition with records that no disk holds, though every node is up.
  *
- * @param certain whether its leader has led since before the roll call. Its holes are then older
- *     than every answer, and are not just writes that came after some of those
+ * @param certain whether its leader has led since before the poll. Its holes are then older than
+ *     every answer, and are not just writes that came after some of those
  */
 record IncompleteHistory(Survey.Item item, List<LostRecords> records, boolean certain) {
   static Optional<IncompleteHistory> of(
@@ -43,7 +43,7 @@ record IncompleteHistory(Survey.Item item, List<LostRecords> records, boolean ce
   }
 
   RecoveryPlan.Partition describe(boolean recovered) {
-    List<Stretch> offsets =
+    List<OffsetRange> offsets =
         records.stream().filter(it -> !it.isScheduled()).flatMap(it -> it.lost().stream()).toList();
     String scheduled =
         records.stream().anyMatch(LostRecords::isScheduled) ? "some scheduled messages" : "";

@@ -2,11 +2,11 @@ package dev.baton.control.operator;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
 import dev.baton.core.proto.Shortfall;
-import dev.baton.core.proto.Standing;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +16,8 @@ record LostHistory(String cause, String remedy) {
   /** The remedy gives up data, so a holder that has just come back is given time to be asked. */
   private static final long ASKED_WITHIN_MS = 5_000;
 
-  static @Nullable LostHistory of(Route route, Directory directory) {
-    Shortfall shortfall = shortfallOf(route, directory.standing(route.getLeader()));
+  static @Nullable LostHistory of(Route route, NodeDirectory directory) {
+    Shortfall shortfall = shortfallOf(route, directory.nodeState(route.getLeader()));
     if (shortfall == null) {
       return null;
     }
@@ -48,7 +48,7 @@ record LostHistory(String cause, String remedy) {
             + lastResort);
   }
 
-  private static @Nullable Shortfall shortfallOf(Route route, @Nullable Standing leader) {
+  private static @Nullable Shortfall shortfallOf(Route route, @Nullable NodeState leader) {
     if (leader == null || leader.getShortfallsCount() == 0) {
       return null;
     }
@@ -59,8 +59,8 @@ record LostHistory(String cause, String remedy) {
   }
 
   /** Whether the seats are in another cluster, of which no node is up. */
-  private static boolean isOutOfReach(Seats seats, Route route, Directory directory) {
+  private static boolean isOutOfReach(Seats seats, Route route, NodeDirectory directory) {
     return !seats.getCluster().equals(route.getLeg().getCluster())
-        && directory.standingsOf(seats.getCluster()).findAny().isEmpty();
+        && directory.nodeStatesOf(seats.getCluster()).findAny().isEmpty();
   }
 }

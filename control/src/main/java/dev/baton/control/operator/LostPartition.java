@@ -12,7 +12,7 @@ import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.NodeInfo;
@@ -29,7 +29,8 @@ import java.util.TreeMap;
  * @param leg the number of the leg in which it will go on
  */
 record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long leg) {
-  static Optional<LostPartition> of(Survey.Item item, Inventory inventory, Directory directory) {
+  static Optional<LostPartition> of(
+      Survey.Item item, Inventory inventory, NodeDirectory directory) {
     Route route = item.route();
     long floor = inventory.floors(item.id()).max().orElse(0);
     Copy best = inventory.best(item.id()).orElse(null);
@@ -68,7 +69,7 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
    * It stays on its members. The best copy's node leads first if it is one, and else teaches. There
    * is no order while no node can take it.
    */
-  Optional<Inquiry.Recover.Builder> order(Placer placer, Directory directory) {
+  Optional<Inquiry.Recover.Builder> order(Placer placer, NodeDirectory directory) {
     List<Integer> kept =
         Routes.nodes(item.route().getLeg()).stream().filter(directory::isUp).toList();
     int count = placer.replicas(id(), item.topic().getReplicas());

@@ -1,6 +1,6 @@
 package dev.baton.control.operator;
 
-import dev.baton.control.controller.Founding;
+import dev.baton.control.controller.ClusterBootstrap;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.Inspections;
 import dev.baton.core.api.Inspection;
@@ -28,7 +28,7 @@ public final class NodeOperator implements Operator {
   private final CatalogCopy catalog;
   private final Calls calls;
   private final Inquiries inquiries;
-  private final Founding founding;
+  private final ClusterBootstrap bootstrap;
   private final Moves moves;
   private final MoveWatch moveWatch;
   private final Inspections inspections;
@@ -39,12 +39,12 @@ public final class NodeOperator implements Operator {
       Replicas replicas,
       CatalogCopy catalog,
       Calls calls,
-      Founding founding,
+      ClusterBootstrap bootstrap,
       Inquiries inquiries) {
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
-    this.founding = founding;
+    this.bootstrap = bootstrap;
     this.calls = calls;
     this.inquiries = inquiries;
     this.moves = new Moves(host, catalog, inquiries);
@@ -55,7 +55,7 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void init(Consumer<Reply> done) {
-    founding.init(done);
+    bootstrap.init(done);
   }
 
   @Override
@@ -131,7 +131,7 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
-    new Recovery(host, replicas, catalog, calls, inquiries, acceptLoss, done, failed).run();
+    new UncleanRecovery(host, replicas, catalog, calls, inquiries, acceptLoss, done, failed).run();
   }
 
   @Override

@@ -9,7 +9,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ final class Obstacles {
   }
 
   private final Host host;
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final MoveScope scope;
   private final Move move;
   private final Map<Cause, Group> groups = new LinkedHashMap<>();

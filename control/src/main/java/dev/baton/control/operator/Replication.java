@@ -4,7 +4,7 @@ import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.core.model.TopicSetting;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
@@ -16,7 +16,7 @@ final class Replication {
   private final Placer source;
   private final boolean sourceIsRetired;
 
-  Replication(Directory directory, CatalogContent catalog) {
+  Replication(NodeDirectory directory, CatalogContent catalog) {
     Move move = catalog.move();
     scope = new MoveScope(move);
     source = new Placer(move.getFrom(), directory);

@@ -11,8 +11,8 @@ import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CatalogContent;
 import java.util.ArrayList;
@@ -140,13 +140,13 @@ final class Retirement {
   /** The nodes are asked now, since a quick move can end before their heartbeats count anyone. */
   private void checkClients(String cluster, Runnable passed, Consumer<Reply> failed) {
     List<NodeInfo> nodes = host.directory().nodesOf(cluster);
-    inquiries.vitals(
+    inquiries.stats(
         nodes,
         answers -> {
           List<Integer> up =
               nodes.stream().map(NodeInfo::getId).filter(host.directory()::isUp).toList();
           int lately =
-              host.directory().standingsOf(cluster).mapToInt(Standing::getDependentClients).sum();
+              host.directory().nodeStatesOf(cluster).mapToInt(NodeState::getDependentClients).sum();
           Reply verdict = DependentClients.verdict(cluster, up, answers, lately);
           if (Replies.isOk(verdict)) {
             passed.run();
@@ -159,8 +159,8 @@ final class Retirement {
   /** Waits until the cluster's running nodes have their retirement on disk. */
   private void awaitNodes(String cluster, int pollsLeft, Consumer<Reply> done) {
     if (host.directory()
-        .standingsOf(cluster)
-        .allMatch(standing -> standing.getStage() == Standing.Stage.RETIRED)) {
+        .nodeStatesOf(cluster)
+        .allMatch(nodeState -> nodeState.getStage() == NodeState.Stage.RETIRED)) {
       done.accept(Replies.OK);
     } else if (pollsLeft == 0) {
       done.accept(

@@ -12,8 +12,8 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,7 +60,7 @@ public final class StatusReport {
         host.directory().nodes().stream()
             .filter(
                 node ->
-                    Stream.ofNullable(host.directory().standing(node.getId()))
+                    Stream.ofNullable(host.directory().nodeState(node.getId()))
                         .anyMatch(it -> it.getFeatureLevel() > 0))
             .map(NodeInfo::getAdminAddress)
             .toList();
@@ -104,8 +104,8 @@ public final class StatusReport {
         topics.size(),
         topics.stream().mapToInt(Topic::getFirstLegsCount).sum(),
         host.directory().nodes().stream()
-            .flatMap(node -> Stream.ofNullable(host.directory().standing(node.getId())))
-            .mapToLong(Standing::getScheduled)
+            .flatMap(node -> Stream.ofNullable(host.directory().nodeState(node.getId())))
+            .mapToLong(NodeState::getScheduled)
             .sum(),
         unavailable.size(),
         lacking.size() + degraded.size() + tooFew.size(),
@@ -188,10 +188,10 @@ public final class StatusReport {
   }
 
   private boolean hasNoLease(int node) {
-    Standing standing = host.directory().standing(node);
-    return standing != null
-        && standing.getStage() == Standing.Stage.SERVING
-        && standing.getLeaseLapsed();
+    NodeState nodeState = host.directory().nodeState(node);
+    return nodeState != null
+        && nodeState.getStage() == NodeState.Stage.SERVING
+        && nodeState.getLeaseLapsed();
   }
 
   private boolean isLed(Route route) {
@@ -255,16 +255,16 @@ public final class StatusReport {
     if (host.directory().duties().isLeaving(node)) {
       return host.directory().duties().of(node).name().toLowerCase(Locale.ROOT);
     }
-    Standing standing = host.directory().standing(node);
-    boolean empty = standing == null || standing.getDrain() == Standing.Drain.EMPTY;
+    NodeState nodeState = host.directory().nodeState(node);
+    boolean empty = nodeState == null || nodeState.getDrain() == NodeState.Drain.EMPTY;
     return !host.directory().isDraining(node) ? "" : empty ? "drained" : "draining";
   }
 
   private String stage(int node) {
-    Standing standing = host.directory().standing(node);
+    NodeState nodeState = host.directory().nodeState(node);
     if (hasNoLease(node)) {
       return "lapsed";
     }
-    return standing == null ? "down" : standing.getStage().name().toLowerCase(Locale.ROOT);
+    return nodeState == null ? "down" : nodeState.getStage().name().toLowerCase(Locale.ROOT);
   }
 }

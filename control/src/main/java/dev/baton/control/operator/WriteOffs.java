@@ -9,7 +9,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.Holdings.Stretch;
+import dev.baton.core.proto.Holdings.OffsetRange;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.WriteOff;
 import java.util.ArrayList;
@@ -31,14 +31,16 @@ record WriteOffs(Calls calls, Inquiries inquiries) {
     var digests = new Gather();
     var kept = new TreeMap<Long, Chunk>();
     for (LostRecords.Kept part : records.kept()) {
-      Stretch stretch = part.stretch();
+      OffsetRange offsetRange = part.offsetRange();
       var chunk =
-          Chunk.newBuilder().setFirstOffset(stretch.getFrom()).setEndOffset(stretch.getTo());
+          Chunk.newBuilder()
+              .setFirstOffset(offsetRange.getFrom())
+              .setEndOffset(offsetRange.getTo());
       inquiries.poll(
           List.of(part.node()),
           records.key(),
-          Inquiry.newBuilder().setDigest(stretch),
-          RollCall.PATIENCE_MS,
+          Inquiry.newBuilder().setDigest(offsetRange),
+          HoldingsPoll.PATIENCE_MS,
           digests.part(
               findings ->
                   findings
@@ -46,7 +48,8 @@ record WriteOffs(Calls calls, Inquiries inquiries) {
                       .forEach(
                           it ->
                               kept.put(
-                                  stretch.getFrom(), chunk.setDigest(it.getDigest()).build()))));
+                                  offsetRange.getFrom(),
+                                  chunk.setDigest(it.getDigest()).build()))));
     }
     digests.then(
         () -> {

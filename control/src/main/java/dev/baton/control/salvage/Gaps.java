@@ -2,8 +2,8 @@ package dev.baton.control.salvage;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Holdings.Copy;
+import dev.baton.core.proto.Holdings.OffsetRange;
 import dev.baton.core.proto.Holdings.Span;
-import dev.baton.core.proto.Holdings.Stretch;
 import dev.baton.core.proto.Trim;
 import java.util.Comparator;
 import java.util.List;
@@ -25,9 +25,9 @@ public final class Gaps {
     Trim.Builder trim = Trim.newBuilder().setLost(true);
     for (Span latest : copies.getFirst().getSpansList()) {
       long wholeFrom = stranded ? latest.getEnd() : latest.getMovedEnd();
-      for (Stretch stretch : heldLatestFirst(latest.getKey(), copies)) {
-        if (stretch.getTo() >= wholeFrom) {
-          wholeFrom = Math.min(wholeFrom, stretch.getFrom());
+      for (OffsetRange offsetRange : heldLatestFirst(latest.getKey(), copies)) {
+        if (offsetRange.getTo() >= wholeFrom) {
+          wholeFrom = Math.min(wholeFrom, offsetRange.getFrom());
         }
       }
       if (wholeFrom <= latest.getStart()) {
@@ -42,12 +42,12 @@ public final class Gaps {
     return trim;
   }
 
-  private static List<Stretch> heldLatestFirst(long key, List<Copy> copies) {
+  private static List<OffsetRange> heldLatestFirst(long key, List<Copy> copies) {
     return copies.stream()
         .flatMap(copy -> copy.getSpansList().stream())
         .filter(span -> span.getKey() == key)
         .flatMap(span -> span.getHeldList().stream())
-        .sorted(Comparator.comparingLong(Stretch::getTo).reversed())
+        .sorted(Comparator.comparingLong(OffsetRange::getTo).reversed())
         .toList();
   }
 }

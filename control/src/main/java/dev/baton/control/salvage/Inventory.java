@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 
-/** All that the nodes hold, as they said in one roll call. */
+/** All that the nodes hold, as they said in one poll. */
 public final class Inventory {
   /** By Raft's rule, so the best has every entry that any of the others knows to have committed. */
   private static final Comparator<Copy> BEST_LAST =

@@ -3,7 +3,7 @@ package dev.baton.control.salvage;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Holdings.Copy;
-import dev.baton.core.proto.Holdings.Stretch;
+import dev.baton.core.proto.Holdings.OffsetRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
  * @param key the records, or a lane of the schedule
  * @param kept the parts that some disk does hold, in order
  */
-public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<Stretch> lost) {
-  public record Kept(int node, Stretch stretch) {}
+public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<OffsetRange> lost) {
+  public record Kept(int node, OffsetRange offsetRange) {}
 
   /** Those that one copy's state knows of, given what all copies have stored. */
   public static List<LostRecords> in(Copy reference, List<Copy> copies) {
@@ -30,14 +30,14 @@ public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<St
 
   /** Such as "offsets 5 to 9, 20 to 29", with neighbours joined. Empty if only lanes lost some. */
   public static String describe(List<LostRecords> all) {
-    var ranges = new ArrayList<Stretch>();
+    var ranges = new ArrayList<OffsetRange>();
     all.stream()
         .filter(it -> !it.isScheduled())
         .flatMap(it -> it.lost.stream())
         .forEach(
             next -> {
               boolean joins = !ranges.isEmpty() && ranges.getLast().getTo() == next.getFrom();
-              ranges.add(joins ? stretch(ranges.removeLast().getFrom(), next.getTo()) : next);
+              ranges.add(joins ? offsetRange(ranges.removeLast().getFrom(), next.getTo()) : next);
             });
     return ranges.isEmpty()
         ? ""
@@ -58,25 +58,25 @@ public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<St
           .forEach(
               span -> span.getStoredList().forEach(it -> stored.add(new Kept(copy.getNode(), it))));
     }
-    stored.sort(Comparator.comparingLong(it -> it.stretch().getFrom()));
+    stored.sort(Comparator.comparingLong(it -> it.offsetRange().getFrom()));
     var kept = new ArrayList<Kept>();
-    var lost = new ArrayList<Stretch>();
+    var lost = new ArrayList<OffsetRange>();
     long offset = chunk.getFirstOffset();
     for (Kept next : stored) {
-      long from = Math.max(offset, next.stretch().getFrom());
-      long to = Math.min(chunk.getEndOffset(), next.stretch().getTo());
+      long from = Math.max(offset, next.offsetRange().getFrom());
+      long to = Math.min(chunk.getEndOffset(), next.offsetRange().getTo());
       if (from < to) {
-        lost.add(stretch(offset, from));
-        kept.add(new Kept(next.node(), stretch(from, to)));
+        lost.add(offsetRange(offset, from));
+        kept.add(new Kept(next.node(), offsetRange(from, to)));
         offset = to;
       }
     }
-    lost.add(stretch(offset, chunk.getEndOffset()));
+    lost.add(offsetRange(offset, chunk.getEndOffset()));
     lost.removeIf(it -> it.getFrom() == it.getTo());
     return new LostRecords(PartitionId.unpack(key), chunk, kept, lost);
   }
 
-  private static Stretch stretch(long from, long to) {
-    return Stretch.newBuilder().setFrom(from).setTo(to).build();
+  private static OffsetRange offsetRange(long from, long to) {
+    return OffsetRange.newBuilder().setFrom(from).setTo(to).build();
   }
 }

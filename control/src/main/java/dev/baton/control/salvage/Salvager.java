@@ -60,7 +60,8 @@ public final class Salvager {
             () ->
                 done.accept(
                     round.getId() == 0 || claim.equals(round)
-                        ? Finding.newBuilder().setHoldings(new HoldingsTaker(host, replicas).take())
+                        ? Finding.newBuilder()
+                            .setHoldings(new HoldingsCollector(host, replicas).take())
                         : complied(false)));
   }
 
@@ -82,16 +83,17 @@ public final class Salvager {
     }
   }
 
-  /** Finds nothing unless the store has all of the stretch. */
-  public void digest(PartitionId key, Holdings.Stretch stretch, Consumer<Finding.Builder> done) {
+  /** Finds nothing unless the store has all of the range. */
+  public void digest(
+      PartitionId key, Holdings.OffsetRange offsetRange, Consumer<Finding.Builder> done) {
     host.store()
         .digest(
             key,
-            stretch.getFrom(),
-            stretch.getTo(),
+            offsetRange.getFrom(),
+            offsetRange.getTo(),
             digest ->
                 done.accept(
-                    host.store().firstMissing(key, stretch.getFrom()) >= stretch.getTo()
+                    host.store().firstMissing(key, offsetRange.getFrom()) >= offsetRange.getTo()
                         ? Finding.newBuilder().setDigest(digest)
                         : Finding.newBuilder()));
   }
@@ -162,7 +164,7 @@ public final class Salvager {
         .flush(
             () -> {
               boolean current = isCurrent(partition, order);
-              if (current && isKeeper(order)) {
+              if (current && isChosen(order)) {
                 goOn(partition, withLatestRoute(partition, order));
               }
               done.accept(complied(current));
@@ -174,10 +176,10 @@ public final class Salvager {
     Replica replica = replicas.get(partition);
     long index = replica == null ? -1 : replica.state().index();
     return claim.equals(order.getRound())
-        && (isKeeper(order) ? index == order.getIndex() : index <= order.getIndex());
+        && (isChosen(order) ? index == order.getIndex() : index <= order.getIndex());
   }
 
-  private boolean isKeeper(Inquiry.Salvage order) {
+  private boolean isChosen(Inquiry.Salvage order) {
     return order.getNext().getMembers(0).equals(host.self());
   }
 

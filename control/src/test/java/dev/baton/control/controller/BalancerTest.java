@@ -65,8 +65,8 @@ class BalancerTest {
       var balancer =
           new Balancer(
               controller.host,
-              new Steering(controller.calls, () -> {}),
-              new Relief(controller.host));
+              new PlacementClient(controller.calls, () -> {}),
+              new LeaderOffload(controller.host));
       Placer placer = placer();
       balancer.begin(
           (int) routes.values().stream().filter(Balancer::isCopying).count(),

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.testing.Samples;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
@@ -32,7 +32,7 @@ class FeatureGateTest {
 
   @Test
   void onlyItsOwnRealmCanShutANodeOut() {
-    node.host.directory().setStanding(Standing.newBuilder().setRealmId(7));
+    node.host.directory().setNodeState(NodeState.newBuilder().setRealmId(7));
 
     assertThat(gate.admits(envelope(8, 2))).isTrue();
     assertThat(gate.admits(envelope(7, 1))).isTrue();
@@ -48,7 +48,7 @@ class FeatureGateTest {
 
   private static Envelope envelope(long realm, int level) {
     return Envelope.newBuilder()
-        .setStanding(Standing.newBuilder().setRealmId(realm).setFeatureLevel(level))
+        .setNodeState(NodeState.newBuilder().setRealmId(realm).setFeatureLevel(level))
         .build();
   }
 }

@@ -2,7 +2,7 @@ package dev.baton.control.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.List;
@@ -18,8 +18,8 @@ class WriteWaitsTest {
     var realm = new TestRealm();
     TestNode node = realm.start(1);
     for (TestNode neighbour : List.of(realm.start(2), realm.start(3))) {
-      Directory theirs = neighbour.host.directory();
-      theirs.setStanding(theirs.standing().toBuilder().setWriteWaitMs(theirsMs));
+      NodeDirectory theirs = neighbour.host.directory();
+      theirs.setNodeState(theirs.nodeState().toBuilder().setWriteWaitMs(theirsMs));
     }
     realm.settle();
     node.host.directory().setNeighbours(Set.of(2, 3));
@@ -30,6 +30,6 @@ class WriteWaitsTest {
       realm.scheduler.runFor(0);
     }
 
-    assertThat(node.host.directory().standing().getOverloaded()).isEqualTo(overloaded);
+    assertThat(node.host.directory().nodeState().getOverloaded()).isEqualTo(overloaded);
   }
 }

@@ -2,9 +2,9 @@ package dev.baton.control.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.proto.NodeStats;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
-import dev.baton.core.proto.Vitals;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,19 +31,19 @@ class DependentClientsTest {
 
   @Test
   void countsClientsThatAreAlike() {
-    var alike = Vitals.newBuilder().setNode(1).setDependentClients(9);
+    var alike = NodeStats.newBuilder().setNode(1).setDependentClients(9);
     alike.addAllDependentExamples(List.of("a", "a", "b", "a"));
 
     assertThat(verdict(0, alike.build(), node(2, 0)).getReason())
         .endsWith(": 3 at node 1, a; at node 1, b; and 5 more");
   }
 
-  private static Reply verdict(int lately, Vitals... answers) {
+  private static Reply verdict(int lately, NodeStats... answers) {
     return DependentClients.verdict("old", UP, List.of(answers), lately);
   }
 
-  private static Vitals node(int id, int dependents) {
-    return Vitals.newBuilder()
+  private static NodeStats node(int id, int dependents) {
+    return NodeStats.newBuilder()
         .setNode(id)
         .setDependentClients(dependents)
         .addAllDependentExamples(

@@ -1,6 +1,6 @@
 package dev.baton.core.api;
 
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -11,8 +11,8 @@ public interface MetricsSource {
 
   void usage(Consumer<Usage> done);
 
-  void ownVitals(Consumer<Vitals> done);
+  void ownStats(Consumer<NodeStats> done);
 
   /** Asks every node that is up, and leaves out those that take over a second. */
-  void allVitals(Consumer<List<Vitals>> done);
+  void allStats(Consumer<List<NodeStats>> done);
 }

@@ -8,9 +8,9 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -37,7 +37,7 @@ public final class SharedState {
 
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     // A retired node's copy has stopped following, so it could never vouch for the outcome.
-    if (host.directory().standing().getStage() == Standing.Stage.RETIRED) {
+    if (host.directory().nodeState().getStage() == NodeState.Stage.RETIRED) {
       String reason = "node " + host.node() + " is retired; ask a node that serves";
       host.scheduler().soon(() -> done.accept(Replies.of(Status.NOT_YET, reason)));
       return;

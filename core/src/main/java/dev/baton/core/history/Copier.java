@@ -113,7 +113,7 @@ final class Copier {
 
   /** Even urgent history waits, as a full disk would stop all of the node's partitions. */
   private boolean hasRoom() {
-    boolean low = host.directory().standing().getDiskLow();
+    boolean low = host.directory().nodeState().getDiskLow();
     if (low && !awaitingRoom) {
       awaitingRoom = true;
       host.scheduler()
@@ -148,7 +148,7 @@ final class Copier {
   }
 
   private Verifier.@Nullable Hole nextHole(Job job) {
-    return Keeper.keepsHistory(host, job.replica())
+    return HistoryRepair.keepsHistory(host, job.replica())
         ? verifier.firstHole(job.replica(), job.passedOver())
         : null;
   }

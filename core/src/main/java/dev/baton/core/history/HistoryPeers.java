@@ -9,7 +9,7 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.Awaited;
+import dev.baton.core.peer.PendingReplies;
 import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.Batch;
@@ -43,8 +43,8 @@ public final class HistoryPeers {
 
   private final Host host;
   private final Transfers transfers;
-  private final Awaited<HistoryReply> replies = new Awaited<>(NOTHING);
-  private final Awaited<PackedBatches> transferred = new Awaited<>(NO_BATCHES);
+  private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
+  private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
 
   public HistoryPeers(Host host, Transfers transfers) {
     this.host = host;

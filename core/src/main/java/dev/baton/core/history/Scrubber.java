@@ -16,12 +16,12 @@ public final class Scrubber {
 
   private final Scheduler scheduler;
   private final Replicas replicas;
-  private final Keeper keeper;
+  private final HistoryRepair historyRepair;
 
-  public Scrubber(Scheduler scheduler, Replicas replicas, Keeper keeper) {
+  public Scrubber(Scheduler scheduler, Replicas replicas, HistoryRepair historyRepair) {
     this.scheduler = scheduler;
     this.replicas = replicas;
-    this.keeper = keeper;
+    this.historyRepair = historyRepair;
   }
 
   public void start() {
@@ -35,7 +35,8 @@ public final class Scrubber {
   private void nextReplica(Iterator<PartitionId> partitions) {
     while (partitions.hasNext()) {
       Replica replica = replicas.get(partitions.next());
-      List<Keeper.Piece> pieces = replica == null ? List.of() : Keeper.pieces(replica).toList();
+      List<HistoryRepair.Piece> pieces =
+          replica == null ? List.of() : HistoryRepair.pieces(replica).toList();
       if (replica != null && !pieces.isEmpty()) {
         nextPiece(replica, pieces.iterator(), partitions);
         return;
@@ -45,14 +46,14 @@ public final class Scrubber {
   }
 
   private void nextPiece(
-      Replica replica, Iterator<Keeper.Piece> pieces, Iterator<PartitionId> rest) {
+      Replica replica, Iterator<HistoryRepair.Piece> pieces, Iterator<PartitionId> rest) {
     if (!pieces.hasNext()) {
       nextReplica(rest);
       return;
     }
-    Keeper.Piece piece = pieces.next();
+    HistoryRepair.Piece piece = pieces.next();
     long pauseMs = Math.max(piece.chunk().getBytes() / BYTES_PER_MS, MIN_CHUNK_MS);
-    keeper.scrub(
+    historyRepair.scrub(
         replica, piece, () -> scheduler.after(pauseMs, () -> nextPiece(replica, pieces, rest)));
   }
 }

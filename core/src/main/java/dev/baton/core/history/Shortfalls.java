@@ -10,10 +10,10 @@ import java.util.Map;
 
 /**
  * The history that this node has asked every holder for in vain, as a leader. It is announced in
- * the node's standing, so that any node's status can tell the operator.
+ * the node's state, so that any node's status can tell the operator.
  */
 final class Shortfalls {
-  /** The standing travels in every envelope. */
+  /** The state travels in every envelope. */
   private static final int MAX_KEPT = 16;
 
   /** A single try also fails when a link is reset. */
@@ -85,7 +85,7 @@ final class Shortfalls {
                         .build())
             .toList();
     host.directory()
-        .setStanding(
-            host.directory().standing().toBuilder().clearShortfalls().addAllShortfalls(believed));
+        .setNodeState(
+            host.directory().nodeState().toBuilder().clearShortfalls().addAllShortfalls(believed));
   }
 }

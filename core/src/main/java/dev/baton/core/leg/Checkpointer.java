@@ -89,8 +89,8 @@ public final class Checkpointer {
     if (replica == null) {
       return 0;
     }
-    Log log = replica.ledger().log();
-    return log.bytes(replica.ledger().commitIndex(), log.lastIndex());
+    Log log = replica.persistent().log();
+    return log.bytes(replica.persistent().commitIndex(), log.lastIndex());
   }
 
   private void finish(long start, long bytes) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.model.Ballot;
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
@@ -59,7 +59,7 @@ final class Election {
   }
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final PersistentState persistent;
   private final Host host;
   private @Nullable Member leader;
   private @Nullable Campaign campaign;
@@ -68,7 +68,7 @@ final class Election {
 
   Election(Replica replica) {
     this.replica = replica;
-    this.ledger = replica.ledger();
+    this.persistent = replica.persistent();
     this.host = replica.host();
   }
 
@@ -82,9 +82,10 @@ final class Election {
     if (!replica.mayTakePart()) {
       return;
     }
-    Member first = ledger.leg().getMembers(0);
+    Member first = persistent.leg().getMembers(0);
     boolean untouched =
-        ledger.term() == Ballot.FIRST_TERM && ledger.lastBallot().leg() < ledger.legNumber();
+        persistent.term() == Ballot.FIRST_TERM
+            && persistent.lastBallot().leg() < persistent.legNumber();
     if (!untouched) {
       // There may well be a leader, which will soon say so.
       awaitTurn(FIRST_RETRY_MS);
@@ -103,10 +104,10 @@ final class Election {
 
   @SuppressWarnings("ReferenceEquality")
   void follow(Member sender, long term) {
-    if (term > ledger.term()) {
+    if (term > persistent.term()) {
       // The sender's own facts may just have made this node the first leader of the leg.
       replica.stepDown();
-      ledger.enterTerm(term, null);
+      persistent.enterTerm(term, null);
       settleOn(sender);
     } else if (!sender.equals(leader)) {
       settleOn(sender);
@@ -117,9 +118,9 @@ final class Election {
 
   /** Moves on to a later term whose leader, if it has one, is not known. */
   void learnTerm(long term) {
-    if (term > ledger.term()) {
+    if (term > persistent.term()) {
       replica.stepDown();
-      ledger.enterTerm(term, null);
+      persistent.enterTerm(term, null);
       loseLeader(retryMs);
     }
   }
@@ -145,7 +146,7 @@ final class Election {
 
   /** The members that could lead in place of a slow one, the likeliest first. */
   List<Integer> successors() {
-    Directory directory = host.directory();
+    NodeDirectory directory = host.directory();
     return line().stream().filter(node -> isPrompt(node) && !directory.isDraining(node)).toList();
   }
 
@@ -164,25 +165,25 @@ final class Election {
     if (place >= 0
         && overdueMs >= place * SLOW_TURN_MS
         && Quorum.isReached(
-            ledger.leg(), node -> isPrompt(node) ? replica.participant(node) : null)) {
+            persistent.leg(), node -> isPrompt(node) ? replica.participant(node) : null)) {
       replica.report(Observer.Event.DEPOSED);
       settleOn(null);
-      ledger.enterTerm(ledger.term() + 1, host.self());
-      canvass(new Campaign(ledger.term(), false));
+      persistent.enterTerm(persistent.term() + 1, host.self());
+      canvass(new Campaign(persistent.term(), false));
     }
   }
 
   void onResign(Member from, Resign resign) {
-    if (from.equals(leader) && resign.getTerm() >= ledger.term()) {
+    if (from.equals(leader) && resign.getTerm() >= persistent.term()) {
       loseLeader(0);
     }
   }
 
   void onRequest(Member from, VoteRequest request) {
     int order =
-        new Ballot(request.getLastLeg(), request.getLastTerm()).compareTo(ledger.lastBallot());
+        new Ballot(request.getLastLeg(), request.getLastTerm()).compareTo(persistent.lastBallot());
     if (order == 0) {
-      order = Long.compare(request.getLastIndex(), ledger.log().lastIndex());
+      order = Long.compare(request.getLastIndex(), persistent.log().lastIndex());
     }
     boolean granted =
         request.getPreVote() ? preVote(from, request, order) : vote(from, request, order);
@@ -191,7 +192,7 @@ final class Election {
             PeerMessage.newBuilder()
                 .setVoteReply(
                     VoteReply.newBuilder()
-                        .setTerm(granted ? request.getTerm() : ledger.term())
+                        .setTerm(granted ? request.getTerm() : persistent.term())
                         .setPreVote(request.getPreVote())
                         .setGranted(granted)));
     host.journal().whenDurable(() -> host.peers().send(from, reply));
@@ -222,7 +223,7 @@ final class Election {
       }
       return false;
     }
-    if (logOrder < 0 || request.getTerm() <= ledger.term()) {
+    if (logOrder < 0 || request.getTerm() <= persistent.term()) {
       return false;
     }
     if (logOrder > 0 || rank(from.getNode()) < rank(host.node())) {
@@ -234,16 +235,16 @@ final class Election {
 
   private boolean vote(Member from, VoteRequest request, int logOrder) {
     learnTerm(request.getTerm());
-    if (logOrder < 0 || request.getTerm() < ledger.term() || !ledger.mayVoteFor(from)) {
+    if (logOrder < 0 || request.getTerm() < persistent.term() || !persistent.mayVoteFor(from)) {
       return false;
     }
-    ledger.enterTerm(request.getTerm(), from);
+    persistent.enterTerm(request.getTerm(), from);
     return true;
   }
 
   /** A node that does not lead answers any Ack with a Resign, in case an earlier one was lost. */
   private void askLeader() {
-    Ack.Builder question = Ack.newBuilder().setTerm(ledger.term()).setRefused(true);
+    Ack.Builder question = Ack.newBuilder().setTerm(persistent.term()).setRefused(true);
     replica.send(requireNonNull(leader), PeerMessage.newBuilder().setAck(question));
   }
 
@@ -274,7 +275,7 @@ final class Election {
    * hash of its id. They then share a dead leader's work.
    */
   private List<Integer> line() {
-    var line = new ArrayList<>(Routes.nodes(ledger.leg()));
+    var line = new ArrayList<>(Routes.nodes(persistent.leg()));
     Collections.rotate(line.subList(1, line.size()), Hashing.hash(replica.id().packed()));
     return line;
   }
@@ -284,7 +285,7 @@ final class Election {
     cancelTurn();
     campaign = null;
     if (replica.mayTakePart() && replica.isQuorumUp()) {
-      canvass(new Campaign(ledger.term() + 1, true));
+      canvass(new Campaign(persistent.term() + 1, true));
     }
   }
 
@@ -292,12 +293,12 @@ final class Election {
     campaign = next;
     awaitTurn(retryMs);
     retryMs = Math.min(retryMs * 2, LAST_RETRY_MS);
-    Ballot last = ledger.lastBallot();
+    Ballot last = persistent.lastBallot();
     VoteRequest.Builder request =
         VoteRequest.newBuilder()
             .setTerm(next.term)
             .setPreVote(next.preVote)
-            .setLastIndex(ledger.log().lastIndex())
+            .setLastIndex(persistent.log().lastIndex())
             .setLastLeg(last.leg())
             .setLastTerm(last.term());
     replica.sendToMembers(PeerMessage.newBuilder().setVoteRequest(request));
@@ -309,19 +310,19 @@ final class Election {
     // The candidate's own vote must be on disk, or after a restart it could vote again.
     if (supported != campaign
         || !supported.supporters.containsKey(host.node())
-        || !Quorum.isReached(ledger.leg(), supported.supporters::get)) {
+        || !Quorum.isReached(persistent.leg(), supported.supporters::get)) {
       return;
     }
-    if (supported.preVote && supported.term > ledger.term()) {
-      ledger.enterTerm(supported.term, host.self());
+    if (supported.preVote && supported.term > persistent.term()) {
+      persistent.enterTerm(supported.term, host.self());
       canvass(new Campaign(supported.term, false));
-    } else if (!supported.preVote && supported.term == ledger.term()) {
+    } else if (!supported.preVote && supported.term == persistent.term()) {
       long named =
-          ledger.leg().getMembersList().stream()
+          persistent.leg().getMembersList().stream()
               .filter(supported.supporters::containsValue)
               .count();
       replica.report(
-          named > ledger.leg().getMembersCount() / 2
+          named > persistent.leg().getMembersCount() / 2
               ? Observer.Event.ELECTED
               : Observer.Event.ELECTED_BY_ALL_MEMBERS);
       lead();

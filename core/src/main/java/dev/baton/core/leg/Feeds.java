@@ -34,7 +34,7 @@ final class Feeds {
   private static final double STANDBYS_SHARE = 0.25;
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final PersistentState persistent;
   private final Log log;
   private final List<Feed> feeds = new ArrayList<>(0);
   private long round = 1;
@@ -49,8 +49,8 @@ final class Feeds {
 
   Feeds(Replica replica) {
     this.replica = replica;
-    this.ledger = replica.ledger();
-    this.log = ledger.log();
+    this.persistent = replica.persistent();
+    this.log = persistent.log();
   }
 
   @Nullable Feed to(int node) {
@@ -68,7 +68,7 @@ final class Feeds {
     round++;
     for (Feed feed : feeds) {
       feed.toMember = false;
-      feed.sentIndex = Math.min(feed.sentIndex, ledger.commitIndex());
+      feed.sentIndex = Math.min(feed.sentIndex, persistent.commitIndex());
       feed.windowStart = Math.min(feed.windowStart, feed.sentIndex);
       feed.storedIndex = Math.min(feed.storedIndex, feed.sentIndex);
       feed.matchIndex = 0;
@@ -78,17 +78,17 @@ final class Feeds {
   }
 
   /** Feeds exactly these nodes, each with the shadows that it relays to. It uses up the map. */
-  void retarget(Map<Integer, List<Integer>> audience) {
+  void retarget(Map<Integer, List<Integer>> replicationTargets) {
     for (Feed feed : feeds) {
-      if (!audience.containsKey(feed.node)) {
+      if (!replicationTargets.containsKey(feed.node)) {
         discharge(feed);
       }
     }
-    feeds.removeIf(feed -> !audience.containsKey(feed.node));
-    feeds.forEach(feed -> assign(feed, requireNonNull(audience.remove(feed.node))));
-    audience.forEach(
+    feeds.removeIf(feed -> !replicationTargets.containsKey(feed.node));
+    feeds.forEach(feed -> assign(feed, requireNonNull(replicationTargets.remove(feed.node))));
+    replicationTargets.forEach(
         (node, relayTo) -> {
-          long sentIndex = leads(node) ? log.lastIndex() : ledger.commitIndex();
+          long sentIndex = leads(node) ? log.lastIndex() : persistent.commitIndex();
           feeds.add(
               new Feed(
                   node,
@@ -155,8 +155,8 @@ final class Feeds {
       }
       return;
     }
-    boolean asMember = feed.toMember && ack.term == term && ack.leg == ledger.legNumber();
-    long index = asMember ? ack.index : Math.min(ack.index, ledger.commitIndex());
+    boolean asMember = feed.toMember && ack.term == term && ack.leg == persistent.legNumber();
+    long index = asMember ? ack.index : Math.min(ack.index, persistent.commitIndex());
     if (asMember) {
       check(index <= log.lastIndex(), "a member confirms only what its leader has", replica.id());
       check(ack.round <= round, "a member confirms only rounds that have begun", replica.id());
@@ -182,12 +182,12 @@ final class Feeds {
   /**
    * Sends the entries that there is room for.
    *
-   * @param withNews also send a new commit point where no entry carries it
-   * @return whether some news is left for later
+   * @param withCommitIndex also send a new commit index where no entry carries it
+   * @return whether a new commit index is left for later
    */
-  boolean pump(boolean withNews) {
+  boolean pump(boolean withCommitIndex) {
     settle();
-    boolean newsLeft = false;
+    boolean commitUnsent = false;
     boolean fedShadow = false;
     long snapshotsInFlight = isCrowd() ? feeds.stream().filter(f -> f.awaitsSnapshot).count() : 0;
     for (int i = 0; i < feeds.size(); i++) {
@@ -208,32 +208,32 @@ final class Feeds {
         continue;
       }
       sendEntries(feed, room);
-      if (feed.prompted || (withNews && hasNews(feed))) {
-        AppendMessage news = append(feed, feed.sentIndex);
-        news.quiet = !feed.prompted;
-        send(feed, news);
+      if (feed.prompted || (withCommitIndex && lacksCommitIndex(feed))) {
+        AppendMessage notice = append(feed, feed.sentIndex);
+        notice.quiet = !feed.prompted;
+        send(feed, notice);
       }
-      newsLeft |= hasNews(feed);
+      commitUnsent |= lacksCommitIndex(feed);
       fedShadow |= !feed.toMember && feed.sentIndex > sentBefore;
     }
     if (fedShadow && !shadowsRest && isCrowd()) {
       shadowsRest = true;
       replica.host().scheduler().after(Math.max(MIN_REST_MS, feeds.size()), this::endRest);
     }
-    return newsLeft;
+    return commitUnsent;
   }
 
   /** Answers a replica that is in an earlier leg with all the facts that it lacks. */
   void teach(Member pupil, FactsRequest request) {
     long after = request.hasAfterIndex() ? request.getAfterIndex() : -1;
-    long commit = ledger.commitIndex();
+    long commit = persistent.commitIndex();
     if (after < commit) {
       boolean inLog = after >= log.baseIndex() && log.bytes(after, commit) <= MAX_BYTES_IN_FLIGHT;
       AppendMessage facts = after(inLog ? after : commit);
       if (inLog) {
         addEntries(facts, commit);
       } else {
-        facts.snapshot = ledger.state().snapshot();
+        facts.snapshot = persistent.state().snapshot();
       }
       facts.quiet = true;
       replica.report(Observer.Event.TAUGHT_LEG);
@@ -256,28 +256,28 @@ final class Feeds {
   private void discharge(Feed feed) {
     if (!feed.relayTo.isEmpty()) {
       feed.relayTo = List.of();
-      AppendMessage last = append(feed, ledger.commitIndex());
+      AppendMessage last = append(feed, persistent.commitIndex());
       last.quiet = true;
       send(feed, last);
     }
   }
 
   private boolean leads(int node) {
-    return term != 0 && Routes.member(ledger.leg(), node) != null;
+    return term != 0 && Routes.member(persistent.leg(), node) != null;
   }
 
   private void settle() {
-    long settled = term != 0 ? ledger.commitIndex() : replica.follower().settledIndex();
+    long settled = term != 0 ? persistent.commitIndex() : replica.follower().settledIndex();
     for (int i = 0; i < feeds.size(); i++) {
       if (!feeds.get(i).toStandby || !replica.keepsOver(STANDBYS_SHARE)) {
         settled = Math.min(settled, feeds.get(i).windowStart);
       }
     }
-    settledIndex = Math.min(settled, ledger.commitIndex());
+    settledIndex = Math.min(settled, persistent.commitIndex());
   }
 
   private boolean isCrowd() {
-    return feeds.size() > FEEDS_OF_A_CROWD && Audience.isEveryone(replica.id());
+    return feeds.size() > FEEDS_OF_A_CROWD && ReplicationTargets.isEveryone(replica.id());
   }
 
   private void endRest() {
@@ -299,12 +299,12 @@ final class Feeds {
     feed.wantedSnapshot = -1;
     feed.awaitsSnapshot = true;
     feed.rewoundInRound = ++round;
-    feed.sentIndex = ledger.commitIndex();
+    feed.sentIndex = persistent.commitIndex();
     feed.windowStart = feed.sentIndex;
     AppendMessage append = append(feed, feed.sentIndex);
-    append.snapshot = ledger.state().snapshot();
-    // A tree may change while the snapshot is on its way, so the charge follows its answer.
-    boolean inTree = Audience.isEveryone(replica.id());
+    append.snapshot = persistent.state().snapshot();
+    // A tree may change while the snapshot is on its way, so the assignment follows its answer.
+    boolean inTree = ReplicationTargets.isEveryone(replica.id());
     if (inTree) {
       append.relayTo = List.of();
     }
@@ -328,7 +328,7 @@ final class Feeds {
   }
 
   private long sendableIndex(Feed feed) {
-    return feed.toMember ? log.lastIndex() : ledger.commitIndex();
+    return feed.toMember ? log.lastIndex() : persistent.commitIndex();
   }
 
   private long bytesInFlight(Feed feed) {
@@ -337,8 +337,8 @@ final class Feeds {
         : log.bytes(Math.max(feed.windowStart, log.baseIndex()), feed.sentIndex);
   }
 
-  private boolean hasNews(Feed feed) {
-    return (feed.toldCommit < Math.min(ledger.commitIndex(), feed.sentIndex)
+  private boolean lacksCommitIndex(Feed feed) {
+    return (feed.toldCommit < Math.min(persistent.commitIndex(), feed.sentIndex)
         || feed.toldSettled < settledIndex
         || feed.toldHistoryWhole != replica.isHistoryWhole());
   }
@@ -348,7 +348,7 @@ final class Feeds {
     append.previousIndex = index;
     append.previousLeg = log.leg(index);
     append.previousTerm = log.term(index);
-    append.commitIndex = ledger.commitIndex();
+    append.commitIndex = persistent.commitIndex();
     return append;
   }
 

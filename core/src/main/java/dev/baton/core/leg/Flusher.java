@@ -9,14 +9,14 @@ import java.util.Queue;
 /** Has each replica act once on all that has happened in a turn of the loop. */
 final class Flusher {
   /** How long a commit point waits, at least, for an entry to travel with. */
-  private static final long NEWS_DELAY_MS = 250;
+  private static final long COMMIT_NOTICE_DELAY_MS = 250;
 
-  /** Each sweep takes the news of a short span, so that they do not all leave at once. */
+  /** Each sweep takes the commit indexes of a short span, so that they do not all leave at once. */
   private static final int SWEEPS_PER_DELAY = 10;
 
   private final Scheduler scheduler;
   private final Queue<Replica> unflushed = new ArrayDeque<>();
-  private List<Replica> withNews = new ArrayList<>();
+  private List<Replica> withCommitIndex = new ArrayList<>();
   private boolean flushDue;
 
   Flusher(Scheduler scheduler) {
@@ -31,11 +31,11 @@ final class Flusher {
     }
   }
 
-  void offerNewsLater(Replica replica) {
-    if (withNews.isEmpty()) {
-      scheduler.after(NEWS_DELAY_MS / SWEEPS_PER_DELAY, this::closeSweep);
+  void offerCommitIndexLater(Replica replica) {
+    if (withCommitIndex.isEmpty()) {
+      scheduler.after(COMMIT_NOTICE_DELAY_MS / SWEEPS_PER_DELAY, this::closeSweep);
     }
-    withNews.add(replica);
+    withCommitIndex.add(replica);
   }
 
   private void flush() {
@@ -46,8 +46,8 @@ final class Flusher {
   }
 
   private void closeSweep() {
-    List<Replica> sweep = withNews;
-    withNews = new ArrayList<>();
-    scheduler.after(NEWS_DELAY_MS, () -> sweep.forEach(Replica::offerNews));
+    List<Replica> sweep = withCommitIndex;
+    withCommitIndex = new ArrayList<>();
+    scheduler.after(COMMIT_NOTICE_DELAY_MS, () -> sweep.forEach(Replica::offerCommitIndex));
   }
 }

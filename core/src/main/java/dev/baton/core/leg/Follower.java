@@ -19,7 +19,7 @@ import java.util.List;
  */
 final class Follower {
   private final Replica replica;
-  private final Ledger ledger;
+  private final PersistentState persistent;
   private final Relay relay;
   private long settledIndex;
   private boolean leaderHasHistory;
@@ -29,7 +29,7 @@ final class Follower {
 
   Follower(Replica replica) {
     this.replica = replica;
-    this.ledger = replica.ledger();
+    this.persistent = replica.persistent();
     this.relay = new Relay(replica);
   }
 
@@ -60,16 +60,17 @@ final class Follower {
         shadows().stream().filter(node -> replica.participant(node) == null).toList();
     if (!latest.equals(unreached)) {
       unreached = latest;
-      relay.charges().forEach(charge -> sendWhenDurable(charge.giver(), asShadow()));
+      relay.assignments().forEach(assignment -> sendWhenDurable(assignment.giver(), asShadow()));
     }
   }
 
   void onAppend(Member from, AppendMessage append) {
     if (replica.leadership() != null) {
       var sender = new Ballot(append.leg, append.term);
-      if (sender.compareTo(new Ballot(ledger.legNumber(), ledger.term())) <= 0) {
+      if (sender.compareTo(new Ballot(persistent.legNumber(), persistent.term())) <= 0) {
         relay.onAppend(from, append);
-        acknowledge(from, append, isOfOwnLeg(append) ? refusal(append, ledger.term()) : asShadow());
+        acknowledge(
+            from, append, isOfOwnLeg(append) ? refusal(append, persistent.term()) : asShadow());
         return;
       }
       replica.stepDown();
@@ -90,25 +91,25 @@ final class Follower {
 
   /** The leader seals only when the shadows behind a relay have caught up, so it must hear. */
   void onRelayedAck() {
-    for (Relay.Charge charge : relay.charges()) {
-      if (charge.isFromLeader() && replica.route().hasPlanned()) {
-        sendWhenDurable(charge.giver(), asShadow());
+    for (Relay.Assignment assignment : relay.assignments()) {
+      if (assignment.isFromLeader() && replica.route().hasPlanned()) {
+        sendWhenDurable(assignment.giver(), asShadow());
       }
     }
   }
 
   private boolean takeFacts(AppendMessage append) {
-    if (append.snapshot != null && append.snapshot.getIndex() > ledger.commitIndex()) {
+    if (append.snapshot != null && append.snapshot.getIndex() > persistent.commitIndex()) {
       replica.install(append.snapshot);
     }
-    if (!ledger.continuesWith(append)) {
+    if (!persistent.continuesWith(append)) {
       return false;
     }
     long factsEnd = Math.min(append.commitIndex, append.lastIndex());
-    if (factsEnd > ledger.commitIndex()) {
-      long lastHeld = ledger.log().lastIndex();
-      ledger.add(append.previousIndex, append.entries, factsEnd, factsEnd);
-      if (factsEnd > lastHeld && replica.host().directory().standing().getDiskFull()) {
+    if (factsEnd > persistent.commitIndex()) {
+      long lastHeld = persistent.log().lastIndex();
+      persistent.add(append.previousIndex, append.entries, factsEnd, factsEnd);
+      if (factsEnd > lastHeld && replica.host().directory().nodeState().getDiskFull()) {
         commitWithoutRoom(lastHeld, factsEnd);
       } else {
         replica.commit(factsEnd);
@@ -126,7 +127,7 @@ final class Follower {
       replica.report(Observer.Event.SKIPPED_FOR_DISK);
       replica.noteChange();
     }
-    ledger.withoutStoringAfter(lastHeld, () -> replica.commit(factsEnd));
+    persistent.withoutStoringAfter(lastHeld, () -> replica.commit(factsEnd));
   }
 
   /**
@@ -145,18 +146,22 @@ final class Follower {
   }
 
   private AckMessage asMember(Member from, AppendMessage append, boolean continues) {
-    if (append.term < ledger.term()) {
-      return refusal(append, ledger.term());
+    if (append.term < persistent.term()) {
+      return refusal(append, persistent.term());
     }
     replica.election().follow(from, append.term);
     learnOfHistory(append);
     if (!continues) {
       return refusal(append, append.term);
     }
-    ledger.add(append.previousIndex, append.entries, append.lastIndex(), ledger.commitIndex());
-    check(append.term == ledger.term(), "a member confirms only its present term", replica.id());
+    persistent.add(
+        append.previousIndex, append.entries, append.lastIndex(), persistent.commitIndex());
     check(
-        append.lastIndex() <= ledger.log().lastIndex(), "it holds what it confirms", replica.id());
+        append.term == persistent.term(), "a member confirms only its present term", replica.id());
+    check(
+        append.lastIndex() <= persistent.log().lastIndex(),
+        "it holds what it confirms",
+        replica.id());
     var ack = new AckMessage();
     ack.term = append.term;
     ack.index = append.lastIndex();
@@ -173,7 +178,7 @@ final class Follower {
 
   private AckMessage asShadow() {
     var ack = new AckMessage();
-    ack.index = ledger.commitIndex();
+    ack.index = persistent.commitIndex();
     ack.unreached = unreached;
     ack.relayed = new ArrayList<>(0);
     for (int node : replica.route().getPlanned().getNodesList()) {
@@ -188,17 +193,17 @@ final class Follower {
 
   /** The log is too short, or else its uncommitted tail differs. */
   private AckMessage refusal(AppendMessage append, long term) {
-    long last = ledger.log().lastIndex();
+    long last = persistent.log().lastIndex();
     var ack = new AckMessage();
     ack.refused = true;
     ack.term = term;
-    ack.index = append.previousIndex > last ? last : ledger.commitIndex();
+    ack.index = append.previousIndex > last ? last : persistent.commitIndex();
     return ack;
   }
 
   /** Whether its sender leads some term of the leg that the state shows. */
   private boolean isOfOwnLeg(AppendMessage append) {
-    return append.term != 0 && append.leg == ledger.legNumber();
+    return append.term != 0 && append.leg == persistent.legNumber();
   }
 
   private void acknowledge(Member to, AppendMessage append, AckMessage ack) {

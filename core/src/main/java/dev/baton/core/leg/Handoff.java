@@ -1,7 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.model.Routes;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
@@ -45,7 +45,7 @@ final class Handoff {
   /** To be called whenever the route or a link has changed. */
   void reconsider() {
     Route route = replica.route();
-    Directory directory = host.directory();
+    NodeDirectory directory = host.directory();
     Leg wanted = heir == 0 ? null : renewalLedBy(heir);
     if (wanted == null && directory.isSlow(host.node())) {
       List<Integer> successors = replica.election().successors();

@@ -1,6 +1,6 @@
 package dev.baton.core.leg;
 
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Throttle;
 
 /** Decides how much a feed may send to a lagging peer, by its {@link Throttle}. */
@@ -14,7 +14,7 @@ final class HoldBack {
 
   /** The bytes that the feed may send now. With none, the replica is flushed again in time. */
   static int room(Replica replica, Feed feed) {
-    Log log = replica.ledger().log();
+    Log log = replica.persistent().log();
     boolean idle = feed.sentIndex >= log.lastIndex() && !feed.prompted;
     if (idle || !replica.id().isData() || (feed.toMember && isNeededForQuorum(replica))) {
       return NO_LIMIT;
@@ -38,9 +38,9 @@ final class HoldBack {
   }
 
   private static boolean isNeededForQuorum(Replica replica) {
-    Directory directory = replica.host().directory();
+    NodeDirectory directory = replica.host().directory();
     return !Quorum.isReached(
-        replica.ledger().leg(),
+        replica.persistent().leg(),
         node -> directory.throttle(node).isOn() ? null : replica.participant(node));
   }
 }

@@ -1,6 +1,6 @@
 package dev.baton.core.leg;
 
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Journal;
@@ -17,7 +17,7 @@ public record Host(
     Journal journal,
     RecordStore store,
     Observer observer,
-    Directory directory,
+    NodeDirectory directory,
     Peers peers,
     RouteTable routes) {
 

@@ -26,7 +26,7 @@ public final class Leadership {
   private record Waiter(long position, Consumer<Reply> done) {}
 
   private final Replica replica;
-  private final Ledger ledger;
+  private final PersistentState persistent;
   private final Host host;
   private final int self;
   private final long leg;
@@ -54,14 +54,14 @@ public final class Leadership {
 
   Leadership(Replica replica) {
     this.replica = replica;
-    this.ledger = replica.ledger();
+    this.persistent = replica.persistent();
     this.host = replica.host();
     this.self = host.node();
-    this.leg = ledger.legNumber();
-    this.term = ledger.term();
-    this.quorum = new Quorum(ledger.leg());
+    this.leg = persistent.legNumber();
+    this.term = persistent.term();
+    this.quorum = new Quorum(persistent.leg());
     this.handoff = new Handoff(replica);
-    this.firstIndex = ledger.log().lastIndex() + 1;
+    this.firstIndex = persistent.log().lastIndex() + 1;
   }
 
   /** Whether a proposal made now would be appended. */
@@ -70,7 +70,7 @@ public final class Leadership {
   }
 
   public long lastIndex() {
-    return ledger.log().lastIndex();
+    return persistent.log().lastIndex();
   }
 
   /** While this many members are in sync, an entry commits only once as many have it. */
@@ -82,9 +82,9 @@ public final class Leadership {
   /** Those that are up and hold all that has committed, or have had no time to say. */
   public int membersInSync() {
     int count = 0;
-    for (Member member : ledger.leg().getMembersList()) {
+    for (Member member : persistent.leg().getMembersList()) {
       int node = member.getNode();
-      boolean current = isNew || matchIndex(node) >= ledger.commitIndex();
+      boolean current = isNew || matchIndex(node) >= persistent.commitIndex();
       count += node == host.node() || (current && host.directory().isUp(node)) ? 1 : 0;
     }
     return count;
@@ -93,14 +93,14 @@ public final class Leadership {
   /** How many members have the entry on disk. */
   public int copiesOf(long index) {
     int count = 0;
-    for (Member member : ledger.leg().getMembersList()) {
+    for (Member member : persistent.leg().getMembersList()) {
       count += matchIndex(member.getNode()) >= index ? 1 : 0;
     }
     return count;
   }
 
   public long uncommittedBytes() {
-    return ledger.log().bytes(ledger.commitIndex(), ledger.log().lastIndex());
+    return persistent.log().bytes(persistent.commitIndex(), persistent.log().lastIndex());
   }
 
   /**
@@ -185,8 +185,8 @@ public final class Leadership {
                 replica.flushSoon();
               }
             });
-    Log log = ledger.log();
-    for (long index = ledger.commitIndex() + 1; index <= log.lastIndex(); index++) {
+    Log log = persistent.log();
+    for (long index = persistent.commitIndex() + 1; index <= log.lastIndex(); index++) {
       sealing |= log.entry(index).body() == Entry.BodyCase.SEAL;
     }
     if (sealing) {
@@ -203,21 +203,21 @@ public final class Leadership {
 
   /** Takes every step that the members' progress allows. */
   void advance() {
-    long commitIndex = ledger.commitIndex() < ledger.log().lastIndex() ? quorumIndex() : 0;
-    if (commitIndex >= firstIndex && commitIndex > ledger.commitIndex()) {
+    long commitIndex = persistent.commitIndex() < persistent.log().lastIndex() ? quorumIndex() : 0;
+    if (commitIndex >= firstIndex && commitIndex > persistent.commitIndex()) {
       replica.commit(commitIndex);
     }
-    if (ledger.commitIndex() < firstIndex) {
+    if (persistent.commitIndex() < firstIndex) {
       return;
     }
     while (!barriers.isEmpty() && isConfirmed(barriers.getFirst().position())) {
       barriers
           .removeFirst()
           .done()
-          .accept(Reply.newBuilder().setIndex(ledger.commitIndex()).build());
+          .accept(Reply.newBuilder().setIndex(persistent.commitIndex()).build());
     }
     // A plan that is still on its way may cancel the one that the state shows.
-    if (takesWrites() && lastPlanIndex <= ledger.commitIndex()) {
+    if (takesWrites() && lastPlanIndex <= persistent.commitIndex()) {
       handoff
           .nextLegIfReady()
           .ifPresent(
@@ -228,7 +228,7 @@ public final class Leadership {
 
   /** The leader's own copy counts like any other: once it is on disk. */
   void sync() {
-    long index = ledger.log().lastIndex();
+    long index = persistent.log().lastIndex();
     if (index > syncingIndex) {
       syncingIndex = index;
       host.journal()
@@ -278,9 +278,9 @@ public final class Leadership {
   }
 
   private long append(long handle) {
-    ledger.append(handle, leg, term);
+    persistent.append(handle, leg, term);
     replica.flushSoon();
-    return ledger.log().lastIndex();
+    return persistent.log().lastIndex();
   }
 
   private long quorumIndex() {
@@ -289,7 +289,7 @@ public final class Leadership {
     for (int i = 0; i < quorum.size(); i++) {
       long index = matchIndex(quorum.node(i));
       if (index > highest
-          && index > ledger.commitIndex()
+          && index > persistent.commitIndex()
           && (copies == 0 || copiesOf(index) >= copies)
           && quorum.isReached(node -> matchIndex(node) >= index ? receiver(node) : null)) {
         highest = index;

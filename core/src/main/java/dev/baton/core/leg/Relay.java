@@ -9,14 +9,14 @@ import java.util.List;
 /**
  * Remembers which shadows a replica has been asked to feed.
  *
- * <p>Each such <em>charge</em> stands until its giver changes it, their link is reset or its leg
- * ends. While a tree of relays is rearranged, a node may hold several, and a former giver's last
- * word may come after the new one's. So all are kept, and the one heard last is followed. Following
- * them all could let two relays keep each other's charges alive for ever.
+ * <p>Each such <em>assignment</em> stands until its giver changes it, their link is reset or its
+ * leg ends. While a tree of relays is rearranged, a node may hold several, and a former giver's
+ * last word may come after the new one's. So all are kept, and the one heard last is followed.
+ * Following them all could let two relays keep each other's assignments alive for ever.
  */
 final class Relay {
   /** The giver's term is zero if it is a relay too. */
-  record Charge(Member giver, Ballot ballot, List<Integer> shadows) {
+  record Assignment(Member giver, Ballot ballot, List<Integer> shadows) {
     boolean isFromLeader() {
       return ballot.term() != 0;
     }
@@ -25,25 +25,27 @@ final class Relay {
   private final Replica replica;
 
   /** At most one from each node, in the order in which they were last heard. */
-  private final List<Charge> charges = new ArrayList<>(0);
+  private final List<Assignment> assignments = new ArrayList<>(0);
 
   Relay(Replica replica) {
     this.replica = replica;
   }
 
-  List<Charge> charges() {
-    return charges;
+  List<Assignment> assignments() {
+    return assignments;
   }
 
   List<Integer> shadows() {
-    charges.removeIf(charge -> charge.ballot().leg() < replica.ledger().legNumber());
-    return charges.isEmpty() ? List.of() : charges.getLast().shadows();
+    assignments.removeIf(
+        assignment -> assignment.ballot().leg() < replica.persistent().legNumber());
+    return assignments.isEmpty() ? List.of() : assignments.getLast().shadows();
   }
 
   /** A shadow may relay for a leader, and to nodes, that its own state does not name yet. */
   boolean concerns(int node) {
-    for (int i = 0; i < charges.size(); i++) {
-      if (charges.get(i).giver().getNode() == node || charges.get(i).shadows().contains(node)) {
+    for (int i = 0; i < assignments.size(); i++) {
+      if (assignments.get(i).giver().getNode() == node
+          || assignments.get(i).shadows().contains(node)) {
         return true;
       }
     }
@@ -51,23 +53,24 @@ final class Relay {
   }
 
   void onReset(int node) {
-    charges.removeIf(charge -> charge.giver().getNode() == node);
+    assignments.removeIf(assignment -> assignment.giver().getNode() == node);
   }
 
   void onAppend(Member from, AppendMessage append) {
-    if (charges.isEmpty() && append.relayTo.isEmpty()) {
+    if (assignments.isEmpty() && append.relayTo.isEmpty()) {
       return;
     }
     var sender = new Ballot(append.leg, append.term);
     if (!isHeeded(sender, append)) {
       return;
     }
-    var heard = new Charge(from, sender, append.relayTo);
+    var heard = new Assignment(from, sender, append.relayTo);
     List<Integer> before = shadows();
-    charges.removeIf(
-        charge -> charge.giver().equals(from) || (charge.isFromLeader() && heard.isFromLeader()));
+    assignments.removeIf(
+        assignment ->
+            assignment.giver().equals(from) || (assignment.isFromLeader() && heard.isFromLeader()));
     if (!heard.shadows().isEmpty()) {
-      charges.add(heard);
+      assignments.add(heard);
     }
     if (!shadows().equals(before)) {
       replica.retarget();
@@ -75,7 +78,7 @@ final class Relay {
   }
 
   private boolean isHeeded(Ballot sender, AppendMessage append) {
-    boolean inTree = Audience.isEveryone(replica.id());
+    boolean inTree = ReplicationTargets.isEveryone(replica.id());
     // Facts that were asked for have no round, and a snapshot may have been overtaken.
     if (append.relayTo.isEmpty() && (append.round == 0 || (inTree && append.snapshot != null))) {
       return false;
@@ -83,8 +86,8 @@ final class Relay {
     if (sender.term() == 0) {
       return inTree;
     }
-    for (Charge charge : charges) {
-      if (charge.isFromLeader() && charge.ballot().compareTo(sender) > 0) {
+    for (Assignment assignment : assignments) {
+      if (assignment.isFromLeader() && assignment.ballot().compareTo(sender) > 0) {
         return false;
       }
     }

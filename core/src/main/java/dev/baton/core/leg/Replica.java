@@ -37,7 +37,7 @@ public final class Replica {
   private final Replicas replicas;
   private final Host host;
   private final PartitionId id;
-  private final Ledger ledger;
+  private final PersistentState persistent;
   private final Feeds feeds;
   private final Follower follower;
   private final Election election;
@@ -49,17 +49,17 @@ public final class Replica {
   private boolean changed;
   private boolean flushDue;
 
-  /** Where the log ended when news began to wait for an entry to travel with, or -1. */
-  private long newsWaitsAtIndex = -1;
+  /** Where the log ended when a commit index began to wait for an entry to travel with, or -1. */
+  private long commitNoticeWaitsAtIndex = -1;
 
-  private boolean newsDue;
+  private boolean commitNoticeDue;
   private boolean dropped;
 
   Replica(Replicas replicas, Snapshot snapshot) {
     this.replicas = replicas;
     this.host = replicas.host();
     this.id = Routes.partition(snapshot.getRoute());
-    this.ledger = new Ledger(host, replicas.pool(), snapshot);
+    this.persistent = new PersistentState(host, replicas.pool(), snapshot);
     this.feeds = new Feeds(this);
     this.follower = new Follower(this);
     this.election = new Election(this);
@@ -71,17 +71,17 @@ public final class Replica {
   }
 
   public PartitionState state() {
-    return ledger.state();
+    return persistent.state();
   }
 
   /** The route as of this replica's state, which may be behind the node's route table. */
   public Route route() {
-    return ledger.state().route();
+    return persistent.state().route();
   }
 
   /** The entries beyond the state, which may or may not have committed. */
   public List<Entry> tail() {
-    return ledger.tail();
+    return persistent.tail();
   }
 
   public @Nullable Leadership leadership() {
@@ -99,7 +99,7 @@ public final class Replica {
 
   /** Whether this node may vote and acknowledge in the leg that its state shows. */
   public boolean mayTakePart() {
-    return !dropped && ledger.isMember() && replicas.admits(id, ledger.legNumber());
+    return !dropped && persistent.isMember() && replicas.admits(id, persistent.legNumber());
   }
 
   public boolean leaderHasHistory() {
@@ -109,7 +109,7 @@ public final class Replica {
   public void setHistoryWhole(boolean whole) {
     if (historyWhole != whole) {
       historyWhole = whole;
-      newsDue = true;
+      commitNoticeDue = true;
       flushSoon();
     }
   }
@@ -129,7 +129,7 @@ public final class Replica {
 
   void setWatchers(@Nullable Watchers latest) {
     watchers = latest;
-    ledger.setStore(latest == null ? host.store() : latest);
+    persistent.setStore(latest == null ? host.store() : latest);
   }
 
   void announceProgress() {
@@ -147,7 +147,7 @@ public final class Replica {
     if (watchers != null) {
       watchers.onBounds(-1, -1);
     }
-    ledger.log().restartAfter(ledger.commitIndex(), state().ballot());
+    persistent.log().restartAfter(persistent.commitIndex(), state().ballot());
   }
 
   void onAppend(Member from, AppendMessage append) {
@@ -156,7 +156,7 @@ public final class Replica {
   }
 
   void onAck(Member from, AckMessage ack) {
-    if (ack.term != 0 && ack.leg == ledger.legNumber() && mayTakePart()) {
+    if (ack.term != 0 && ack.leg == persistent.legNumber() && mayTakePart()) {
       election.learnTerm(ack.term);
       if (leadership == null) {
         send(from, resignation(ack.term));
@@ -166,7 +166,7 @@ public final class Replica {
     if (leadership == null) {
       follower.onRelayedAck();
     }
-    if (ack.leg > ledger.legNumber()) {
+    if (ack.leg > persistent.legNumber()) {
       askForFacts(from);
     }
     flushSoon();
@@ -174,7 +174,7 @@ public final class Replica {
 
   void receive(Member from, PeerMessage message) {
     long leg = message.getLeg();
-    long ownLeg = ledger.legNumber();
+    long ownLeg = persistent.legNumber();
     if (message.hasFactsRequest()) {
       feeds.teach(from, message.getFactsRequest());
 
@@ -195,7 +195,9 @@ public final class Replica {
   }
 
   boolean concerns(int node) {
-    return Audience.isEveryone(id) || named.include(route(), node) || follower.concerns(node);
+    return ReplicationTargets.isEveryone(id)
+        || named.include(route(), node)
+        || follower.concerns(node);
   }
 
   void onReset(int node) {
@@ -204,7 +206,7 @@ public final class Replica {
     if (leadership != null && !isQuorumUp()) {
       stepDown();
     }
-    if (Routes.member(ledger.leg(), node) != null) {
+    if (Routes.member(persistent.leg(), node) != null) {
       election.onReset(node);
     }
     retarget();
@@ -214,7 +216,7 @@ public final class Replica {
   void lead() {
     var term = new Leadership(this);
     leadership = term;
-    host.observer().leading(id, ledger.legNumber(), term.term());
+    host.observer().leading(id, persistent.legNumber(), term.term());
     feeds.setTerm(term.term());
     retarget();
     term.start();
@@ -233,14 +235,15 @@ public final class Replica {
 
   void commit(long index) {
     Route before = route();
-    ledger.commit(index, leadership == null ? Ledger.Outcomes.IGNORE : leadership::onOutcome);
+    persistent.commit(
+        index, leadership == null ? PersistentState.Outcomes.IGNORE : leadership::onOutcome);
     afterAdvancing(before);
   }
 
   void install(Snapshot snapshot) {
     Route before = route();
     report(Observer.Event.SNAPSHOT_INSTALLED);
-    ledger.install(snapshot);
+    persistent.install(snapshot);
     noteChange();
     afterAdvancing(before);
   }
@@ -249,8 +252,10 @@ public final class Replica {
   void retarget() {
     replicas.neighbours().reconsider();
     feeds.retarget(
-        leadership == null ? Audience.ofRelay(this, follower.shadows()) : Audience.ofLeader(this));
-    if (Audience.isEveryone(id)) {
+        leadership == null
+            ? ReplicationTargets.ofRelay(this, follower.shadows())
+            : ReplicationTargets.ofLeader(this));
+    if (ReplicationTargets.isEveryone(id)) {
       follower.reportUnreached();
     }
     if (leadership != null) {
@@ -291,11 +296,11 @@ public final class Replica {
     if (leadership != null) {
       leadership.sync();
     }
-    boolean newsLeft = feeds.pump(newsDue || isNewsAwaited());
-    newsDue = false;
-    if (newsLeft && newsWaitsAtIndex < 0) {
-      newsWaitsAtIndex = ledger.log().lastIndex();
-      replicas.flusher().offerNewsLater(this);
+    boolean commitUnsent = feeds.pump(commitNoticeDue || isCommitIndexAwaited());
+    commitNoticeDue = false;
+    if (commitUnsent && commitNoticeWaitsAtIndex < 0) {
+      commitNoticeWaitsAtIndex = persistent.log().lastIndex();
+      replicas.flusher().offerCommitIndexLater(this);
     }
     forgetSettledEntries();
     if (changed) {
@@ -304,15 +309,17 @@ public final class Replica {
     }
   }
 
-  /** News goes alone only once the entries have stopped, so a busy partition sends none. */
-  void offerNews() {
-    newsDue = newsWaitsAtIndex == ledger.log().lastIndex();
-    newsWaitsAtIndex = -1;
+  /**
+   * A commit index goes alone only once the entries have stopped, so a busy partition sends none.
+   */
+  void offerCommitIndex() {
+    commitNoticeDue = commitNoticeWaitsAtIndex == persistent.log().lastIndex();
+    commitNoticeWaitsAtIndex = -1;
     flushSoon();
   }
 
   boolean isQuorumUp() {
-    return Quorum.isReached(ledger.leg(), this::participant);
+    return Quorum.isReached(persistent.leg(), this::participant);
   }
 
   @Nullable Member participant(int node) {
@@ -320,12 +327,12 @@ public final class Replica {
   }
 
   PeerMessage address(PeerMessage.Builder message) {
-    return message.setPartition(id.packed()).setLeg(ledger.legNumber()).build();
+    return message.setPartition(id.packed()).setLeg(persistent.legNumber()).build();
   }
 
   <M extends ReplicaMessage> M address(M message) {
     message.partition = id.packed();
-    message.leg = ledger.legNumber();
+    message.leg = persistent.legNumber();
     return message;
   }
 
@@ -338,7 +345,7 @@ public final class Replica {
   }
 
   void sendToMembers(PeerMessage.Builder message) {
-    for (Member member : ledger.leg().getMembersList()) {
+    for (Member member : persistent.leg().getMembersList()) {
       if (member.getNode() != host.node() && participant(member.getNode()) != null) {
         send(member.getNode(), message);
       }
@@ -357,12 +364,12 @@ public final class Replica {
     return replicas.pool();
   }
 
-  Relaying relaying() {
-    return replicas.relaying();
+  RelaySettings relaySettings() {
+    return replicas.relaySettings();
   }
 
-  Ledger ledger() {
-    return ledger;
+  PersistentState persistent() {
+    return persistent;
   }
 
   Feeds feeds() {
@@ -379,9 +386,9 @@ public final class Replica {
 
   /** Whether the entries in memory take more than this share of the room for them. */
   boolean keepsOver(double share) {
-    Log log = ledger.log();
+    Log log = persistent.log();
     return replicas.pool().bytesInUse() > share * MAX_KEPT_BYTES_ON_NODE
-        || log.bytes(log.baseIndex(), ledger.commitIndex()) > share * MAX_KEPT_BYTES;
+        || log.bytes(log.baseIndex(), persistent.commitIndex()) > share * MAX_KEPT_BYTES;
   }
 
   boolean isHistoryWhole() {
@@ -389,7 +396,7 @@ public final class Replica {
   }
 
   private void askForFacts(Member teacher) {
-    var request = FactsRequest.newBuilder().setAfterIndex(ledger.commitIndex());
+    var request = FactsRequest.newBuilder().setAfterIndex(persistent.commitIndex());
     send(teacher, PeerMessage.newBuilder().setFactsRequest(request));
   }
 
@@ -416,8 +423,10 @@ public final class Replica {
    * Nodes act on routes, control and the catalog, and a former leader shows its consumers only what
    * it knows to have committed. So they hear of those commits at once.
    */
-  private boolean isNewsAwaited() {
-    return changed || Audience.isEveryone(id) || (leadership != null && leadership.isNew());
+  private boolean isCommitIndexAwaited() {
+    return changed
+        || ReplicationTargets.isEveryone(id)
+        || (leadership != null && leadership.isNew());
   }
 
   private void endTerm() {
@@ -430,11 +439,11 @@ public final class Replica {
   }
 
   private void forgetSettledEntries() {
-    Log log = ledger.log();
-    long unneeded = keepsOver(1) ? ledger.commitIndex() : feeds.settledIndex();
+    Log log = persistent.log();
+    long unneeded = keepsOver(1) ? persistent.commitIndex() : feeds.settledIndex();
     log.forgetThrough(
-        Audience.isEveryone(id)
-            ? relaying().beforeTail(log, unneeded, ledger.commitIndex())
+        ReplicationTargets.isEveryone(id)
+            ? relaySettings().beforeTail(log, unneeded, persistent.commitIndex())
             : unneeded);
   }
 

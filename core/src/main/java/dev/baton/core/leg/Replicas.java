@@ -37,7 +37,7 @@ public final class Replicas {
   private record Adoption(Snapshot next, @Nullable PartitionState replaced) {}
 
   private final Host host;
-  private final Relaying relaying;
+  private final RelaySettings relaySettings;
   private final PartitionId control;
   private final ReplicaListener listener;
   private final PartitionMap<Replica> replicas = new PartitionMap<>();
@@ -49,9 +49,9 @@ public final class Replicas {
   private final Flusher flusher;
   private final Neighbours neighbours;
 
-  public Replicas(Host host, Relaying relaying, ReplicaListener listener) {
+  public Replicas(Host host, RelaySettings relaySettings, ReplicaListener listener) {
     this.host = host;
-    this.relaying = relaying;
+    this.relaySettings = relaySettings;
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;
     this.neighbours = new Neighbours(host, this);
@@ -126,7 +126,7 @@ public final class Replicas {
     }
     // Without a replica, the record is older than a checkpoint that is still to come.
     if (replica != null) {
-      replica.ledger().replay(record);
+      replica.persistent().replay(record);
     }
   }
 
@@ -138,7 +138,7 @@ public final class Replicas {
           host.routes().offer(route);
         });
     for (Replica replica : all()) {
-      replica.ledger().removeExpired();
+      replica.persistent().removeExpired();
       replica.start();
     }
   }
@@ -159,7 +159,7 @@ public final class Replicas {
       return null;
     }
     Replica replica = add(snapshot);
-    replica.ledger().checkpoint();
+    replica.persistent().checkpoint();
     replica.start();
     replica.announceProgress();
     return replica;
@@ -187,7 +187,7 @@ public final class Replicas {
               adopting.remove(partition);
               Replica adopted = create(snapshot);
               if (adopted != null) {
-                adopted.ledger().removeExpired();
+                adopted.persistent().removeExpired();
               }
             });
   }
@@ -277,7 +277,7 @@ public final class Replicas {
     Route tombstone = tombstones.get(partition);
     JournalRecord.Builder record = JournalRecord.newBuilder().setPartition(partition.packed());
     if (replica != null) {
-      replica.ledger().checkpoint();
+      replica.persistent().checkpoint();
     } else if (adoption != null) {
       record.getCheckpointBuilder().setSnapshot(adoption.next());
       host.journal().append(record.build());
@@ -311,8 +311,8 @@ public final class Replicas {
     return host;
   }
 
-  Relaying relaying() {
-    return relaying;
+  RelaySettings relaySettings() {
+    return relaySettings;
   }
 
   ReplicaListener listener() {
@@ -385,7 +385,7 @@ public final class Replicas {
     if (partition.isControl()) {
       return partition.equals(control);
     }
-    return Audience.isEveryone(partition)
+    return ReplicationTargets.isEveryone(partition)
         || Routes.names(requireNonNull(host.routes().get(partition)), host.node());
   }
 

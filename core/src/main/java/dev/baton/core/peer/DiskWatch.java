@@ -5,7 +5,7 @@ import dev.baton.core.model.Sizes;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 
 /**
  * Tells a node's peers how much room its disk has, and takes it off its links while its journal is
@@ -17,7 +17,7 @@ public final class DiskWatch {
 
   private final Scheduler scheduler;
   private final Journal journal;
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final Peers peers;
   private final Observer observer;
 
@@ -25,7 +25,11 @@ public final class DiskWatch {
   private int checksWaited;
 
   public DiskWatch(
-      Scheduler scheduler, Journal journal, Directory directory, Peers peers, Observer observer) {
+      Scheduler scheduler,
+      Journal journal,
+      NodeDirectory directory,
+      Peers peers,
+      Observer observer) {
     this.directory = directory;
     this.scheduler = scheduler;
     this.journal = journal;
@@ -44,15 +48,15 @@ public final class DiskWatch {
   }
 
   public void setSpace(DiskSpace space) {
-    Standing before = directory.standing();
+    NodeState before = directory.nodeState();
     boolean full = space.isFull(before.getDiskFull());
-    directory.setStanding(
+    directory.setNodeState(
         before.toBuilder()
             .setDiskFilling(space.isFilling())
             .setDiskLow(space.isLow())
             .setDiskFull(full));
     if (full != before.getDiskFull()) {
-      peers.announceStanding();
+      peers.announceNodeState();
       warn(space, full ? "is full, so records are refused" : "has room for records again");
     } else if (space.isLow() != before.getDiskLow()) {
       warn(space, space.isLow() ? "is nearly full, so copies wait" : "has room for copies again");

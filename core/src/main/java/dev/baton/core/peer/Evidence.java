@@ -1,6 +1,6 @@
 package dev.baton.core.peer;
 
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 
 /**
  * How much a wait says against a peer. The same 200 ms come from a node that gets no CPU, whose
@@ -54,7 +54,7 @@ enum Evidence {
    * @param diskMs how long the peer's syncs take
    * @param inherited whether the peer may be carrying another node's leaders
    */
-  static Evidence against(Standing peer, Standing judge, int diskMs, boolean inherited) {
+  static Evidence against(NodeState peer, NodeState judge, int diskMs, boolean inherited) {
     int busy = peer.getBusyPercent();
     if (Starvation.isShortOfCpu(peer)) {
       return STARVED;

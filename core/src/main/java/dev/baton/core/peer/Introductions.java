@@ -4,7 +4,7 @@ import dev.baton.core.proto.PeerMessage;
 import java.util.List;
 
 /** How a node that starts comes to know the others: it greets its seeds, and they name the rest. */
-record Introductions(Directory directory, List<String> seedAddresses) {
+record Introductions(NodeDirectory directory, List<String> seedAddresses) {
   /**
    * A node with this many links up has been introduced to the others, or will be by the catalog.
    */

@@ -3,7 +3,7 @@ package dev.baton.core.peer;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +23,11 @@ final class Link {
    */
   private final SequencedMap<Member, Long> receivedFromEarlier = new LinkedHashMap<>(0);
 
-  Standing standing = Standing.getDefaultInstance();
+  NodeState nodeState = NodeState.getDefaultInstance();
   boolean up;
   long changedAtMs;
 
-  final Pulse pulse = new Pulse();
+  final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
   final Throttle throttle = new Throttle();
 
   /** Whether it stopped being heard because its connection closed. */
@@ -45,7 +45,7 @@ final class Link {
   long unconfirmedBytes;
 
   final Outbox outbox;
-  final Pieces pieces = new Pieces();
+  final Reassembler pieces = new Reassembler();
   boolean flushDue;
 
   Link(NodeInfo info, long nowMs, WriterPool buffers) {
@@ -60,7 +60,7 @@ final class Link {
   }
 
   boolean isHeard() {
-    return pulse.isHeard();
+    return heartbeatTimer.isHeard();
   }
 
   /** Whether this is the run before the present one, whose late envelopes are no restart. */

@@ -13,8 +13,8 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
-import dev.baton.core.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -55,12 +55,12 @@ public final class Peers {
   private final Member self;
   private final Network network;
   private final Scheduler scheduler;
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final Introductions introductions;
   private final BusyShare busyShare = new BusyShare();
-  private final Lateness lateness = new Lateness();
+  private final HeartbeatLag heartbeatLag = new HeartbeatLag();
   private final MessageReader reader;
-  private final Pieces.Parser piecesParser;
+  private final Reassembler.Parser piecesParser;
   private final Listener listener;
   private final List<Link> unflushed = new ArrayList<>();
   private IntPredicate needed = _ -> false;
@@ -70,7 +70,7 @@ public final class Peers {
   private boolean dire;
 
   public Peers(
-      Directory directory,
+      NodeDirectory directory,
       List<String> seedAddresses,
       Network network,
       Scheduler scheduler,
@@ -82,11 +82,11 @@ public final class Peers {
     this.scheduler = scheduler;
     this.listener = listener;
     this.reader = new MessageReader(new Delivery());
-    this.piecesParser = new Pieces.Parser(reader);
+    this.piecesParser = new Reassembler.Parser(reader);
   }
 
   public void start() {
-    lateness.start(scheduler.nowMs());
+    heartbeatLag.start(scheduler.nowMs());
     beat();
   }
 
@@ -128,14 +128,14 @@ public final class Peers {
     Link link = directory.link(node);
     if (link != null && link.up && !news.isEmpty()) {
       news.forEach(link.outbox::add);
-      if (urgent || !link.pulse.isResting()) {
+      if (urgent || !link.heartbeatTimer.isResting()) {
         flushSoon(link);
       }
     }
   }
 
-  /** Tells the peers of a change in this node's standing without waiting for a heartbeat. */
-  public void announceStanding() {
+  /** Tells the peers of a change in this node's state without waiting for a heartbeat. */
+  public void announceNodeState() {
     directory.links().stream().filter(Link::isHeard).forEach(this::flushSoon);
   }
 
@@ -168,7 +168,7 @@ public final class Peers {
     if (!link.isHeard()) {
       flushSoon(link);
     }
-    link.pulse.received(envelope);
+    link.heartbeatTimer.received(envelope);
     link.closed = false;
     link.wantsIntroductions = envelope.getWantsIntroductions();
     if (!forUs) {
@@ -182,12 +182,13 @@ public final class Peers {
       lost |= link.gapsInBeat == 1;
     }
     // A node ignores most legs until it is admitted, so that counts as a loss too.
-    lost |= Directory.takesPart(link.standing) != Directory.takesPart(envelope.getStanding());
+    lost |=
+        NodeDirectory.takesPart(link.nodeState) != NodeDirectory.takesPart(envelope.getNodeState());
     boolean resetByPeer = envelope.getResets() != link.peerResets;
     link.receivedSequence = envelope.getSequence();
     link.peerResets = envelope.getResets();
     link.hearsUs = envelope.getHearsYou();
-    directory.setStanding(link, envelope.getStanding());
+    directory.setNodeState(link, envelope.getNodeState());
     update(link, lost, resetByPeer);
     link.outbox.confirm(envelope.getConfirmsSequence());
     publishLoadIfOverdue();
@@ -201,7 +202,7 @@ public final class Peers {
     Link link = directory.link(peer.getNode());
     if (link != null && peer.equals(link.peer)) {
       link.closed |= link.isHeard();
-      link.pulse.fallSilent();
+      link.heartbeatTimer.fallSilent();
       update(link, false, false);
     }
   }
@@ -212,7 +213,7 @@ public final class Peers {
     if (link == null || link.peer == null || link.closed) {
       return false;
     }
-    link.pulse.use();
+    link.heartbeatTimer.use();
     return !link.isHeard();
   }
 
@@ -235,7 +236,7 @@ public final class Peers {
     if (link == null || link.peer == null) {
       return null;
     }
-    link.pulse.use();
+    link.heartbeatTimer.use();
     flushSoon(link);
     return link.outbox;
   }
@@ -276,7 +277,7 @@ public final class Peers {
   }
 
   private void beat() {
-    int missedBeats = Math.min(lateness.onBeat(scheduler.nowMs()), MAX_REST_BEATS);
+    int missedBeats = Math.min(heartbeatLag.onBeat(scheduler.nowMs()), MAX_REST_BEATS);
     publishLoad();
     boolean greet = beats++ % BEATS_BETWEEN_GREETINGS == 0;
     // A node that has lost all its neighbours must find out quickly whether it is cut off.
@@ -290,9 +291,10 @@ public final class Peers {
       boolean gapUnanswered = link.gapsInBeat > 1;
       link.gapsInBeat = 0;
       boolean wasHeard = link.isHeard();
-      link.pulse.skip(missedBeats);
+      link.heartbeatTimer.skip(missedBeats);
       boolean due =
-          link.pulse.beat(isNeeded(link, sentinels) || (alone && directory.isInOwnCluster(link)));
+          link.heartbeatTimer.beat(
+              isNeeded(link, sentinels) || (alone && directory.isInOwnCluster(link)));
       if (wasHeard) {
         update(link, gapUnanswered, false);
       }
@@ -310,13 +312,13 @@ public final class Peers {
   }
 
   private void publishLoad() {
-    directory.setStanding(
-        directory.standing().toBuilder()
-            .setLagMs(lateness.lagMs())
+    directory.setNodeState(
+        directory.nodeState().toBuilder()
+            .setLagMs(heartbeatLag.lagMs())
             .setBusyPercent(busyShare.percent(scheduler.nowMs(), scheduler.cpuMs())));
-    Standing own = directory.standing();
+    NodeState own = directory.nodeState();
     boolean wasDire = dire;
-    dire = Starvation.isDire(own) && (lateness.isStuckInATurn() || Starvation.isLasting(own));
+    dire = Starvation.isDire(own) && (heartbeatLag.isStuckInATurn() || Starvation.isLasting(own));
     if (dire && !wasDire && !directory.isSlow(self.getNode()) && areNeighboursBetterOff()) {
       directory.starvation().begin();
     }
@@ -324,7 +326,7 @@ public final class Peers {
 
   /** A turn may last for seconds. Neighbours must hear meanwhile whether it is busy or starved. */
   private void publishLoadIfOverdue() {
-    if (!lateness.sampleIfOverdue(scheduler.nowMs())) {
+    if (!heartbeatLag.sampleIfOverdue(scheduler.nowMs())) {
       return;
     }
     publishLoad();
@@ -348,7 +350,7 @@ public final class Peers {
             .toList();
     return peers.size() > 1
         && peers.stream()
-                .filter(link -> Starvation.isFarShorterOfCpu(directory.standing(), link.standing))
+                .filter(link -> Starvation.isFarShorterOfCpu(directory.nodeState(), link.nodeState))
                 .count()
             > peers.size() / 2;
   }
@@ -389,7 +391,7 @@ public final class Peers {
             .setConfirmsSequence(link.receivedSequence)
             .setHearsYou(link.isHeard() && !aside)
             .setWantsIntroductions(introductions.areWantedFrom(link));
-    link.pulse.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats(link));
+    link.heartbeatTimer.sending(envelope, link.isHeard() && !link.up ? 0 : restBeats(link));
     return link.up ? envelope : envelope.setHello(directory.selfInfo());
   }
 
@@ -400,7 +402,7 @@ public final class Peers {
   }
 
   private Envelope.Builder header() {
-    return Envelope.newBuilder().setFrom(self).setStanding(directory.standing());
+    return Envelope.newBuilder().setFrom(self).setNodeState(directory.nodeState());
   }
 
   /** Introductions end at the link. */

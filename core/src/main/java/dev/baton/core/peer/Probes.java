@@ -4,10 +4,10 @@ import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Probe;
 import dev.baton.core.proto.ProbeReply;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Suspect;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the neighbours that make others wait, and names them in this node's standing.
+ * Finds the neighbours that make others wait, and names them in this node's state.
  *
  * <p>A probe takes the way of an entry: the link, the peer's queues and loop, and back. Its reply
  * adds the time of a sync. A peer is late only beside the others, so a node that is slow itself, or
@@ -42,7 +42,7 @@ public final class Probes {
     final Suspicion suspicion = new Suspicion();
     final RoundTrips trips = new RoundTrips();
     long heardSequence;
-    @Nullable Suspect charge;
+    @Nullable Suspect accusation;
 
     Peer(Link link, Member incarnation) {
       this.link = link;
@@ -50,12 +50,12 @@ public final class Probes {
     }
 
     Optional<Suspect> accusation() {
-      return Optional.ofNullable(charge)
+      return Optional.ofNullable(accusation)
           .map(it -> it.toBuilder().setOnProbation(suspicion.isOnProbation()).build());
     }
   }
 
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final Peers peers;
   private final Scheduler scheduler;
   private final Journal journal;
@@ -66,7 +66,7 @@ public final class Probes {
   private long syncingSinceMs = Long.MAX_VALUE;
   private long lastSyncMs;
 
-  public Probes(Directory directory, Peers peers, Scheduler scheduler, Journal journal) {
+  public Probes(NodeDirectory directory, Peers peers, Scheduler scheduler, Journal journal) {
     this.directory = directory;
     this.peers = peers;
     this.scheduler = scheduler;
@@ -165,8 +165,8 @@ public final class Probes {
       Throttle throttle = peer.link.throttle;
       Evidence evidence =
           Evidence.against(
-              peer.link.standing,
-              directory.standing(),
+              peer.link.nodeState,
+              directory.nodeState(),
               peer.trips.diskMs(),
               mayHaveInherited(peer));
       boolean plain = isPlainlyStarved(peer);
@@ -180,13 +180,13 @@ public final class Probes {
                 ? evidence.points(peer.trips.waitMs())
                 : 1,
             nowMs);
-        charge(peer);
+        accuse(peer);
       } else if (!isFlapping(peer)) {
         peer.suspicion.onPrompt(!answers(peer) || !throttle.isHoldingBack(), nowMs);
       }
       peer.heardSequence = peer.link.receivedSequence;
       if (!peer.suspicion.isSuspected()) {
-        peer.charge = null;
+        peer.accusation = null;
       }
       if (peer.trips.overdueMs(nowMs) > limitMs) {
         throttle.close();
@@ -201,9 +201,9 @@ public final class Probes {
 
   /** Busy peers make waits of 100 ms or more, and four times theirs would be found out too late. */
   private boolean isPlainlyStarved(Peer peer) {
-    return Starvation.isDire(peer.link.standing)
-        && !Starvation.isShortOfCpu(directory.standing())
-        && Starvation.isFarShorterOfCpu(peer.link.standing, directory.standing())
+    return Starvation.isDire(peer.link.nodeState)
+        && !Starvation.isShortOfCpu(directory.nodeState())
+        && Starvation.isFarShorterOfCpu(peer.link.nodeState, directory.nodeState())
         && (peer.suspicion.isSuspected() || peer.trips.waitMs() >= Evidence.FALLING_BEHIND_MS);
   }
 
@@ -227,7 +227,8 @@ public final class Probes {
           return false;
         }
         others++;
-        betterOff += Starvation.isFarShorterOfCpu(directory.standing(), peer.link.standing) ? 1 : 0;
+        betterOff +=
+            Starvation.isFarShorterOfCpu(directory.nodeState(), peer.link.nodeState) ? 1 : 0;
       }
     }
     return others > 1 && betterOff > others / 2;
@@ -245,19 +246,19 @@ public final class Probes {
   }
 
   /** A starved loop is late with syncs and replies too, so it is the first to be blamed. */
-  private static void charge(Peer peer) {
+  private static void accuse(Peer peer) {
     RoundTrips trips = peer.trips;
     Suspect.Cause cause =
-        peer.link.standing.getLagMs() >= LAG_OF_A_STARVED_LOOP_MS
+        peer.link.nodeState.getLagMs() >= LAG_OF_A_STARVED_LOOP_MS
             ? Suspect.Cause.CPU
             : trips.diskMs() > trips.roundTripMs() ? Suspect.Cause.DISK : Suspect.Cause.LINK;
-    Suspect last = peer.charge;
+    Suspect last = peer.accusation;
     long waitMs = trips.recentMs();
-    // Each change makes every node count the charges again.
+    // Each change makes every node count the accusations again.
     if (last == null
         || last.getCause() != cause
         || Math.abs(waitMs - last.getWaitMs()) > last.getWaitMs() / 2) {
-      peer.charge =
+      peer.accusation =
           Suspect.newBuilder()
               .setNode(peer.link.node())
               .setCause(cause)
@@ -267,13 +268,13 @@ public final class Probes {
   }
 
   private void publish() {
-    Standing standing = directory.standing();
+    NodeState nodeState = directory.nodeState();
     List<Suspect> suspects =
         probed.values().stream().flatMap(peer -> peer.accusation().stream()).toList();
-    if (!suspects.equals(standing.getSuspectsList())) {
-      directory.setStanding(standing.toBuilder().clearSuspects().addAllSuspects(suspects));
-      if (suspects.size() != standing.getSuspectsCount()) {
-        peers.announceStanding();
+    if (!suspects.equals(nodeState.getSuspectsList())) {
+      directory.setNodeState(nodeState.toBuilder().clearSuspects().addAllSuspects(suspects));
+      if (suspects.size() != nodeState.getSuspectsCount()) {
+        peers.announceNodeState();
       }
     }
   }
@@ -294,7 +295,7 @@ public final class Probes {
   /** A node that is starting is busy with that, and the first release knows no probes. */
   private static boolean answers(Peer peer) {
     return peer.link.up
-        && peer.link.standing.getStage() == Standing.Stage.SERVING
+        && peer.link.nodeState.getStage() == NodeState.Stage.SERVING
         && peer.link.info.getMaxFeatureLevel() >= FeatureLevel.FENCES;
   }
 }

@@ -37,7 +37,7 @@ public final class RouteTable {
   /** The pace at which a node whose links are all reset at once sends routes, and is sent them. */
   private static final int RETOLD_ROUTES_PER_MS = 100;
 
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final Peers peers;
   private final Scheduler scheduler;
   private final PartitionMap<Route> routes = new PartitionMap<>();
@@ -49,13 +49,13 @@ public final class RouteTable {
   private final PartitionMap<Long> sealHeardAtMs = new PartitionMap<>();
 
   private final List<Consumer<Route>> listeners = new ArrayList<>();
-  private final News promptNews = new News();
-  private final News moveNews = new News();
+  private final Announcements promptAnnouncements = new Announcements();
+  private final Announcements moveAnnouncements = new Announcements();
   private final Set<Integer> uninformed = new HashSet<>();
   private IntPredicate purgedTopics = _ -> false;
   private BiConsumer<Route, Route> replacementListener = (_, _) -> {};
 
-  public RouteTable(Directory directory, Peers peers, Scheduler scheduler) {
+  public RouteTable(NodeDirectory directory, Peers peers, Scheduler scheduler) {
     this.directory = directory;
     this.peers = peers;
     this.scheduler = scheduler;
@@ -131,13 +131,14 @@ public final class RouteTable {
         || route.getDeleted()
         || !partition.isData()
         || !(spansClusters(before) || spansClusters(route))) {
-      promptNews.add(route, opened || route.getDeleted() || !partition.isData(), ANNOUNCE_DELAY_MS);
+      promptAnnouncements.add(
+          route, opened || route.getDeleted() || !partition.isData(), ANNOUNCE_DELAY_MS);
       return;
     }
     List<PeerMessage> news = List.of(message(route));
     concerned(before, route).forEach(node -> peers.tell(node, news, opened));
     long delayMs = (long) MOVE_DELAY_MS_PER_NODE * directory.nodes().size();
-    moveNews.add(route, opened, Math.clamp(delayMs, ANNOUNCE_DELAY_MS, MAX_MOVE_DELAY_MS));
+    moveAnnouncements.add(route, opened, Math.clamp(delayMs, ANNOUNCE_DELAY_MS, MAX_MOVE_DELAY_MS));
   }
 
   public void onReset(int node) {
@@ -206,7 +207,7 @@ public final class RouteTable {
   }
 
   /** Routes that all nodes will be told together. */
-  private final class News {
+  private final class Announcements {
     private final Map<PartitionId, Route> unannounced = new LinkedHashMap<>();
     private boolean urgent;
 

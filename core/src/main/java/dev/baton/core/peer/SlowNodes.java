@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes that their peers find slow. Every node counts the same standings, so all come to agree
+ * The nodes that their peers find slow. Every node counts the same states, so all come to agree
  * without a controller, and without a word from the slow node. Only speed depends on the verdict.
  */
 public final class SlowNodes {
@@ -24,7 +24,8 @@ public final class SlowNodes {
   static final long FLAP_MS = 3_000;
 
   private static final Comparator<Suspect> GRAVEST_FIRST =
-      Comparator.comparing(Suspect::getOnProbation).thenComparingInt(charge -> -charge.getWaitMs());
+      Comparator.comparing(Suspect::getOnProbation)
+          .thenComparingInt(accusation -> -accusation.getWaitMs());
 
   /** One peer alone may have a bad link, or be the slow one. */
   private static final int MIN_ACCUSERS = 2;
@@ -32,13 +33,13 @@ public final class SlowNodes {
   /** A link that is this far behind is full, and forwarding clients' requests would keep it so. */
   private static final int CHOKED_MS = 700;
 
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final Scheduler scheduler;
   private final Observer observer;
   private final Map<Integer, Long> changedAtMs = new HashMap<>();
   private Map<Integer, Suspect> slow = Map.of();
 
-  SlowNodes(Directory directory, Scheduler scheduler, Observer observer) {
+  SlowNodes(NodeDirectory directory, Scheduler scheduler, Observer observer) {
     this.directory = directory;
     this.scheduler = scheduler;
     this.observer = observer;
@@ -54,14 +55,14 @@ public final class SlowNodes {
    */
   public boolean isStarved(int node) {
     return contains(node)
-        && (Starvation.isShortOfCpu(directory.lastStanding(node)) || isChoked(slow.get(node)));
+        && (Starvation.isShortOfCpu(directory.lastNodeState(node)) || isChoked(slow.get(node)));
   }
 
-  private static boolean isChoked(@Nullable Suspect charge) {
-    return charge != null
-        && charge.getCause() == Suspect.Cause.LINK
-        && charge.getWaitMs() >= CHOKED_MS
-        && !charge.getOnProbation();
+  private static boolean isChoked(@Nullable Suspect accusation) {
+    return accusation != null
+        && accusation.getCause() == Suspect.Cause.LINK
+        && accusation.getWaitMs() >= CHOKED_MS
+        && !accusation.getOnProbation();
   }
 
   public Set<Integer> all() {
@@ -87,18 +88,18 @@ public final class SlowNodes {
 
   /** What is wrong with the node, in words. Empty unless it is slow. */
   public String reason(int node) {
-    Suspect charge = slow.get(node);
-    if (charge == null) {
+    Suspect accusation = slow.get(node);
+    if (accusation == null) {
       return "";
     }
     String cause =
-        switch (charge.getCause()) {
+        switch (accusation.getCause()) {
           case CPU -> "it is short of CPU";
           case DISK -> "its disk is slow";
           case LINK, UNRECOGNIZED -> "its network is slow or loses packets";
         };
-    String reason = cause + ", and its peers have waited " + charge.getWaitMs() + " ms for it";
-    return charge.getOnProbation() ? "it is on probation, after this: " + reason : reason;
+    String reason = cause + ", and its peers have waited " + accusation.getWaitMs() + " ms for it";
+    return accusation.getOnProbation() ? "it is on probation, after this: " + reason : reason;
   }
 
   /** Returns whether any node has become slow, or well. */
@@ -128,41 +129,44 @@ public final class SlowNodes {
   private Map<Integer, Suspect> verdicts() {
     var verdicts = new TreeMap<Integer, Suspect>();
     var counts = new HashMap<String, Integer>();
-    for (Suspect charge : upheld(charges())) {
-      NodeInfo node = directory.info(charge.getNode());
+    for (Suspect accusation : upheld(accusations())) {
+      NodeInfo node = directory.info(accusation.getNode());
       if (node != null
           && 2 * counts.merge(node.getCluster(), 1, Integer::sum)
               < directory.nodesOf(node.getCluster()).size()) {
-        verdicts.put(node.getId(), charge);
+        verdicts.put(node.getId(), accusation);
       }
     }
     return verdicts;
   }
 
   /** By the accused, and then by the accuser. */
-  private Map<Integer, Map<Integer, Suspect>> charges() {
-    var charges = new TreeMap<Integer, Map<Integer, Suspect>>();
+  private Map<Integer, Map<Integer, Suspect>> accusations() {
+    var accusations = new TreeMap<Integer, Map<Integer, Suspect>>();
     for (NodeInfo node : directory.nodes()) {
       if (directory.downForMs(node.getId()) < FLAP_MS) {
-        for (Suspect charge : directory.lastStanding(node.getId()).getSuspectsList()) {
-          charges.computeIfAbsent(charge.getNode(), _ -> new TreeMap<>()).put(node.getId(), charge);
+        for (Suspect accusation : directory.lastNodeState(node.getId()).getSuspectsList()) {
+          accusations
+              .computeIfAbsent(accusation.getNode(), _ -> new TreeMap<>())
+              .put(node.getId(), accusation);
         }
       }
     }
-    return charges;
+    return accusations;
   }
 
   /**
-   * The gravest charge against each node that has enough accusers, with those on probation last. A
-   * node that loses packets finds now this peer late and now that one, so an accuser counts only if
-   * it has fewer accusers itself.
+   * The gravest accusation against each node that has enough accusers, with those on probation
+   * last. A node that loses packets finds now this peer late and now that one, so an accuser counts
+   * only if it has fewer accusers itself.
    */
-  private static List<Suspect> upheld(Map<Integer, Map<Integer, Suspect>> charges) {
+  private static List<Suspect> upheld(Map<Integer, Map<Integer, Suspect>> accusations) {
     var upheld = new ArrayList<Suspect>();
-    for (Map<Integer, Suspect> against : charges.values()) {
+    for (Map<Integer, Suspect> against : accusations.values()) {
       List<Suspect> credible =
           against.entrySet().stream()
-              .filter(by -> current(charges.getOrDefault(by.getKey(), Map.of())) < against.size())
+              .filter(
+                  by -> current(accusations.getOrDefault(by.getKey(), Map.of())) < against.size())
               .map(Map.Entry::getValue)
               .toList();
       if (credible.size() >= MIN_ACCUSERS) {
@@ -173,8 +177,8 @@ public final class SlowNodes {
     return upheld;
   }
 
-  private static long current(Map<Integer, Suspect> charges) {
-    return charges.values().stream().filter(charge -> !charge.getOnProbation()).count();
+  private static long current(Map<Integer, Suspect> accusations) {
+    return accusations.values().stream().filter(accusation -> !accusation.getOnProbation()).count();
   }
 
   private long sinceChangeMs(int node) {

@@ -1,7 +1,7 @@
 package dev.baton.core.peer;
 
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Suspect;
 
 /**
@@ -43,27 +43,28 @@ public final class Starvation {
     this.listener = listener;
   }
 
-  static boolean isShortOfCpu(Standing node) {
+  static boolean isShortOfCpu(NodeState node) {
     return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT;
   }
 
-  static boolean isLasting(Standing node) {
+  static boolean isLasting(NodeState node) {
     return node.getLagMs() >= LASTING_LAG_MS;
   }
 
   /**
-   * If that lasts, the node does not wait for charges, which lie behind all that it has to read.
+   * If that lasts, the node does not wait for accusations, which lie behind all that it has to
+   * read.
    */
-  static boolean isDire(Standing node) {
+  static boolean isDire(NodeState node) {
     return isShortOfCpu(node) && node.getBusyPercent() < DIRE_CPU_PERCENT;
   }
 
   /** If a peer is as short of CPU, clients have nowhere better to go. */
-  static boolean isFarShorterOfCpu(Standing own, Standing peer) {
+  static boolean isFarShorterOfCpu(NodeState own, NodeState peer) {
     return isShortOfCpu(own) && own.getLagMs() > 2 * peer.getLagMs();
   }
 
-  void onCharges(Standing own, Standing before, Standing after) {
+  void onCharges(NodeState own, NodeState before, NodeState after) {
     if (isFarShorterOfCpu(own, after) && names(after) && !names(before)) {
       begin();
     }
@@ -75,7 +76,7 @@ public final class Starvation {
     tellUnless(wasOn);
   }
 
-  /** A node that is far behind all its peers may take many seconds to read their charges. */
+  /** A node that is far behind all its peers may take many seconds to read their accusations. */
   void setBehind(boolean behind) {
     boolean wasOn = isOn();
     this.behind = behind;
@@ -88,9 +89,9 @@ public final class Starvation {
     }
   }
 
-  private boolean names(Standing peer) {
-    for (Suspect charge : peer.getSuspectsList()) {
-      if (charge.getNode() == self) {
+  private boolean names(NodeState peer) {
+    for (Suspect accusation : peer.getSuspectsList()) {
+      if (accusation.getNode() == self) {
         return true;
       }
     }

@@ -2,8 +2,8 @@ package dev.baton.core.port;
 
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.proto.Standing;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.NodeStats;
 
 /** Hears what the core does, for logs, metrics and the simulator's checks. It changes nothing. */
 public interface Observer {
@@ -68,7 +68,7 @@ public interface Observer {
   default void copied(long bytes) {}
 
   /** Fills in the figures that the host keeps. */
-  default void addVitals(Vitals.Builder vitals, Runnable done) {
+  default void addStats(NodeStats.Builder stats, Runnable done) {
     done.run();
   }
 
@@ -86,7 +86,7 @@ public interface Observer {
   /** The node has folded a committed entry into its state, live or in recovery. */
   default void applied(PartitionId partition, long index, EncodedEntry entry) {}
 
-  default void stageChanged(Standing.Stage stage) {}
+  default void stageChanged(NodeState.Stage stage) {}
 
   /** The node can never serve, for the given reason, and the process should end. */
   default void refused(String reason) {}

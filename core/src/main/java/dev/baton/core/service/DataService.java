@@ -33,8 +33,8 @@ final class DataService implements Service {
   private final LogService log;
   private final Retention retention;
   private final OutOfOrderBatches outOfOrder;
-  private final Courier courier;
-  private final Scales scales;
+  private final ScheduledDelivery scheduledDelivery;
+  private final LoadMeter loadMeter;
   private final ScheduleBudget scheduleBudget;
   private final GroupBudget groupBudget;
   private final ProducerAdmission admission;
@@ -45,12 +45,12 @@ final class DataService implements Service {
       Replica replica,
       Leadership term,
       Retention retention,
-      Courier courier,
+      ScheduledDelivery scheduledDelivery,
       ScheduleBudget scheduleBudget,
       ProducerBudget producerBudget,
       GroupBudget groupBudget) {
     this.groupBudget = groupBudget;
-    this.courier = courier;
+    this.scheduledDelivery = scheduledDelivery;
     this.scheduleBudget = scheduleBudget;
     this.host = host;
     this.admission = new ProducerAdmission(host, replica, term, producerBudget);
@@ -59,7 +59,7 @@ final class DataService implements Service {
     this.term = term;
     this.retention = retention;
     this.log = new LogService(term);
-    this.scales = new Scales(host, replica, term);
+    this.loadMeter = new LoadMeter(host, replica, term);
     this.outOfOrder = new OutOfOrderBatches(host, replica.id(), this::append);
     term.whenEnded(outOfOrder::unparkAll);
   }
@@ -84,7 +84,7 @@ final class DataService implements Service {
   }
 
   private void produce(Records records, Consumer<Reply> done) {
-    scales.onRequest(records.getPayload().size());
+    loadMeter.onRequest(records.getPayload().size());
     boolean needsMore = minInSync.exceedsMajority() && !records.getAnyQuorum();
     Reply stored = replica.state().data().acknowledgeRetry(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;
@@ -124,7 +124,7 @@ final class DataService implements Service {
           outOfOrder.answerOrPark(records, reply, done);
           retention.onAppended();
           if (records.getScheduledCount() > 0) {
-            courier.onScheduled(records);
+            scheduledDelivery.onScheduled(records);
             scheduleBudget.recountSoon();
           }
         });
@@ -145,7 +145,7 @@ final class DataService implements Service {
   }
 
   private Stamp stamp(Records records) {
-    int level = host.directory().standing().getFeatureLevel();
+    int level = host.directory().nodeState().getFeatureLevel();
     boolean ages = records.hasProducerId() && level >= FeatureLevel.STEADY_AGES;
     long nowMs = retention.appendMs();
     return new Stamp(

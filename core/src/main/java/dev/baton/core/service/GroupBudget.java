@@ -5,8 +5,8 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.CommitTable;
 import dev.baton.core.state.DataContent;
@@ -46,7 +46,7 @@ final class GroupBudget {
     if (growth <= 0) {
       return null;
     }
-    if (table.heapBytes() >= Shares.least(host, replica.route(), Standing::getCommitShare)) {
+    if (table.heapBytes() >= Shares.least(host, replica.route(), NodeState::getCommitShare)) {
       return Replies.refused("a node of the partition has no room for more committed offsets");
     }
     if (grownBytes > commitLimit / GROWTH_PER_RECOUNT_ONE_IN) {
@@ -58,7 +58,7 @@ final class GroupBudget {
 
   /** One shard never gets more than a quarter, which also bounds it until the shares spread. */
   long shareOf(Replica shard) {
-    return Math.min(shardLimit / 4, Shares.least(host, shard.route(), Standing::getShardShare));
+    return Math.min(shardLimit / 4, Shares.least(host, shard.route(), NodeState::getShardShare));
   }
 
   private void recount() {
@@ -78,12 +78,13 @@ final class GroupBudget {
     }
     long commitShare = share(commitBytes, commitLimit, tables);
     long shardShare = share(shardBytes, shardLimit, shards);
-    Standing standing = host.directory().standing();
-    if (commitShare != standing.getCommitShare() || shardShare != standing.getShardShare()) {
-      warnIfNew(standing.getCommitShare(), commitShare, "committed offsets", commitLimit);
-      warnIfNew(standing.getShardShare(), shardShare, "groups and members", shardLimit);
+    NodeState nodeState = host.directory().nodeState();
+    if (commitShare != nodeState.getCommitShare() || shardShare != nodeState.getShardShare()) {
+      warnIfNew(nodeState.getCommitShare(), commitShare, "committed offsets", commitLimit);
+      warnIfNew(nodeState.getShardShare(), shardShare, "groups and members", shardLimit);
       host.directory()
-          .setStanding(standing.toBuilder().setCommitShare(commitShare).setShardShare(shardShare));
+          .setNodeState(
+              nodeState.toBuilder().setCommitShare(commitShare).setShardShare(shardShare));
     }
     host.scheduler().after(RECOUNT_MS, this::recount);
   }

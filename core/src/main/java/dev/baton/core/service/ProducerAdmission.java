@@ -125,7 +125,7 @@ final class ProducerAdmission {
   }
 
   private boolean canForget() {
-    return host.directory().standing().getFeatureLevel() >= FeatureLevel.FENCES;
+    return host.directory().nodeState().getFeatureLevel() >= FeatureLevel.FENCES;
   }
 
   private ProducerTable table() {

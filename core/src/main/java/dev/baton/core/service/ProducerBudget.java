@@ -3,8 +3,8 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.state.DataContent;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,7 +46,8 @@ final class ProducerBudget {
 
   /** The most producers that the nodes which keep a partition, or soon will, have room for. */
   int shareOf(Route route) {
-    return (int) Math.min(Integer.MAX_VALUE, Shares.least(host, route, Standing::getProducerShare));
+    return (int)
+        Math.min(Integer.MAX_VALUE, Shares.least(host, route, NodeState::getProducerShare));
   }
 
   private void recount() {
@@ -62,10 +63,10 @@ final class ProducerBudget {
         producers < limits.perNode()
             ? 0
             : Math.clamp(limits.perNode() / tables, 1, limits.perPartition());
-    Standing standing = host.directory().standing();
-    if (share != standing.getProducerShare()) {
-      host.directory().setStanding(standing.toBuilder().setProducerShare(share));
-      if (standing.getProducerShare() == 0) {
+    NodeState nodeState = host.directory().nodeState();
+    if (share != nodeState.getProducerShare()) {
+      host.directory().setNodeState(nodeState.toBuilder().setProducerShare(share));
+      if (nodeState.getProducerShare() == 0) {
         host.observer()
             .warn(
                 "this node's heap has room for %d idempotent producers, so a partition with %d takes no new ones until others have been idle for an hour"

@@ -3,7 +3,7 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.peer.Peers;
-import dev.baton.core.proto.Standing;
+import dev.baton.core.proto.NodeState;
 import java.util.Objects;
 
 /**
@@ -14,7 +14,7 @@ import java.util.Objects;
 final class RetentionClock {
   private static final long MINUTE_MS = 60_000;
 
-  /** Standings give whole minutes, and a clock that is this close needs no correction. */
+  /** Node states give whole minutes, and a clock that is this close needs no correction. */
   private static final long TOLERANCE_MS = 2 * MINUTE_MS;
 
   /** Long waits are taken in steps, in case a clock is set meanwhile. */
@@ -68,7 +68,7 @@ final class RetentionClock {
 
   private long timeOn(int node) {
     return Objects.requireNonNullElse(
-                host.directory().standing(node), Standing.getDefaultInstance())
+                host.directory().nodeState(node), NodeState.getDefaultInstance())
             .getWallClockMinutes()
         * MINUTE_MS;
   }

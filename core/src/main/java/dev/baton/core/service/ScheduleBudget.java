@@ -46,7 +46,7 @@ final class ScheduleBudget {
         led += replica.leadership() == null ? 0 : data.schedule().pending();
       }
     }
-    host.directory().setStanding(host.directory().standing().toBuilder().setScheduled(led));
+    host.directory().setNodeState(host.directory().nodeState().toBuilder().setScheduled(led));
     if (nodeBytes > 0) {
       recountSoon();
     }

@@ -27,7 +27,7 @@ public final class ShardService implements Service, GroupShard {
   private final Broker broker;
   private final GroupBudget budget;
   private final LogService log;
-  private final Scales scales;
+  private final LoadMeter loadMeter;
   private @Nullable Coordinator coordinator;
   private int epoch;
 
@@ -38,7 +38,7 @@ public final class ShardService implements Service, GroupShard {
     this.term = term;
     this.broker = broker;
     this.log = new LogService(term);
-    this.scales = new Scales(host, replica, term);
+    this.loadMeter = new LoadMeter(host, replica, term);
   }
 
   /**
@@ -75,7 +75,7 @@ public final class ShardService implements Service, GroupShard {
 
   @Override
   public int featureLevel() {
-    return host.directory().standing().getFeatureLevel();
+    return host.directory().nodeState().getFeatureLevel();
   }
 
   @Override
@@ -105,7 +105,7 @@ public final class ShardService implements Service, GroupShard {
 
   @Override
   public void countRequest() {
-    scales.onRequest(0);
+    loadMeter.onRequest(0);
   }
 
   @Override

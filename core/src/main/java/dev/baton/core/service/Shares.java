@@ -2,8 +2,8 @@ package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
-import dev.baton.core.proto.Standing;
 import java.util.function.ToLongFunction;
 
 /**
@@ -15,7 +15,7 @@ final class Shares {
   private Shares() {}
 
   /** The least share on the nodes that keep a partition, or soon will. */
-  static long least(Host host, Route route, ToLongFunction<Standing> share) {
+  static long least(Host host, Route route, ToLongFunction<NodeState> share) {
     long least = Long.MAX_VALUE;
     for (Member member : route.getLeg().getMembersList()) {
       least = Math.min(least, on(host, member.getNode(), share));
@@ -26,10 +26,10 @@ final class Shares {
     return least;
   }
 
-  private static long on(Host host, int node, ToLongFunction<Standing> share) {
-    Standing standing =
-        node == host.node() ? host.directory().standing() : host.directory().standing(node);
-    long told = standing == null ? 0 : share.applyAsLong(standing);
+  private static long on(Host host, int node, ToLongFunction<NodeState> share) {
+    NodeState nodeState =
+        node == host.node() ? host.directory().nodeState() : host.directory().nodeState(node);
+    long told = nodeState == null ? 0 : share.applyAsLong(nodeState);
     return told == 0 ? Long.MAX_VALUE : told;
   }
 }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.leg.Leadership;
-import dev.baton.core.leg.Relaying;
+import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.ReplicaListener;
 import dev.baton.core.leg.Replicas;
@@ -17,13 +17,13 @@ import dev.baton.core.proto.Call;
 import dev.baton.core.proto.ControlState;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Suspect;
 import dev.baton.core.testing.Samples;
@@ -97,9 +97,9 @@ class CallsTest {
     routeTo(2, 1);
     call(idempotent(1));
     call(idempotent(2));
-    changeStanding(two, standing -> standing.setLagMs(100));
+    changeNodeState(two, nodeState -> nodeState.setLagMs(100));
     for (TestNode accuser : List.of(caller, three)) {
-      changeStanding(accuser, standing -> standing.addSuspects(Suspect.newBuilder().setNode(2)));
+      changeNodeState(accuser, nodeState -> nodeState.addSuspects(Suspect.newBuilder().setNode(2)));
     }
     realm.scheduler.runFor(10);
 
@@ -172,15 +172,15 @@ class CallsTest {
             .setControl(ControlState.getDefaultInstance())
             .build();
     Replica replica =
-        new Replicas(caller.host, Relaying.DEFAULT, new ReplicaListener() {}).create(empty);
+        new Replicas(caller.host, RelaySettings.DEFAULT, new ReplicaListener() {}).create(empty);
     Leadership term = requireNonNull(requireNonNull(replica).leadership());
     caller.calls.serve(PARTITION, term, (_, done) -> done.accept(Replies.OK));
     return term;
   }
 
-  private static void changeStanding(TestNode node, UnaryOperator<Standing.Builder> change) {
-    node.host.directory().setStanding(change.apply(node.host.directory().standing().toBuilder()));
-    node.host.peers().announceStanding();
+  private static void changeNodeState(TestNode node, UnaryOperator<NodeState.Builder> change) {
+    node.host.directory().setNodeState(change.apply(node.host.directory().nodeState().toBuilder()));
+    node.host.peers().announceNodeState();
   }
 
   private void routeTo(int leader, long version) {

@@ -2,8 +2,8 @@ package dev.baton.core.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
-import dev.baton.core.proto.Standing;
 import dev.baton.core.testing.Samples;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
@@ -137,8 +137,8 @@ class PeersTest {
 
   @Test
   void aNodeOfAnotherRealmIsIgnored() {
-    one.host.directory().setStanding(Standing.newBuilder().setRealmId(7));
-    two.host.directory().setStanding(Standing.newBuilder().setRealmId(8));
+    one.host.directory().setNodeState(NodeState.newBuilder().setRealmId(7));
+    two.host.directory().setNodeState(NodeState.newBuilder().setRealmId(8));
     two.host.peers().send(1, numbered(1));
     realm.settle();
 

@@ -58,7 +58,7 @@ class StarvationTest {
             .setSequence(link.receivedSequence + 1)
             .setResets(link.peerResets)
             .setHearsYou(true)
-            .setStanding(link.standing)
+            .setNodeState(link.nodeState)
             .build();
     starved.host.peers().receive(EncodedEnvelope.empty(next));
   }

@@ -4,7 +4,7 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.leg.Host;
-import dev.baton.core.peer.Directory;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Network;
@@ -12,8 +12,8 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
-import dev.baton.core.proto.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,8 +29,8 @@ public final class TestNode implements Peers.Listener {
 
   TestNode(Member self, NodeInfo info, List<String> seeds, Network network, Scheduler scheduler) {
     var observer = new Observer() {};
-    var directory = new Directory(self, info, scheduler, observer);
-    directory.setStanding(Standing.newBuilder().setStage(Standing.Stage.SERVING));
+    var directory = new NodeDirectory(self, info, scheduler, observer);
+    directory.setNodeState(NodeState.newBuilder().setStage(NodeState.Stage.SERVING));
     var peers = new Peers(directory, seeds, network, scheduler, this);
     journal = new MemoryJournal(scheduler, new ArrayList<>());
     host =

@@ -6,9 +6,9 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Status;
-import dev.baton.groups.proto.LedgerEntry;
+import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.proto.Origin;
-import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
 import java.util.EnumSet;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * So every stored commit names its connection and generation, and another replaces it only if it:
  *
  * <ul>
- *   <li>comes by the same connection, whose lane keeps the order;
+ *   <li>comes by the same connection, whose queue keeps the order;
  *   <li>is of a later generation;
  *   <li>was sent after the stored one got its token, as its node knew of a later one when the
  *       connection opened, or as it is the retry after a later refusal; or
@@ -50,19 +50,19 @@ public final class Committers {
     private final String name;
 
     /** The topics on which the group may have offsets that this object has not seen written. */
-    private final LedgerEntry inherited;
+    private final GroupTopics inherited;
 
     private final Map<PartitionId, Committer> partitions = new HashMap<>();
 
     private Group(String name) {
       this.name = name;
-      inherited = ledger.of(name);
+      inherited = topicIndex.of(name);
     }
 
     /** Null if the partition must be asked. */
     @Nullable Committer last(PartitionId partition) {
       Committer last = partitions.get(partition);
-      if (last != null || Ledger.has(inherited, partition.topic())) {
+      if (last != null || GroupTopicIndex.has(inherited, partition.topic())) {
         return last;
       }
       var nobody = new Committer(Commit.getDefaultInstance());
@@ -73,7 +73,7 @@ public final class Committers {
       return nobody;
     }
 
-    /** Call it before the group's ledger entry changes for the write. */
+    /** Call it before the group's entry in the topic index changes for the write. */
     void keep(PartitionId partition, Committer committer) {
       if (partitions.put(partition, committer) == null) {
         groups.put(name, this);
@@ -92,14 +92,15 @@ public final class Committers {
   }
 
   private final ShardLog log;
-  private final Ledger ledger;
+  private final GroupTopicIndex topicIndex;
   private final OffsetStore store;
   private final Sequencer sequencer;
   private final Map<String, Group> groups = new HashMap<>();
 
-  public Committers(ShardLog log, Ledger ledger, OffsetStore store, Sequencer sequencer) {
+  public Committers(
+      ShardLog log, GroupTopicIndex topicIndex, OffsetStore store, Sequencer sequencer) {
     this.log = log;
-    this.ledger = ledger;
+    this.topicIndex = topicIndex;
     this.store = store;
     this.sequencer = sequencer;
   }
@@ -114,7 +115,7 @@ public final class Committers {
    * Runs a step once the partitions have said who committed last, or failed to. It also has the
    * term proven, or a deposed coordinator could admit a connection that its successor never sees.
    */
-  public void learn(Exchange exchange, Map<String, List<PartitionId>> wanted, Runnable step) {
+  public void learn(PendingRequest pending, Map<String, List<PartitionId>> wanted, Runnable step) {
     var gather = new Gather();
     Set<Status> outcomes = EnumSet.noneOf(Status.class);
     wanted.forEach(
@@ -131,21 +132,21 @@ public final class Committers {
     gather.then(
         () -> {
           if (outcomes.contains(Status.FENCED)) {
-            exchange.fail(Status.NO_LEADER);
+            pending.fail(Status.NO_LEADER);
           } else {
-            log.step(exchange, step);
+            log.step(pending, step);
             wanted.forEach((name, partitions) -> partitions.forEach(of(name)::dropIfUnwritten));
           }
         });
   }
 
   /** Whether the request is known not to be older than the last change. */
-  boolean mayReplace(Committer last, Exchange exchange, int generation, long identity) {
-    Origin origin = exchange.origin();
+  boolean mayReplace(Committer last, PendingRequest pending, int generation, long identity) {
+    Origin origin = pending.origin();
     return last.connection == origin.getConnection()
         || generation > last.generation
-        || sequencer.wasSentHereSince(exchange, last.since)
-        || Sequencer.wasSentAfter(exchange, last.epoch, last.counter)
+        || sequencer.wasSentHereSince(pending, last.since)
+        || Sequencer.wasSentAfter(pending, last.epoch, last.counter)
         // An upgrade must not refuse everybody whose last commit a coordinator of 0.1.0 stamped.
         || (last.connection == 0 && last.identity == identity && identity != 0);
   }
@@ -153,14 +154,14 @@ public final class Committers {
   /**
    * Whether a group may be deleted, once all its partitions have been {@linkplain #learn asked}.
    */
-  public Errors judgeDeletion(Exchange exchange, String name) {
+  public Errors judgeDeletion(PendingRequest pending, String name) {
     Group group = of(name);
-    for (PartitionId partition : ledger.livePartitions(ledger.of(name))) {
+    for (PartitionId partition : topicIndex.livePartitions(topicIndex.of(name))) {
       Committer last = group.last(partition);
       if (last == null) {
         return Errors.COORDINATOR_LOAD_IN_PROGRESS;
-      } else if (last.counter > 0 && !mayReplace(last, exchange, 0, 0)) {
-        return sequencer.refuseAsLate(exchange);
+      } else if (last.counter > 0 && !mayReplace(last, pending, 0, 0)) {
+        return sequencer.refuseAsLate(pending);
       }
     }
     return Errors.NONE;

@@ -8,8 +8,8 @@ import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.proto.LedgerEntry;
-import dev.baton.groups.request.Exchange;
+import dev.baton.groups.proto.GroupTopics;
+import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
@@ -39,31 +39,35 @@ public final class OffsetReader {
   private final Broker broker;
   private final ShardLog log;
   private final KafkaShard kafka;
-  private final Ledger ledger;
+  private final GroupTopicIndex topicIndex;
   private final OffsetStore store;
 
   public OffsetReader(
-      Broker broker, ShardLog log, KafkaShard kafka, Ledger ledger, OffsetStore store) {
+      Broker broker,
+      ShardLog log,
+      KafkaShard kafka,
+      GroupTopicIndex topicIndex,
+      OffsetStore store) {
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
-    this.ledger = ledger;
+    this.topicIndex = topicIndex;
     this.store = store;
   }
 
-  public void fetch(Exchange exchange, OffsetFetchRequest request) {
+  public void fetch(PendingRequest pending, OffsetFetchRequest request) {
     List<OffsetFetchRequestGroup> asked = request.groups();
-    if (asked.stream().allMatch(group -> namesKnownPartitions(exchange, group))) {
-      fetchKnown(exchange, asked);
+    if (asked.stream().allMatch(group -> namesKnownPartitions(pending, group))) {
+      fetchKnown(pending, asked);
     } else {
-      log.stepWithCurrentCatalog(exchange, () -> fetchKnown(exchange, asked));
+      log.stepWithCurrentCatalog(pending, () -> fetchKnown(pending, asked));
     }
   }
 
-  private void fetchKnown(Exchange exchange, List<OffsetFetchRequestGroup> asked) {
-    var reads = asked.stream().map(group -> new GroupRead(exchange, group)).toList();
+  private void fetchKnown(PendingRequest pending, List<OffsetFetchRequestGroup> asked) {
+    var reads = asked.stream().map(group -> new GroupRead(pending, group)).toList();
     log.afterProof(
-        exchange,
+        pending,
         () -> {
           var gather = new Gather();
           var results = new ArrayList<OffsetFetchResponseGroup>();
@@ -71,21 +75,21 @@ public final class OffsetReader {
           gather.then(
               () -> {
                 if (reads.stream().anyMatch(read -> read.fenced)) {
-                  exchange.handBack();
+                  pending.handBack();
                 } else {
                   var response = new OffsetFetchResponse.Builder(results);
-                  exchange.answer(response.build(exchange.version()).data());
+                  pending.answer(response.build(pending.version()).data());
                 }
               });
         });
   }
 
-  private boolean namesKnownPartitions(Exchange exchange, OffsetFetchRequestGroup group) {
+  private boolean namesKnownPartitions(PendingRequest pending, OffsetFetchRequestGroup group) {
     if (group.topics() == null) {
       return false;
     }
     for (var asked : group.topics()) {
-      Topic topic = find(exchange, asked);
+      Topic topic = find(pending, asked);
       if (topic == null
           || !asked.partitionIndexes().stream().allMatch(i -> TopicIds.has(topic, i))) {
         return false;
@@ -94,8 +98,8 @@ public final class OffsetReader {
     return true;
   }
 
-  private @Nullable Topic find(Exchange exchange, OffsetFetchRequestTopics asked) {
-    return OffsetFetchRequest.useTopicIds(exchange.version())
+  private @Nullable Topic find(PendingRequest pending, OffsetFetchRequestTopics asked) {
+    return OffsetFetchRequest.useTopicIds(pending.version())
         ? TopicIds.find(broker.catalog(), asked.topicId())
         : broker.catalog().topic(asked.name());
   }
@@ -104,9 +108,9 @@ public final class OffsetReader {
   private final class GroupRead {
     private record Slot(PartitionId partition, OffsetFetchResponsePartitions result) {}
 
-    private final Exchange exchange;
+    private final PendingRequest pending;
     private final OffsetFetchRequestGroup asked;
-    private final LedgerEntry entry;
+    private final GroupTopics entry;
     private final OffsetFetchResponseGroup response;
     private final List<Slot> slots = new ArrayList<>();
     private final Set<OffsetFetchResponsePartitions> found =
@@ -114,10 +118,10 @@ public final class OffsetReader {
     private Errors error = Errors.NONE;
     private boolean fenced;
 
-    GroupRead(Exchange exchange, OffsetFetchRequestGroup asked) {
-      this.exchange = exchange;
+    GroupRead(PendingRequest pending, OffsetFetchRequestGroup asked) {
+      this.pending = pending;
       this.asked = asked;
-      entry = ledger.of(asked.groupId());
+      entry = topicIndex.of(asked.groupId());
       response = new OffsetFetchResponseGroup().setGroupId(asked.groupId());
       try {
         var member = asked.duplicate().setTopics(List.of());
@@ -127,9 +131,9 @@ public final class OffsetReader {
         return;
       }
       if (asked.topics() == null) {
-        ledger.liveTopics(entry).forEach(topic -> plan(topic, whole(topic)));
+        topicIndex.liveTopics(entry).forEach(topic -> plan(topic, whole(topic)));
       } else {
-        asked.topics().forEach(named -> plan(find(exchange, named), named));
+        asked.topics().forEach(named -> plan(find(pending, named), named));
       }
     }
 
@@ -151,7 +155,7 @@ public final class OffsetReader {
                 .setPartitionIndex(index)
                 .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET);
         results.partitions().add(result);
-        if (topic == null && OffsetFetchRequest.useTopicIds(exchange.version())) {
+        if (topic == null && OffsetFetchRequest.useTopicIds(pending.version())) {
           result.setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
         } else if (topic != null && committed && TopicIds.has(topic, index)) {
           slots.add(new Slot(new PartitionId(topic.getNumber(), index), result));
@@ -188,7 +192,7 @@ public final class OffsetReader {
 
     private OffsetFetchResponseGroup result() {
       if (error != Errors.NONE) {
-        return OffsetFetchResponse.groupError(asked, error, exchange.version());
+        return OffsetFetchResponse.groupError(asked, error, pending.version());
       }
       if (asked.topics() == null) {
         for (var topic : response.topics()) {

@@ -11,7 +11,7 @@ import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
-import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.shard.ShardLog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,8 +74,8 @@ public final class OffsetStore {
    * Sends the writes once the state that validated them is durable. If the term ends first, the
    * request is handed back instead.
    */
-  void write(Exchange exchange, String group, List<? extends Write> writes, Runnable done) {
-    log.afterWrites(exchange, () -> send(new Flight(group, done), writes));
+  void write(PendingRequest pending, String group, List<? extends Write> writes, Runnable done) {
+    log.afterWrites(pending, () -> send(new Flight(group, done), writes));
   }
 
   /**

@@ -12,10 +12,10 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.proto.LedgerEntry;
+import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.proto.Origin;
-import dev.baton.groups.request.Exchange;
 import dev.baton.groups.request.FencedCommits;
+import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.Sequencer;
@@ -50,7 +50,7 @@ public final class OffsetWriter {
   private final Broker broker;
   private final ShardLog log;
   private final KafkaShard kafka;
-  private final Ledger ledger;
+  private final GroupTopicIndex topicIndex;
   private final OffsetStore store;
   private final Sequencer sequencer;
   private final Committers committers;
@@ -60,30 +60,30 @@ public final class OffsetWriter {
       Broker broker,
       ShardLog log,
       KafkaShard kafka,
-      Ledger ledger,
+      GroupTopicIndex topicIndex,
       OffsetStore store,
       Sequencer sequencer,
       Committers committers) {
     this.broker = broker;
     this.log = log;
     this.kafka = kafka;
-    this.ledger = ledger;
+    this.topicIndex = topicIndex;
     this.store = store;
     this.sequencer = sequencer;
     this.committers = committers;
   }
 
-  public void commit(Exchange exchange, OffsetCommitRequestData request) {
-    commit(exchange, request, /* catalogIsCurrent= */ false);
+  public void commit(PendingRequest pending, OffsetCommitRequestData request) {
+    commit(pending, request, /* catalogIsCurrent= */ false);
   }
 
   private void commit(
-      Exchange exchange, OffsetCommitRequestData request, boolean catalogIsCurrent) {
+      PendingRequest pending, OffsetCommitRequestData request, boolean catalogIsCurrent) {
     var response = new OffsetCommitResponseData();
-    var batch = new Batch(exchange, request.groupId(), request, response);
+    var batch = new Batch(pending, request.groupId(), request, response);
     boolean allExist = true;
     for (var asked : request.topics()) {
-      Topic topic = find(exchange, asked);
+      Topic topic = find(pending, asked);
       var results =
           new OffsetCommitResponseTopic().setName(asked.name()).setTopicId(asked.topicId());
       response.topics().add(results);
@@ -93,7 +93,7 @@ public final class OffsetWriter {
         String metadata = Objects.requireNonNullElse(offset.committedMetadata(), "");
         if (topic == null || !TopicIds.has(topic, offset.partitionIndex())) {
           allExist = false;
-          result.setErrorCode(unknown(exchange, topic).code());
+          result.setErrorCode(unknown(pending, topic).code());
         } else if (metadata.length() > KafkaShard.MAX_METADATA_CHARS) {
           batch.refuseMetadata(result);
         } else {
@@ -106,40 +106,40 @@ public final class OffsetWriter {
       }
     }
     if (!allExist && !catalogIsCurrent) {
-      log.stepWithCurrentCatalog(exchange, () -> commit(exchange, request, true));
+      log.stepWithCurrentCatalog(pending, () -> commit(pending, request, true));
     } else if (batch.carriesOn()) {
       batch.send();
     } else {
       committers.learn(
-          exchange, Map.of(request.groupId(), batch.partitions()), batch::sendAfterLearning);
+          pending, Map.of(request.groupId(), batch.partitions()), batch::sendAfterLearning);
     }
   }
 
-  public void delete(Exchange exchange, OffsetDeleteRequestData request) {
+  public void delete(PendingRequest pending, OffsetDeleteRequestData request) {
     if (request.groupId().isEmpty()) {
       throw Errors.INVALID_GROUP_ID.exception();
     }
     log.stepWithCurrentCatalog(
-        exchange,
+        pending,
         () ->
             committers.learn(
-                exchange,
-                Map.of(request.groupId(), planDeletion(exchange, request).partitions()),
-                () -> planDeletion(exchange, request).sendAfterLearning()));
+                pending,
+                Map.of(request.groupId(), planDeletion(pending, request).partitions()),
+                () -> planDeletion(pending, request).sendAfterLearning()));
   }
 
-  private Batch planDeletion(Exchange exchange, OffsetDeleteRequestData request) {
+  private Batch planDeletion(PendingRequest pending, OffsetDeleteRequestData request) {
     var response =
-        kafka.read(groups -> groups.deleteOffsets(exchange.context(), request)).response();
-    LedgerEntry entry = ledger.of(request.groupId());
-    var batch = new Batch(exchange, request.groupId(), null, response);
+        kafka.read(groups -> groups.deleteOffsets(pending.context(), request)).response();
+    GroupTopics entry = topicIndex.of(request.groupId());
+    var batch = new Batch(pending, request.groupId(), null, response);
     for (var asked : response.topics()) {
       Topic topic = broker.catalog().topic(asked.name());
       for (var result : asked.partitions()) {
         if (topic == null || !TopicIds.has(topic, result.partitionIndex())) {
           result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
         } else if (result.errorCode() == Errors.NONE.code()
-            && Ledger.has(entry, topic.getNumber())) {
+            && GroupTopicIndex.has(entry, topic.getNumber())) {
           batch.add(topic, result.partitionIndex(), result::setErrorCode);
         }
       }
@@ -147,14 +147,14 @@ public final class OffsetWriter {
     return batch;
   }
 
-  private @Nullable Topic find(Exchange exchange, OffsetCommitRequestTopic asked) {
-    return exchange.version() >= TOPIC_IDS_VERSION
+  private @Nullable Topic find(PendingRequest pending, OffsetCommitRequestTopic asked) {
+    return pending.version() >= TOPIC_IDS_VERSION
         ? TopicIds.find(broker.catalog(), asked.topicId())
         : broker.catalog().topic(asked.name());
   }
 
-  private static Errors unknown(Exchange exchange, @Nullable Topic topic) {
-    return topic == null && exchange.version() >= TOPIC_IDS_VERSION
+  private static Errors unknown(PendingRequest pending, @Nullable Topic topic) {
+    return topic == null && pending.version() >= TOPIC_IDS_VERSION
         ? Errors.UNKNOWN_TOPIC_ID
         : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }
@@ -166,7 +166,7 @@ public final class OffsetWriter {
 
   /** One request's writes, and what their outcomes mean for its answer. */
   private final class Batch {
-    private final Exchange exchange;
+    private final PendingRequest pending;
     private final String group;
 
     /** Null for a deletion. */
@@ -180,11 +180,11 @@ public final class OffsetWriter {
     private boolean metDeletedTopic;
 
     Batch(
-        Exchange exchange,
+        PendingRequest pending,
         String group,
         @Nullable OffsetCommitRequestData request,
         ApiMessage response) {
-      this.exchange = exchange;
+      this.pending = pending;
       this.group = group;
       this.request = request;
       this.response = response;
@@ -213,7 +213,7 @@ public final class OffsetWriter {
       Committers.Group known = committers.of(group);
       for (Write write : writes) {
         write.last = known.last(write.partition);
-        if (write.last == null || write.last.connection != exchange.origin().getConnection()) {
+        if (write.last == null || write.last.connection != pending.origin().getConnection()) {
           return false;
         }
       }
@@ -227,8 +227,8 @@ public final class OffsetWriter {
         write.last = known.last(write.partition);
         if (write.last == null) {
           write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-        } else if (!committers.mayReplace(write.last, exchange, generation(), identity)) {
-          write.refuse(sequencer.refuseAsLate(exchange));
+        } else if (!committers.mayReplace(write.last, pending, generation(), identity)) {
+          write.refuse(sequencer.refuseAsLate(pending));
         }
       }
       writes.removeIf(write -> write.last == null);
@@ -251,10 +251,10 @@ public final class OffsetWriter {
       }
       try {
         boolean stores = !writes.isEmpty();
-        if (stores && ledger.of(group).getTopicsCount() == 0) {
-          kafka.room().requireForNewcomer();
+        if (stores && topicIndex.of(group).getTopicsCount() == 0) {
+          kafka.budget().requireForNewcomer();
         }
-        CommitPartitionValidator validator = kafka.validateCommit(exchange, request, stores);
+        CommitPartitionValidator validator = kafka.validateCommit(pending, request, stores);
         for (Write write : writes) {
           Uuid id = TopicIds.of(broker.catalog(), write.topic);
           validator.validate(write.topic.getName(), id, write.partition.index());
@@ -264,7 +264,7 @@ public final class OffsetWriter {
         Errors error = Errors.forException(refusal);
         writes.forEach(write -> write.refuse(error));
         tooLarge.forEach(result -> result.setErrorCode(error.code()));
-        log.answerProven(exchange, response);
+        log.answerProven(pending, response);
         return false;
       }
     }
@@ -274,7 +274,7 @@ public final class OffsetWriter {
       long creation = enterTopics();
       long identity = identity();
       long nowMs = broker.scheduler().nowMs();
-      Origin origin = exchange.origin();
+      Origin origin = pending.origin();
       for (Write write : writes) {
         Route route = broker.route(write.partition);
         write.partitionEpoch = route == null ? 0 : route.getLeaderEpoch();
@@ -299,13 +299,9 @@ public final class OffsetWriter {
         write.commit.setForbidRewind(
             requireNonNull(write.last)
                 .note(
-                    write.commit,
-                    origin,
-                    exchange.isLocal(),
-                    nowMs,
-                    sequencer.term().openedAtMs()));
+                    write.commit, origin, pending.isLocal(), nowMs, sequencer.term().openedAtMs()));
       }
-      store.write(exchange, group, writes, this::written);
+      store.write(pending, group, writes, this::written);
     }
 
     /** A deleted topic's name may belong to a new one, of which this node has yet to hear. */
@@ -320,7 +316,7 @@ public final class OffsetWriter {
               reply -> {
                 for (Write write : writes) {
                   if (write.isDeleted && Replies.isOk(reply) && !isReplaced(write.topic)) {
-                    write.refuse(unknown(exchange, null));
+                    write.refuse(unknown(pending, null));
                   }
                 }
                 answer();
@@ -329,17 +325,17 @@ public final class OffsetWriter {
 
     private boolean isReplaced(Topic deleted) {
       Topic named = broker.catalog().topic(deleted.getName());
-      return exchange.version() < TOPIC_IDS_VERSION
+      return pending.version() < TOPIC_IDS_VERSION
           && named != null
           && named.getNumber() != deleted.getNumber();
     }
 
     /** Returns the group's creation id. */
     private long enterTopics() {
-      LedgerEntry entry = ledger.of(group);
+      GroupTopics entry = topicIndex.of(group);
       for (Write write : writes) {
-        if (!Ledger.has(entry, write.partition.topic())) {
-          return ledger.enter(group, partitions().stream().map(PartitionId::topic).toList());
+        if (!GroupTopicIndex.has(entry, write.partition.topic())) {
+          return topicIndex.enter(group, partitions().stream().map(PartitionId::topic).toList());
         }
       }
       return entry.getCreation();
@@ -353,18 +349,18 @@ public final class OffsetWriter {
       return request == null
           ? 0
           : Committer.identity(
-              hasher, request.generationIdOrMemberEpoch(), request.memberId(), exchange.origin());
+              hasher, request.generationIdOrMemberEpoch(), request.memberId(), pending.origin());
     }
 
     private void answer() {
       if (superseded) {
         answerSuperseded();
       } else if (request != null) {
-        exchange.answer(response);
+        pending.answer(response);
       } else if (fenced) {
-        exchange.handBack();
+        pending.handBack();
       } else {
-        log.answerProven(exchange, response);
+        log.answerProven(pending, response);
       }
     }
 
@@ -377,9 +373,9 @@ public final class OffsetWriter {
       log.prove(
           current -> {
             if (current && !fenced) {
-              exchange.answer(response);
+              pending.answer(response);
             } else {
-              exchange.answer(exchange.failure(Errors.NOT_COORDINATOR.exception()));
+              pending.answer(pending.failure(Errors.NOT_COORDINATOR.exception()));
             }
           });
     }
@@ -437,7 +433,7 @@ public final class OffsetWriter {
           }
           // Java repeats only what its caller waits for, and so only a real seek back.
           case REWIND ->
-              refuse(exchange.origin().getJava() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : REFUSED);
+              refuse(pending.origin().getJava() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : REFUSED);
           case REFUSED -> refuse(REFUSED);
           case NOT_FOUND -> {
             isDeleted = true;

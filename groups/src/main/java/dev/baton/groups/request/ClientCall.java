@@ -32,7 +32,7 @@ public record ClientCall(Origin origin, short version, ApiMessage request, long 
    * Whether the request leaves a group. No client sends one twice, and while a lost one's session
    * lasts, its partitions go unread and the group's offsets cannot be reset.
    */
-  public static boolean isFarewell(ApiMessage request) {
+  public static boolean isLeave(ApiMessage request) {
     return request instanceof LeaveGroupRequestData
         || (request instanceof ConsumerGroupHeartbeatRequestData beat && beat.memberEpoch() < 0);
   }

@@ -22,7 +22,7 @@ public final class GroupClient {
   private final Origin origin;
 
   /** A consumer has one, and an admin client at most one for each shard. */
-  private final List<Lane> lanes = new ArrayList<>(1);
+  private final List<RequestQueue> queues = new ArrayList<>(1);
 
   /**
    * @param id random, and unique in the realm
@@ -48,8 +48,8 @@ public final class GroupClient {
 
   /** Whether the connection must be closed behind its answers, for the client to open another. */
   public boolean mustReconnect() {
-    for (int i = 0; i < lanes.size(); i++) {
-      if (lanes.get(i).mustReconnect()) {
+    for (int i = 0; i < queues.size(); i++) {
+      if (queues.get(i).mustReconnect()) {
         return true;
       }
     }
@@ -58,20 +58,20 @@ public final class GroupClient {
 
   /** Whether a heartbeat has sent the client away, and it has not come back to its coordinator. */
   public boolean wasSentAway() {
-    return lanes.stream().anyMatch(Lane::wasSentAway);
+    return queues.stream().anyMatch(RequestQueue::wasSentAway);
   }
 
-  public Lane lane(PartitionId shard, Broker broker, Directory directory) {
-    for (int i = 0; i < lanes.size(); i++) {
-      if (lanes.get(i).shard().equals(shard)) {
-        return lanes.get(i);
+  public RequestQueue queue(PartitionId shard, Broker broker, CoordinatorLocator locator) {
+    for (int i = 0; i < queues.size(); i++) {
+      if (queues.get(i).shard().equals(shard)) {
+        return queues.get(i);
       }
     }
     var own = origin.toBuilder().setNode(broker.self().getId());
-    Token after = directory.tokenAt(shard, own.getOpenedAtMs());
+    Token after = locator.tokenAt(shard, own.getOpenedAtMs());
     own.setAfterEpoch(after.getShardEpoch()).setAfterCounter(after.getCounter());
-    var lane = new Lane(broker, directory, shard, own.build(), kind != Kind.AWAITS_ANSWERS);
-    lanes.add(lane);
-    return lane;
+    var queue = new RequestQueue(broker, locator, shard, own.build(), kind != Kind.AWAITS_ANSWERS);
+    queues.add(queue);
+    return queue;
   }
 }

@@ -54,7 +54,7 @@ final class Departures {
     int before = leave.members().size();
     for (var member : response.members()) {
       if (member.errorCode() == Errors.NONE.code()
-          && leave.members().size() < Settings.KAFKA.classicGroupMaxSize()) {
+          && leave.members().size() < GroupSettings.KAFKA.classicGroupMaxSize()) {
         leave
             .members()
             .add(

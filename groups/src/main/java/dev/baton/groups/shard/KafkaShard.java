@@ -9,7 +9,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
-import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.RequestContext;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
@@ -59,7 +59,7 @@ import org.slf4j.LoggerFactory;
 public final class KafkaShard {
   static final int MAX_WRITE_BYTES = 8 << 20;
 
-  public static final int MAX_METADATA_CHARS = Settings.KAFKA.offsetMetadataMaxSize();
+  public static final int MAX_METADATA_CHARS = GroupSettings.KAFKA.offsetMetadataMaxSize();
 
   /** Reads see memory as it is, and their answers wait for the writes behind it. */
   public static final long LATEST = SnapshotRegistry.LATEST_EPOCH;
@@ -96,14 +96,14 @@ public final class KafkaShard {
   private final GroupCoordinatorShard groups;
   private final GroupMetadataManager members;
   private final Departures departures;
-  private final Room room;
+  private final ShardBudget budget;
   private final CatalogImage image;
 
   public KafkaShard(GroupShard shard, ShardLog log) {
     this.broker = shard.broker();
     this.log = log;
     tasks = new LoopTasks(broker.scheduler(), this::runTask);
-    room = new Room(shard, tasks);
+    budget = new ShardBudget(shard, tasks);
     var visibility = new TopicVisibility(() -> broker.catalog().access());
     groups = build(shard.index(), broker.scheduler(), tasks, Optional.of(visibility));
     members = managerOf(groups);
@@ -148,7 +148,7 @@ public final class KafkaShard {
       int index, Scheduler scheduler, LoopTasks tasks, Optional<Authorizer> authorizer) {
     var time = new LoopTime(scheduler);
     var logContext = new LogContext("[groups-" + index + "] ");
-    var builder = new GroupCoordinatorShard.Builder(Settings.KAFKA, Settings.PER_GROUP);
+    var builder = new GroupCoordinatorShard.Builder(GroupSettings.KAFKA, GroupSettings.PER_GROUP);
     builder.withAuthorizerPlugin(authorizer.map(it -> Plugin.wrapInstance(it, null, Map::of)));
     return builder
         .withLogContext(logContext)
@@ -178,8 +178,8 @@ public final class KafkaShard {
     return tasks;
   }
 
-  public Room room() {
-    return room;
+  public ShardBudget budget() {
+    return budget;
   }
 
   /** The KIP-848 member that sent the heartbeat, if the group has it at that epoch. */
@@ -230,19 +230,19 @@ public final class KafkaShard {
 
   /** Refuses a commit as Kafka does, and takes it for a classic member's heartbeat. */
   public CommitPartitionValidator validateCommit(
-      Exchange exchange, OffsetCommitRequestData request, boolean mayCreateGroup) {
-    return read(_ -> validate(exchange, request, mayCreateGroup));
+      PendingRequest pending, OffsetCommitRequestData request, boolean mayCreateGroup) {
+    return read(_ -> validate(pending, request, mayCreateGroup));
   }
 
   private CommitPartitionValidator validate(
-      Exchange exchange, OffsetCommitRequestData request, boolean mayCreateGroup) {
+      PendingRequest pending, OffsetCommitRequestData request, boolean mayCreateGroup) {
     Group group;
     try {
       group = members.group(request.groupId());
     } catch (GroupIdNotFoundException missing) {
       // Kafka creates the group for a non-member, and refuses a member in its version's way.
       if (mayCreateGroup || request.generationIdOrMemberEpoch() >= 0) {
-        groups.commitOffset(exchange.context(), request.duplicate().setTopics(List.of()));
+        groups.commitOffset(pending.context(), request.duplicate().setTopics(List.of()));
       }
       return CommitPartitionValidator.NO_OP;
     }
@@ -252,7 +252,7 @@ public final class KafkaShard {
             request.groupInstanceId(),
             request.generationIdOrMemberEpoch(),
             false,
-            exchange.version());
+            pending.version());
     if (group instanceof ClassicGroup classic
         && (classic.isInState(STABLE) || classic.isInState(PREPARING_REBALANCE))
         && classic.hasMember(request.memberId())) {
@@ -322,11 +322,11 @@ public final class KafkaShard {
     departures.settle(result.records(), write);
     for (CoordinatorRecord record : result.records()) {
       if (record.key() instanceof GroupMetadataKey key) {
-        room.onLogged(key.group());
+        budget.onLogged(key.group());
       } else if (record.key() instanceof ConsumerGroupMemberMetadataKey key) {
-        room.onLogged(key.groupId());
+        budget.onLogged(key.groupId());
         if (record.value() == null) {
-          write.addPairsBuilder().setKey(Farewells.joinKey(key.groupId(), key.memberId()));
+          write.addPairsBuilder().setKey(DeferredLeaves.joinKey(key.groupId(), key.memberId()));
         }
       }
     }

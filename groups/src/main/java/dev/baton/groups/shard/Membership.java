@@ -3,7 +3,7 @@ package dev.baton.groups.shard;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.ClientCall;
-import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.PendingRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,14 +38,14 @@ import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 /** Joining, staying in and leaving a group, by the classic protocol and by KIP-848. */
 public final class Membership {
   private static final Set<String> ASSIGNORS =
-      Settings.KAFKA.consumerGroupAssignors().stream()
+      GroupSettings.KAFKA.consumerGroupAssignors().stream()
           .map(assignor -> assignor.name())
           .collect(Collectors.toUnmodifiableSet());
 
   /** A member that has no id yet is known by its connection. */
   private record Seat(ApiKeys api, String group, String member, long connection) {
     String session() {
-      return Silences.classicSession(group, member);
+      return MemberSessions.classicSession(group, member);
     }
   }
 
@@ -53,99 +53,99 @@ public final class Membership {
   private final ShardLog log;
   private final KafkaShard kafka;
   private final Sequencer sequencer;
-  private final Farewells farewells;
-  private final Silences silences;
+  private final DeferredLeaves deferredLeaves;
+  private final MemberSessions memberSessions;
 
   /** Joins and syncs that wait for other members. */
-  private final Map<Seat, Exchange> parked = new LinkedHashMap<>();
+  private final Map<Seat, PendingRequest> parked = new LinkedHashMap<>();
 
   public Membership(GroupShard shard, ShardLog log, KafkaShard kafka, Sequencer sequencer) {
     this.sequencer = sequencer;
     this.shard = shard;
     this.log = log;
     this.kafka = kafka;
-    farewells = new Farewells(shard, log, sequencer);
-    silences = new Silences(shard, log, kafka.tasks(), this::parkedSessions);
+    deferredLeaves = new DeferredLeaves(shard, log, sequencer);
+    memberSessions = new MemberSessions(shard, log, kafka.tasks(), this::parkedSessions);
   }
 
   /** Once the groups have loaded. */
   public void start() {
-    silences.start();
+    memberSessions.start();
   }
 
-  public void join(Exchange exchange, JoinGroupRequestData request) {
+  public void join(PendingRequest pending, JoinGroupRequestData request) {
     Errors fault = faultOf(request);
     if (fault != Errors.NONE) {
-      var refusal = (JoinGroupResponseData) exchange.failure(fault.exception());
-      exchange.answer(refusal.setMemberId(request.memberId()));
+      var refusal = (JoinGroupResponseData) pending.failure(fault.exception());
+      pending.answer(refusal.setMemberId(request.memberId()));
       return;
     }
     if (request.memberId().isEmpty()) {
-      kafka.room().requireForNewcomer();
+      kafka.budget().requireForNewcomer();
       if (request.groupInstanceId() != null) {
         // A dead process's join would fence the one that has taken its place.
-        sequencer.requireSentInThisTerm(exchange);
+        sequencer.requireSentInThisTerm(pending);
       }
     }
-    int bytes = Room.bytesOf(request);
-    kafka.room().requireForChange(bytes);
+    int bytes = ShardBudget.bytesOf(request);
+    kafka.budget().requireForChange(bytes);
     var response = new CompletableFuture<JoinGroupResponseData>();
-    kafka.write(groups -> groups.classicGroupJoin(exchange.context(), request, response, true));
+    kafka.write(groups -> groups.classicGroupJoin(pending.context(), request, response, true));
     if (!response.isDone() || response.join().errorCode() == Errors.NONE.code()) {
       String member =
           request.memberId().isEmpty()
-              ? Long.toString(exchange.origin().getConnection())
+              ? Long.toString(pending.origin().getConnection())
               : request.memberId();
-      kafka.room().onJoined(request.groupId(), member, bytes);
+      kafka.budget().onJoined(request.groupId(), member, bytes);
     }
     park(
-        exchange,
+        pending,
         request.groupId(),
         request.memberId(),
-        response.thenApply(data -> new JoinGroupResponse(data, exchange.version()).data()));
+        response.thenApply(data -> new JoinGroupResponse(data, pending.version()).data()));
   }
 
-  public void sync(Exchange exchange, SyncGroupRequest sync) {
+  public void sync(PendingRequest pending, SyncGroupRequest sync) {
     if (!sync.areMandatoryProtocolTypeAndNamePresent()) {
       throw Errors.INCONSISTENT_GROUP_PROTOCOL.exception();
     }
     SyncGroupRequestData request = sync.data();
     requireGroup(request.groupId());
     kafka
-        .room()
+        .budget()
         .requireForChange(
             request.assignments().stream().mapToLong(it -> it.assignment().length).sum());
     var response = new CompletableFuture<SyncGroupResponseData>();
-    kafka.write(groups -> groups.classicGroupSync(exchange.context(), request, response));
-    park(exchange, request.groupId(), request.memberId(), response);
+    kafka.write(groups -> groups.classicGroupSync(pending.context(), request, response));
+    park(pending, request.groupId(), request.memberId(), response);
   }
 
-  public void heartbeat(Exchange exchange, HeartbeatRequestData request) {
+  public void heartbeat(PendingRequest pending, HeartbeatRequestData request) {
     requireGroup(request.groupId());
-    var response = kafka.write(groups -> groups.classicGroupHeartbeat(exchange.context(), request));
-    answerHeartbeat(exchange, response, response.errorCode() == Errors.NONE.code());
+    var response = kafka.write(groups -> groups.classicGroupHeartbeat(pending.context(), request));
+    answerHeartbeat(pending, response, response.errorCode() == Errors.NONE.code());
   }
 
-  public void heartbeat(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
-    if (exchange.call().isRoutine()
-        && farewells.isLastConnection(exchange.origin(), request)
+  public void heartbeat(PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
+    if (pending.call().isRoutine()
+        && deferredLeaves.isLastConnection(pending.origin(), request)
         && kafka.extendsSettledMember(request)) {
-      farewells.onHeard(exchange.origin(), request);
+      deferredLeaves.onHeard(pending.origin(), request);
       var response =
           new ConsumerGroupHeartbeatResponseData()
               .setMemberId(request.memberId())
               .setMemberEpoch(request.memberEpoch())
-              .setHeartbeatIntervalMs(Settings.KAFKA.consumerGroupHeartbeatIntervalMs());
-      answerHeartbeat(exchange, response, /* carryOn= */ true);
+              .setHeartbeatIntervalMs(GroupSettings.KAFKA.consumerGroupHeartbeatIntervalMs());
+      answerHeartbeat(pending, response, /* carryOn= */ true);
       return;
     }
-    check(request, exchange.version());
+    check(request, pending.version());
     if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
-      kafka.room().requireForNewcomer();
+      kafka.budget().requireForNewcomer();
     }
     if (request.subscribedTopicNames() != null) {
       kafka
-          .room()
+          .budget()
           .requireForChange(
               request.subscribedTopicNames().stream().mapToLong(String::length).sum());
     }
@@ -153,18 +153,18 @@ public final class Membership {
       var random = shard.random();
       request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
     }
-    if (ClientCall.isFarewell(request)) {
-      farewells.admit(exchange, request, () -> apply(exchange, request));
+    if (ClientCall.isLeave(request)) {
+      deferredLeaves.admit(pending, request, () -> apply(pending, request));
     } else {
-      if (!exchange.call().isRoutine()) {
+      if (!pending.call().isRoutine()) {
         // An old report of what a member owns would give its partitions a second owner.
-        sequencer.requireSentInThisTerm(exchange);
+        sequencer.requireSentInThisTerm(pending);
       }
-      farewells.makeWayFor(request);
-      releaseOwnInstanceId(exchange, request);
-      distrustEarlyReport(exchange, request);
-      apply(exchange, request);
-      farewells.onHeard(exchange.origin(), request);
+      deferredLeaves.makeWayFor(request);
+      releaseOwnInstanceId(pending, request);
+      distrustEarlyReport(pending, request);
+      apply(pending, request);
+      deferredLeaves.onHeard(pending.origin(), request);
     }
   }
 
@@ -173,7 +173,8 @@ public final class Membership {
    * the instance id taken, by that very member, and clients take this for fatal. So the member
    * first leaves for a while, which keeps its partitions for it.
    */
-  private void releaseOwnInstanceId(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
+  private void releaseOwnInstanceId(
+      PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
     if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH
         || !kafka.holdsInstanceId(request)) {
       return;
@@ -184,7 +185,7 @@ public final class Membership {
             .setMemberId(request.memberId())
             .setInstanceId(request.instanceId())
             .setMemberEpoch(ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH);
-    kafka.write(groups -> groups.consumerGroupHeartbeat(exchange.context(), leave));
+    kafka.write(groups -> groups.consumerGroupHeartbeat(pending.context(), leave));
   }
 
   /**
@@ -193,8 +194,9 @@ public final class Membership {
    * member has been told to give something up, it owns all that it was given. Java acknowledges
    * every assignment, whether or not it changes what it owns, which other clients do not.
    */
-  private void distrustEarlyReport(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
-    if (request.topicPartitions() == null || !exchange.origin().getJava()) {
+  private void distrustEarlyReport(
+      PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
+    if (request.topicPartitions() == null || !pending.origin().getJava()) {
       return;
     }
     ConsumerGroupMember member = kafka.memberOf(request);
@@ -212,66 +214,65 @@ public final class Membership {
     }
   }
 
-  private void apply(Exchange exchange, ConsumerGroupHeartbeatRequestData request) {
-    var response =
-        kafka.write(groups -> groups.consumerGroupHeartbeat(exchange.context(), request));
+  private void apply(PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
+    var response = kafka.write(groups -> groups.consumerGroupHeartbeat(pending.context(), request));
     answerHeartbeat(
-        exchange,
+        pending,
         response,
         response.memberEpoch() == request.memberEpoch() && response.assignment() == null);
   }
 
-  public void leave(Exchange exchange, LeaveGroupRequest request) {
+  public void leave(PendingRequest pending, LeaveGroupRequest request) {
     requireGroup(request.data().groupId());
     LeaveGroupRequestData data = request.normalizedData();
     if (ClientCall.mayNameLaterMember(data)) {
-      sequencer.requireSentInThisTerm(exchange);
+      sequencer.requireSentInThisTerm(pending);
     }
     LeaveGroupResponseData response;
     try {
-      response = kafka.leave(exchange.context(), data);
+      response = kafka.leave(pending.context(), data);
     } catch (UnknownMemberIdException noSuchGroup) {
       response =
           new LeaveGroupResponseData()
               .setMembers(data.members().stream().map(Membership::unknown).toList());
     }
-    log.answerProven(exchange, new LeaveGroupResponse(response, exchange.version()).data());
+    log.answerProven(pending, new LeaveGroupResponse(response, pending.version()).data());
   }
 
   /** The next coordinator takes over the wait. */
   public void close() {
-    List<Exchange> waiting = List.copyOf(parked.values());
+    List<PendingRequest> waiting = List.copyOf(parked.values());
     parked.clear();
-    waiting.forEach(Exchange::handBack);
-    farewells.close();
-    silences.close();
+    waiting.forEach(PendingRequest::handBack);
+    deferredLeaves.close();
+    memberSessions.close();
   }
 
   /**
    * "Carry on" needs no proof: it grants nothing, and a deposed coordinator's commits are fenced.
    */
-  private void answerHeartbeat(Exchange exchange, ApiMessage response, boolean carryOn) {
+  private void answerHeartbeat(PendingRequest pending, ApiMessage response, boolean carryOn) {
     if (carryOn) {
-      log.afterWrites(exchange, () -> exchange.answer(response));
+      log.afterWrites(pending, () -> pending.answer(response));
     } else {
-      log.answerProven(exchange, response);
+      log.answerProven(pending, response);
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Kafka completes these futures only with values.
   private void park(
-      Exchange exchange,
+      PendingRequest pending,
       String group,
       String member,
       CompletableFuture<? extends ApiMessage> response) {
     if (log.isEnded()) {
-      exchange.handBack();
+      pending.handBack();
       return;
     }
-    long connection = member.isEmpty() ? exchange.origin().getConnection() : 0;
-    var seat = new Seat(exchange.request().apiKey(), group, member, connection);
-    silences.onHeard(seat.session());
-    Exchange replaced = parked.put(seat, exchange);
+    long connection = member.isEmpty() ? pending.origin().getConnection() : 0;
+    var seat = new Seat(pending.request().apiKey(), group, member, connection);
+    memberSessions.onHeard(seat.session());
+    PendingRequest replaced = parked.put(seat, pending);
     if (replaced != null) {
       // Kafka forgets a member's earlier request without answering it.
       replaced.answer(replaced.failure(Errors.REBALANCE_IN_PROGRESS.exception()));
@@ -282,8 +283,8 @@ public final class Membership {
         data ->
             scheduler.soon(
                 () -> {
-                  if (parked.remove(seat, exchange)) {
-                    log.answerProven(exchange, data);
+                  if (parked.remove(seat, pending)) {
+                    log.answerProven(pending, data);
                   }
                 }));
   }
@@ -297,8 +298,8 @@ public final class Membership {
       return Errors.INVALID_GROUP_ID;
     }
     boolean allowed =
-        request.sessionTimeoutMs() >= Settings.KAFKA.classicGroupMinSessionTimeoutMs()
-            && request.sessionTimeoutMs() <= Settings.KAFKA.classicGroupMaxSessionTimeoutMs();
+        request.sessionTimeoutMs() >= GroupSettings.KAFKA.classicGroupMinSessionTimeoutMs()
+            && request.sessionTimeoutMs() <= GroupSettings.KAFKA.classicGroupMaxSessionTimeoutMs();
     return allowed ? Errors.NONE : Errors.INVALID_SESSION_TIMEOUT;
   }
 

@@ -3,8 +3,8 @@ package dev.baton.groups.shard;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.Origin;
-import dev.baton.groups.request.Exchange;
 import dev.baton.groups.request.Moment;
+import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.Term;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -43,32 +43,32 @@ public final class Sequencer {
   }
 
   /** Whether a client of this node sent the request in this term, and no sooner than that. */
-  public boolean wasSentHereSince(Exchange exchange, Moment since) {
-    Origin origin = exchange.origin();
-    return exchange.isLocal()
+  public boolean wasSentHereSince(PendingRequest pending, Moment since) {
+    Origin origin = pending.origin();
+    return pending.isLocal()
         && origin.getAliveAtMs() >= term.openedAtMs()
         && !new Moment(origin.getAliveAtMs(), origin.getNumber()).isBefore(since);
   }
 
-  public static boolean wasSentAfter(Exchange exchange, int epoch, long counter) {
-    Origin origin = exchange.origin();
+  public static boolean wasSentAfter(PendingRequest pending, int epoch, long counter) {
+    Origin origin = pending.origin();
     return origin.getAfterEpoch() == epoch
         ? origin.getAfterCounter() > counter
         : origin.getAfterEpoch() > epoch;
   }
 
-  public Errors refuseAsLate(Exchange exchange) {
-    return exchange.refuseAsLate(next());
+  public Errors refuseAsLate(PendingRequest pending) {
+    return pending.refuseAsLate(next());
   }
 
   /** For a request that would undo newer ones if it were old, and that its client repeats. */
-  void requireSentInThisTerm(Exchange exchange) {
+  void requireSentInThisTerm(PendingRequest pending) {
     // A node that forwards can pause with no end to the term, so there only a retry will do.
-    Origin origin = exchange.origin();
+    Origin origin = pending.origin();
     boolean retried =
-        origin.getAliveAtMs() > origin.getOpenedAtMs() && wasSentAfter(exchange, term.epoch(), 0);
-    if (!retried && !wasSentHereSince(exchange, Moment.EARLIEST)) {
-      throw refuseAsLate(exchange).exception();
+        origin.getAliveAtMs() > origin.getOpenedAtMs() && wasSentAfter(pending, term.epoch(), 0);
+    if (!retried && !wasSentHereSince(pending, Moment.EARLIEST)) {
+      throw refuseAsLate(pending).exception();
     }
   }
 }

@@ -7,7 +7,7 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.proto.CatalogMark;
-import dev.baton.groups.request.Exchange;
+import dev.baton.groups.request.PendingRequest;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -22,15 +22,15 @@ import org.apache.kafka.common.protocol.ApiMessage;
  * <p>Kafka's keys start with a record type, which is never negative. Baton's start with 0xFF.
  */
 public final class ShardLog {
-  public static final ByteString LEDGER_PREFIX = ByteString.fromHex("ff01");
+  public static final ByteString TOPIC_INDEX_PREFIX = ByteString.fromHex("ff01");
   public static final ByteString DEPARTURES_PREFIX = ByteString.fromHex("ff03");
   public static final ByteString LEFTOVERS_PREFIX = ByteString.fromHex("ff04");
   public static final ByteString JOINS_PREFIX = ByteString.fromHex("ff05");
-  public static final ByteString SILENCES_PREFIX = ByteString.fromHex("ff06");
+  public static final ByteString SESSIONS_PREFIX = ByteString.fromHex("ff06");
   static final ByteString SERVED_KEY = ByteString.fromHex("ff07");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
-  private record Waiter(long appends, Exchange exchange, Runnable action) {}
+  private record Waiter(long appends, PendingRequest pending, Runnable action) {}
 
   private final GroupShard shard;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -98,24 +98,24 @@ public final class ShardLog {
   }
 
   /** Runs the action once the writes so far have committed, or else hands the request back. */
-  public void afterWrites(Exchange exchange, Runnable action) {
+  public void afterWrites(PendingRequest pending, Runnable action) {
     if (ended) {
-      exchange.handBack();
+      pending.handBack();
     } else if (committed == appended) {
       action.run();
     } else {
-      waiters.add(new Waiter(appended, exchange, action));
+      waiters.add(new Waiter(appended, pending, action));
     }
   }
 
   /** As {@link #afterWrites}, and only if no later term had begun when this was called. */
-  public void afterProof(Exchange exchange, Runnable action) {
+  public void afterProof(PendingRequest pending, Runnable action) {
     prove(
         current -> {
           if (current) {
-            afterWrites(exchange, action);
+            afterWrites(pending, action);
           } else {
-            exchange.handBack();
+            pending.handBack();
           }
         });
   }
@@ -152,34 +152,34 @@ public final class ShardLog {
   }
 
   /** Gives an answer that would be wrong if it came from a deposed coordinator's memory. */
-  public void answerProven(Exchange exchange, ApiMessage response) {
-    afterProof(exchange, () -> exchange.answer(response));
+  public void answerProven(PendingRequest pending, ApiMessage response) {
+    afterProof(pending, () -> pending.answer(response));
   }
 
   /** Runs a step of a request, which may refuse it by throwing, unless the term is over. */
-  public void step(Exchange exchange, Runnable step) {
+  public void step(PendingRequest pending, Runnable step) {
     if (ended) {
-      exchange.handBack();
+      pending.handBack();
       return;
     }
     try {
       step.run();
     } catch (ApiException refusal) {
-      answerProven(exchange, exchange.failure(refusal));
+      answerProven(pending, pending.failure(refusal));
     }
   }
 
   /** Runs a step once a topic's absence from the catalog is a fact. */
-  public void stepWithCurrentCatalog(Exchange exchange, Runnable step) {
+  public void stepWithCurrentCatalog(PendingRequest pending, Runnable step) {
     shard
         .broker()
         .topics()
         .confirm(
             reply -> {
               if (Replies.isOk(reply) && !isCatalogBehind()) {
-                step(exchange, step);
+                step(pending, step);
               } else {
-                exchange.tryLater();
+                pending.tryLater();
               }
             });
   }
@@ -187,7 +187,7 @@ public final class ShardLog {
   public void end() {
     ended = true;
     while (!waiters.isEmpty()) {
-      waiters.remove().exchange().handBack();
+      waiters.remove().pending().handBack();
     }
   }
 }

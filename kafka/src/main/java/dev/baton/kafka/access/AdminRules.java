@@ -44,11 +44,11 @@ import org.apache.kafka.common.protocol.Errors;
 final class AdminRules {
   private AdminRules() {}
 
-  static int clusterOperations(Screening s) {
-    return mayOnCluster(s, DESCRIBE) ? s.operations(CLUSTER, Screening.CLUSTER_NAME) : 0;
+  static int clusterOperations(Authorization s) {
+    return mayOnCluster(s, DESCRIBE) ? s.operations(CLUSTER, Authorization.CLUSTER_NAME) : 0;
   }
 
-  static void describeCluster(Screening s, DescribeClusterRequestData request) {
+  static void describeCluster(Authorization s, DescribeClusterRequestData request) {
     if (request.includeClusterAuthorizedOperations()
         && request.endpointType() == EndpointType.BROKER.id()) {
       s.amend(
@@ -57,7 +57,7 @@ final class AdminRules {
     }
   }
 
-  static void createTopics(Screening s, CreateTopicsRequestData request) {
+  static void createTopics(Authorization s, CreateTopicsRequestData request) {
     s.amend(
         CreateTopicsResponseData.class,
         response -> response.topics().forEach(result -> hideConfigs(s, result)));
@@ -75,7 +75,7 @@ final class AdminRules {
                         .setErrorMessage(messageOf(code))));
   }
 
-  private static void hideConfigs(Screening s, CreatableTopicResult result) {
+  private static void hideConfigs(Authorization s, CreatableTopicResult result) {
     if (result.errorCode() == Errors.NONE.code()
         && !s.may(DESCRIBE_CONFIGS, TOPIC, result.name())) {
       result
@@ -86,7 +86,7 @@ final class AdminRules {
     }
   }
 
-  static void createPartitions(Screening s, CreatePartitionsRequestData request) {
+  static void createPartitions(Authorization s, CreatePartitionsRequestData request) {
     s.strip(
         request.topics(),
         topic -> s.topic(ALTER, topic.name()),
@@ -97,7 +97,7 @@ final class AdminRules {
                 .add(new CreatePartitionsTopicResult().setName(topic.name()).setErrorCode(code)));
   }
 
-  static void deleteTopics(Screening s, DeleteTopicsRequestData request) {
+  static void deleteTopics(Authorization s, DeleteTopicsRequestData request) {
     if (mayOnCluster(s, DELETE)) {
       s.require(s.cluster(DELETE));
       return;
@@ -122,7 +122,7 @@ final class AdminRules {
                         .setErrorCode(code)));
   }
 
-  static void deleteRecords(Screening s, DeleteRecordsRequestData request) {
+  static void deleteRecords(Authorization s, DeleteRecordsRequestData request) {
     s.strip(
         request.topics(),
         topic -> s.topic(DELETE, topic.name()),
@@ -142,7 +142,7 @@ final class AdminRules {
         });
   }
 
-  static void describeConfigs(Screening s, DescribeConfigsRequestData request) {
+  static void describeConfigs(Authorization s, DescribeConfigsRequestData request) {
     s.strip(
         request.resources(),
         asked -> onConfigs(s, DESCRIBE_CONFIGS, asked.resourceType(), asked.resourceName()),
@@ -158,7 +158,7 @@ final class AdminRules {
                         .setErrorMessage(messageOf(code))));
   }
 
-  static void alterConfigs(Screening s, IncrementalAlterConfigsRequestData request) {
+  static void alterConfigs(Authorization s, IncrementalAlterConfigsRequestData request) {
     s.strip(
         request.resources(),
         asked -> onConfigs(s, ALTER_CONFIGS, asked.resourceType(), asked.resourceName()),
@@ -174,7 +174,7 @@ final class AdminRules {
                         .setErrorMessage(messageOf(code))));
   }
 
-  static void replaceConfigs(Screening s, AlterConfigsRequestData request) {
+  static void replaceConfigs(Authorization s, AlterConfigsRequestData request) {
     s.strip(
         request.resources(),
         asked -> onConfigs(s, ALTER_CONFIGS, asked.resourceType(), asked.resourceName()),
@@ -191,7 +191,7 @@ final class AdminRules {
   }
 
   /** Kafka's own refusal cannot be built for a request that asks for all users. */
-  static void describeUsers(Screening s, DescribeUserScramCredentialsRequestData request) {
+  static void describeUsers(Authorization s, DescribeUserScramCredentialsRequestData request) {
     Errors verdict = s.cluster(DESCRIBE);
     if (verdict != Errors.NONE) {
       s.answer(
@@ -201,7 +201,8 @@ final class AdminRules {
     }
   }
 
-  private static Errors onConfigs(Screening s, Acl.Operation operation, byte type, String name) {
+  private static Errors onConfigs(
+      Authorization s, Acl.Operation operation, byte type, String name) {
     return switch (ConfigResource.Type.forId(type)) {
       case TOPIC -> s.topic(operation, name);
       case GROUP -> s.group(operation, name);
@@ -209,8 +210,8 @@ final class AdminRules {
     };
   }
 
-  private static boolean mayOnCluster(Screening s, Acl.Operation operation) {
-    return s.may(operation, CLUSTER, Screening.CLUSTER_NAME);
+  private static boolean mayOnCluster(Authorization s, Acl.Operation operation) {
+    return s.may(operation, CLUSTER, Authorization.CLUSTER_NAME);
   }
 
   private static String messageOf(short code) {

@@ -26,7 +26,7 @@ final class DataRules {
 
   private DataRules() {}
 
-  static void initProducerId(Screening s, InitProducerIdRequestData request) {
+  static void initProducerId(Authorization s, InitProducerIdRequestData request) {
     if (request.transactionalId() != null) {
       s.require(s.check(WRITE, TRANSACTIONAL_ID, request.transactionalId()));
     } else if (!s.session().mayWriteSomeTopic()) {
@@ -34,7 +34,7 @@ final class DataRules {
     }
   }
 
-  static void listOffsets(Screening s, ListOffsetsRequestData request) {
+  static void listOffsets(Authorization s, ListOffsetsRequestData request) {
     s.strip(
         request.topics(),
         topic -> s.topic(DESCRIBE, topic.name()),
@@ -53,7 +53,7 @@ final class DataRules {
         });
   }
 
-  static void epochEnds(Screening s, OffsetForLeaderEpochRequestData request) {
+  static void epochEnds(Authorization s, OffsetForLeaderEpochRequestData request) {
     s.strip(
         request.topics(),
         topic -> s.topic(DESCRIBE, topic.topic()),
@@ -69,7 +69,7 @@ final class DataRules {
         });
   }
 
-  static void metadata(Screening s, MetadataRequestData request) {
+  static void metadata(Authorization s, MetadataRequestData request) {
     if (MetadataApi.usesIdsTooEarly(request, s.version())) {
       return;
     }
@@ -96,7 +96,7 @@ final class DataRules {
   }
 
   private static void addOperations(
-      Screening s, MetadataRequestData request, MetadataResponseData response) {
+      Authorization s, MetadataRequestData request, MetadataResponseData response) {
     if (request.includeClusterAuthorizedOperations()) {
       response.setClusterAuthorizedOperations(AdminRules.clusterOperations(s));
     }

@@ -31,7 +31,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 final class GroupRules {
   private GroupRules() {}
 
-  static void findCoordinator(Screening s, FindCoordinatorRequestData request) {
+  static void findCoordinator(Authorization s, FindCoordinatorRequestData request) {
     if (s.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
       s.require(mayFind(s, request.keyType(), request.key()));
       return;
@@ -49,7 +49,7 @@ final class GroupRules {
                 .add(new Coordinator().setKey(key).setErrorCode(code).setNodeId(-1).setPort(-1)));
   }
 
-  private static Errors mayFind(Screening s, byte keyType, String key) {
+  private static Errors mayFind(Authorization s, byte keyType, String key) {
     if (keyType == CoordinatorType.GROUP.id()) {
       return s.group(DESCRIBE, key);
     }
@@ -58,7 +58,7 @@ final class GroupRules {
   }
 
   /** The topics that a regular expression finds are screened by the coordinator that runs it. */
-  static void heartbeat(Screening s, ConsumerGroupHeartbeatRequestData request) {
+  static void heartbeat(Authorization s, ConsumerGroupHeartbeatRequestData request) {
     if (s.require(s.group(READ, request.groupId())) && request.subscribedTopicNames() != null) {
       request.subscribedTopicNames().stream()
           .map(topic -> s.topic(DESCRIBE, topic))
@@ -68,7 +68,7 @@ final class GroupRules {
     }
   }
 
-  static void describeGroups(Screening s, DescribeGroupsRequestData request) {
+  static void describeGroups(Authorization s, DescribeGroupsRequestData request) {
     s.strip(
         request.groups(),
         group -> s.group(DESCRIBE, group),
@@ -90,7 +90,7 @@ final class GroupRules {
     }
   }
 
-  static void describeConsumerGroups(Screening s, ConsumerGroupDescribeRequestData request) {
+  static void describeConsumerGroups(Authorization s, ConsumerGroupDescribeRequestData request) {
     s.strip(
         request.groupIds(),
         group -> s.group(DESCRIBE, group),
@@ -105,7 +105,7 @@ final class GroupRules {
   }
 
   private static ConsumerGroupDescribeResponseData.DescribedGroup shown(
-      Screening s, ConsumerGroupDescribeResponseData.DescribedGroup group, boolean operations) {
+      Authorization s, ConsumerGroupDescribeResponseData.DescribedGroup group, boolean operations) {
     boolean namesHiddenTopic =
         group.members().stream()
             .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
@@ -123,17 +123,17 @@ final class GroupRules {
     return new ConsumerGroupDescribeResponseData.DescribedGroup().setGroupId(id).setErrorCode(code);
   }
 
-  static void listGroups(Screening s, ListGroupsRequestData request) {
+  static void listGroups(Authorization s, ListGroupsRequestData request) {
     s.amend(
         ListGroupsResponseData.class,
         response -> {
-          if (!s.may(DESCRIBE, CLUSTER, Screening.CLUSTER_NAME)) {
+          if (!s.may(DESCRIBE, CLUSTER, Authorization.CLUSTER_NAME)) {
             response.groups().removeIf(group -> !s.may(DESCRIBE, GROUP, group.groupId()));
           }
         });
   }
 
-  static void deleteGroups(Screening s, DeleteGroupsRequestData request) {
+  static void deleteGroups(Authorization s, DeleteGroupsRequestData request) {
     s.strip(
         request.groupsNames(),
         group -> s.group(DELETE, group),

@@ -31,7 +31,7 @@ final class OffsetRules {
 
   private OffsetRules() {}
 
-  static void commit(Screening s, OffsetCommitRequestData request) {
+  static void commit(Authorization s, OffsetCommitRequestData request) {
     if (!s.require(s.group(READ, request.groupId()))) {
       return;
     }
@@ -59,7 +59,7 @@ final class OffsetRules {
     }
   }
 
-  static void delete(Screening s, OffsetDeleteRequestData request) {
+  static void delete(Authorization s, OffsetDeleteRequestData request) {
     if (!s.require(s.group(DELETE, request.groupId()))) {
       return;
     }
@@ -82,7 +82,7 @@ final class OffsetRules {
   }
 
   /** A request that lists no topics asks for all, and its answer leaves out the hidden ones. */
-  static void fetch(Screening s, OffsetFetchRequestData request) {
+  static void fetch(Authorization s, OffsetFetchRequestData request) {
     if (s.version() < OffsetFetchRequest.BATCH_MIN_VERSION) {
       fetchOneGroup(s, request);
       return;
@@ -110,7 +110,7 @@ final class OffsetRules {
     }
   }
 
-  private static void stripTopics(Screening s, OffsetFetchRequestGroup group) {
+  private static void stripTopics(Authorization s, OffsetFetchRequestGroup group) {
     var answered = new ArrayList<OffsetFetchResponseTopics>();
     int refused =
         s.strip(
@@ -143,7 +143,7 @@ final class OffsetRules {
     }
   }
 
-  private static void fetchOneGroup(Screening s, OffsetFetchRequestData request) {
+  private static void fetchOneGroup(Authorization s, OffsetFetchRequestData request) {
     if (!s.require(s.group(DESCRIBE, request.groupId()))) {
       return;
     }

@@ -44,7 +44,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** The rights that each API needs, which are those that it needs in Kafka. */
 public final class Rules {
   interface Rule {
-    void screen(Screening screening, Object request);
+    void screen(Authorization authorization, Object request);
   }
 
   /** So an API that is added without a rule is closed, not open. */
@@ -105,7 +105,7 @@ public final class Rules {
 
   /** The sample gives both the API's key and the type of its requests. */
   @SuppressWarnings("unchecked")
-  private static <R extends ApiMessage> void add(R sample, BiConsumer<Screening, R> rule) {
+  private static <R extends ApiMessage> void add(R sample, BiConsumer<Authorization, R> rule) {
     RULES.put(ApiKeys.forId(sample.apiKey()), (s, request) -> rule.accept(s, (R) request));
   }
 

@@ -6,7 +6,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,11 +42,11 @@ public final class ConfigsApi {
   private record Change(String name, OpType operation, @Nullable String value) {}
 
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
 
-  public ConfigsApi(Mirror broker, Directory directory) {
+  public ConfigsApi(Mirror broker, MetadataCache metadataCache) {
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
   }
 
   public void describe(Exchange exchange, DescribeConfigsRequestData request) {
@@ -54,7 +54,7 @@ public final class ConfigsApi {
       return;
     }
     var response = new DescribeConfigsResponseData();
-    var outcomes = new Outcomes(exchange, directory, response, List.of());
+    var outcomes = new Outcomes(exchange, metadataCache, response, List.of());
     for (DescribeConfigsResource asked : request.resources()) {
       var result =
           new DescribeConfigsResult()
@@ -90,7 +90,7 @@ public final class ConfigsApi {
         request.resources().stream()
             .map(asked -> new Resource(asked.resourceType(), asked.resourceName()))
             .toList();
-    var outcomes = new Outcomes(exchange, directory, response, subjects);
+    var outcomes = new Outcomes(exchange, metadataCache, response, subjects);
     for (AlterConfigsResource asked : request.resources()) {
       var result =
           new AlterConfigsResourceResponse()
@@ -119,7 +119,7 @@ public final class ConfigsApi {
         request.resources().stream()
             .map(asked -> new Resource(asked.resourceType(), asked.resourceName()))
             .toList();
-    var outcomes = new Outcomes(exchange, directory, response, subjects);
+    var outcomes = new Outcomes(exchange, metadataCache, response, subjects);
     for (var asked : request.resources()) {
       var result =
           new AlterConfigsResponseData.AlterConfigsResourceResponse()

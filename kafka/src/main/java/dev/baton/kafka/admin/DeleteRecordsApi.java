@@ -9,7 +9,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,11 +24,11 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 /** DeleteRecords. */
 public final class DeleteRecordsApi {
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
 
-  public DeleteRecordsApi(Mirror broker, Directory directory) {
+  public DeleteRecordsApi(Mirror broker, MetadataCache metadataCache) {
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
   }
 
   public void serve(Exchange exchange, DeleteRecordsRequestData request) {
@@ -36,7 +36,7 @@ public final class DeleteRecordsApi {
       return;
     }
     var response = new DeleteRecordsResponseData();
-    var outcomes = new Outcomes(exchange, directory, response, List.of());
+    var outcomes = new Outcomes(exchange, metadataCache, response, List.of());
     for (var topic : request.topics()) {
       var topicResult = new DeleteRecordsTopicResult().setName(topic.name());
       response.topics().add(topicResult);
@@ -49,7 +49,7 @@ public final class DeleteRecordsApi {
             asked,
             done -> {
               PartitionId partition =
-                  Directory.partition(outcomes.existing(topic.name(), Uuid.ZERO_UUID), index);
+                  MetadataCache.partition(outcomes.existing(topic.name(), Uuid.ZERO_UUID), index);
               if (partition == null) {
                 throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
               }

@@ -3,7 +3,7 @@ package dev.baton.kafka.admin;
 import dev.baton.core.model.Gather;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.Map;
@@ -30,15 +30,15 @@ final class Outcomes {
   private static final int CAUSE_CHARS = 1_000;
 
   private final Exchange exchange;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final Runnable answer;
   private final Gather gather = new Gather();
   private final Map<Object, Long> mentions;
 
   /** {@code subjects} are what the items are about. Kafka refuses those that appear twice. */
-  Outcomes(Exchange exchange, Directory directory, ApiMessage response, List<?> subjects) {
+  Outcomes(Exchange exchange, MetadataCache metadataCache, ApiMessage response, List<?> subjects) {
     this.exchange = exchange;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
     this.answer = () -> exchange.answer(response);
     this.mentions =
         subjects.stream()
@@ -66,14 +66,14 @@ final class Outcomes {
 
   /** The topic, or else the refusal that the catalog's state justifies. */
   Topic existing(@Nullable String name, Uuid id) {
-    Topic topic = directory.topic(name, id);
+    Topic topic = metadataCache.topic(name, id);
     if (topic != null) {
       return topic;
     }
     if (!exchange.isCatalogConfirmed()) {
       throw new TimeoutException("This node cannot reach the catalog of topics");
     }
-    throw Directory.missing(true, null, id).exception("No topic " + (name == null ? id : name));
+    throw MetadataCache.missing(true, null, id).exception("No topic " + (name == null ? id : name));
   }
 
   private static ApiError errorOf(Reply reply) {

@@ -4,7 +4,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,11 +45,11 @@ public final class TopicsApi {
   private static final int USUAL_REPLICAS = 3;
 
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
 
-  public TopicsApi(Mirror broker, Directory directory) {
+  public TopicsApi(Mirror broker, MetadataCache metadataCache) {
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
   }
 
   public void create(Exchange exchange, CreateTopicsRequestData request) {
@@ -58,7 +58,7 @@ public final class TopicsApi {
     }
     var response = new CreateTopicsResponseData();
     var names = request.topics().stream().map(CreatableTopic::name).toList();
-    var outcomes = new Outcomes(exchange, directory, response, names);
+    var outcomes = new Outcomes(exchange, metadataCache, response, names);
     long total = total(request.topics().stream().mapToInt(CreatableTopic::numPartitions));
     for (CreatableTopic asked : request.topics()) {
       var result = new CreatableTopicResult().setName(asked.name());
@@ -71,9 +71,9 @@ public final class TopicsApi {
           },
           error -> {
             result.setErrorCode(error.error().code()).setErrorMessage(error.message());
-            Topic topic = directory.topic(asked.name());
+            Topic topic = metadataCache.topic(asked.name());
             if (error.isSuccess() && topic != null) {
-              result.setTopicId(directory.idOf(topic));
+              result.setTopicId(metadataCache.idOf(topic));
               result.setReplicationFactor((short) topic.getFirstLegs(0).getMembersCount());
             }
           });
@@ -87,7 +87,7 @@ public final class TopicsApi {
     }
     var response = new CreatePartitionsResponseData();
     var names = request.topics().stream().map(CreatePartitionsTopic::name).toList();
-    var outcomes = new Outcomes(exchange, directory, response, names);
+    var outcomes = new Outcomes(exchange, metadataCache, response, names);
     long total = total(request.topics().stream().mapToInt(CreatePartitionsTopic::count));
     for (CreatePartitionsTopic asked : request.topics()) {
       var result = new CreatePartitionsTopicResult().setName(asked.name());
@@ -120,7 +120,8 @@ public final class TopicsApi {
             ? request.topicNames().stream().map(n -> new DeleteTopicState().setName(n)).toList()
             : request.topics();
     var outcomes =
-        new Outcomes(exchange, directory, response, topics.stream().map(this::subject).toList());
+        new Outcomes(
+            exchange, metadataCache, response, topics.stream().map(this::subject).toList());
     for (DeleteTopicState asked : topics) {
       var result = new DeletableTopicResult().setName(asked.name()).setTopicId(asked.topicId());
       response.responses().add(result);
@@ -131,7 +132,7 @@ public final class TopicsApi {
               throw new InvalidRequestException("Give either the topic's name or its id");
             }
             Topic topic = outcomes.existing(asked.name(), asked.topicId());
-            result.setName(topic.getName()).setTopicId(directory.idOf(topic));
+            result.setName(topic.getName()).setTopicId(metadataCache.idOf(topic));
             TopicDeletion.run(broker, exchange, topic, done);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
@@ -141,14 +142,14 @@ public final class TopicsApi {
 
   /** The same for a topic's name and its id. */
   private Object subject(DeleteTopicState asked) {
-    Topic topic = directory.topic(asked.name(), asked.topicId());
+    Topic topic = metadataCache.topic(asked.name(), asked.topicId());
     return topic == null ? Arrays.asList(asked.name(), asked.topicId()) : topic.getNumber();
   }
 
   private void create(
       CreatableTopic asked, boolean dry, CreatableTopicResult result, Consumer<Reply> done) {
     org.apache.kafka.common.internals.Topic.validate(asked.name());
-    if (directory.topic(asked.name()) != null) {
+    if (metadataCache.topic(asked.name()) != null) {
       throw new TopicExistsException("Topic '" + asked.name() + "' already exists.");
     }
     int partitions =
@@ -182,7 +183,7 @@ public final class TopicsApi {
 
   /** Three is always allowed, so that topics can be created while one of three nodes is down. */
   private int expectedReplicas(int asked) {
-    int brokers = directory.serving().size();
+    int brokers = metadataCache.serving().size();
     int max = Math.max(brokers, USUAL_REPLICAS);
     if (asked != UNSPECIFIED && (asked < 1 || asked > max)) {
       throw new InvalidReplicationFactorException(

@@ -6,7 +6,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
@@ -25,11 +25,11 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class EpochEndApi {
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
 
-  public EpochEndApi(Mirror broker, Directory directory) {
+  public EpochEndApi(Mirror broker, MetadataCache metadataCache) {
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
   }
 
   public void serve(Exchange exchange, OffsetForLeaderEpochRequestData request) {
@@ -39,14 +39,15 @@ public final class EpochEndApi {
     var response = new OffsetForLeaderEpochResponseData();
     var gather = new Gather();
     for (var askedTopic : request.topics()) {
-      Topic topic = directory.topic(askedTopic.topic());
+      Topic topic = metadataCache.topic(askedTopic.topic());
       var topicAnswer = new OffsetForLeaderTopicResult().setTopic(askedTopic.topic());
       for (var asked : askedTopic.partitions()) {
         var answer = new EpochEndOffset().setPartition(asked.partition());
         topicAnswer.partitions().add(answer);
-        PartitionId partition = Directory.partition(topic, asked.partition());
+        PartitionId partition = MetadataCache.partition(topic, asked.partition());
         if (partition == null) {
-          Errors error = Directory.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
+          Errors error =
+              MetadataCache.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
           answer.setErrorCode(error.code());
         } else if (asked.leaderEpoch() >= 0) {
           findEnd(partition, asked.leaderEpoch(), answer, gather);
@@ -75,9 +76,9 @@ public final class EpochEndApi {
 
   private boolean namesMissingPartition(OffsetForLeaderEpochRequestData request) {
     for (var asked : request.topics()) {
-      Topic topic = directory.topic(asked.topic());
+      Topic topic = metadataCache.topic(asked.topic());
       for (var partition : asked.partitions()) {
-        if (Directory.partition(topic, partition.partition()) == null) {
+        if (MetadataCache.partition(topic, partition.partition()) == null) {
           return true;
         }
       }

@@ -2,8 +2,8 @@ package dev.baton.kafka.fetch;
 
 import dev.baton.core.codec.WriterPool;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.wire.Api;
@@ -31,7 +31,7 @@ public final class FetchApi {
   private static final long MAX_SPARE_BYTES = 16 << 20;
 
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final LongPoll.Context context;
   private final ForcedRefresh refresh;
@@ -41,7 +41,7 @@ public final class FetchApi {
 
   public FetchApi(
       Mirror broker,
-      Directory directory,
+      MetadataCache metadataCache,
       Leaders leaders,
       Redirects redirects,
       ForcedRefresh refresh,
@@ -51,12 +51,12 @@ public final class FetchApi {
     this.tails = new Tails(broker);
     this.refresh = refresh;
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
     this.leaders = leaders;
     this.context =
         new LongPoll.Context(
             broker,
-            directory,
+            metadataCache,
             redirects,
             new FetchSpacing(loops, broker::usualCallMs),
             new WriterPool(MAX_SPARE_BYTES));
@@ -92,7 +92,8 @@ public final class FetchApi {
   private boolean namesMissingPartition(FetchMessage request) {
     for (int i = 0; i < request.positions.size(); i++) {
       Cursor.Key key = request.positions.get(i).key();
-      if (!Directory.has(directory.topic(key.topic().name(), key.topic().id()), key.index())) {
+      if (!MetadataCache.has(
+          metadataCache.topic(key.topic().name(), key.topic().id()), key.index())) {
         return true;
       }
     }

@@ -16,7 +16,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Client;
@@ -50,12 +50,12 @@ public final class ListOffsetsApi {
           EARLIEST_PENDING_UPLOAD_TIMESTAMP, 11);
 
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final Redirects redirects;
 
-  public ListOffsetsApi(Mirror broker, Directory directory, Redirects redirects) {
+  public ListOffsetsApi(Mirror broker, MetadataCache metadataCache, Redirects redirects) {
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
     this.redirects = redirects;
   }
 
@@ -67,19 +67,20 @@ public final class ListOffsetsApi {
     var gather = new Gather();
     Set<TopicPartition> repeated = repeated(request);
     for (var askedTopic : request.topics()) {
-      Topic topic = directory.topic(askedTopic.name());
+      Topic topic = metadataCache.topic(askedTopic.name());
       var topicAnswer = new ListOffsetsTopicResponse().setName(askedTopic.name());
       response.topics().add(topicAnswer);
       for (var asked : askedTopic.partitions()) {
         var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
         topicAnswer.partitions().add(answer);
-        PartitionId partition = Directory.partition(topic, asked.partitionIndex());
+        PartitionId partition = MetadataCache.partition(topic, asked.partitionIndex());
         if (repeated.contains(new TopicPartition(askedTopic.name(), asked.partitionIndex()))) {
           answer.setErrorCode(Errors.INVALID_REQUEST.code());
         } else if (!isMeaningful(asked.timestamp(), exchange.version())) {
           answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
         } else if (partition == null) {
-          Errors error = Directory.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
+          Errors error =
+              MetadataCache.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
           answer.setErrorCode(error.code());
         } else if (shed(partition, exchange.client())) {
           answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
@@ -124,9 +125,9 @@ public final class ListOffsetsApi {
 
   private boolean namesMissingPartition(ListOffsetsRequestData request) {
     for (var asked : request.topics()) {
-      Topic topic = directory.topic(asked.name());
+      Topic topic = metadataCache.topic(asked.name());
       for (var partition : asked.partitions()) {
-        if (Directory.partition(topic, partition.partitionIndex()) == null) {
+        if (MetadataCache.partition(topic, partition.partitionIndex()) == null) {
           return true;
         }
       }

@@ -12,7 +12,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Exchange;
@@ -32,7 +32,7 @@ final class LongPoll {
   /** What all of a client loop's fetches work with. */
   record Context(
       Mirror broker,
-      Directory directory,
+      MetadataCache metadataCache,
       Redirects redirects,
       FetchSpacing spacing,
       WriterPool buffers) {}
@@ -230,10 +230,10 @@ final class LongPoll {
   private @Nullable Tail tailOf(Cursor cursor) {
     if (cursor.tail == null) {
       Cursor.TopicKey key = cursor.key.topic();
-      Topic topic = context.directory().topic(key.name(), key.id());
-      PartitionId partition = Directory.partition(topic, cursor.key.index());
+      Topic topic = context.metadataCache().topic(key.name(), key.id());
+      PartitionId partition = MetadataCache.partition(topic, cursor.key.index());
       if (partition == null) {
-        refuse(cursor, Directory.missing(exchange.isCatalogConfirmed(), topic, key.id()), null);
+        refuse(cursor, MetadataCache.missing(exchange.isCatalogConfirmed(), topic, key.id()), null);
         return null;
       }
       session.bind(cursor, partition);

@@ -2,13 +2,13 @@ package dev.baton.kafka.login;
 
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
-import dev.baton.kafka.access.Gate;
+import dev.baton.kafka.access.AccessGate;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
+import dev.baton.kafka.wire.ConnectionPhase;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
-import dev.baton.kafka.wire.Phase;
 import dev.baton.kafka.wire.RefusalLog;
 import java.security.GeneralSecurityException;
 import java.util.Optional;
@@ -33,11 +33,11 @@ public final class SaslApi implements AutoCloseable {
 
   private final Mirror broker;
   private final SaslSettings settings;
-  private final Gate gate;
+  private final AccessGate gate;
   private final LoginWorkers workers;
   private final RefusalLog log = new RefusalLog(SaslApi.class);
 
-  public SaslApi(Mirror broker, SaslSettings settings, Gate gate, Executor loop) {
+  public SaslApi(Mirror broker, SaslSettings settings, AccessGate gate, Executor loop) {
     this.broker = broker;
     this.settings = settings;
     this.gate = gate;
@@ -71,7 +71,7 @@ public final class SaslApi implements AutoCloseable {
       closeIfHung(client);
     }
     if (exchange.version() == 0) {
-      client.setPhase(Phase.BARE_TOKENS);
+      client.setPhase(ConnectionPhase.BARE_TOKENS);
     }
     gate.lease()
         .refresh(
@@ -118,17 +118,17 @@ public final class SaslApi implements AutoCloseable {
 
     private final Client client;
     private final String mechanism;
-    private final Dialogue dialogue;
+    private final Authenticator authenticator;
     private @Nullable Claim claim;
     private boolean over;
 
     Attempt(Client client, String mechanism) {
       this.client = client;
       this.mechanism = mechanism;
-      this.dialogue =
+      this.authenticator =
           mechanism.equals(SaslSettings.PLAIN)
-              ? new PlainDialogue()
-              : new ScramDialogue(ScramMechanism.forMechanismName(mechanism));
+              ? new PlainAuthenticator()
+              : new ScramAuthenticator(ScramMechanism.forMechanismName(mechanism));
     }
 
     @Override
@@ -158,24 +158,26 @@ public final class SaslApi implements AutoCloseable {
 
     private Optional<Claim> claimIn(byte[] token) {
       try {
-        User user = broker.catalog().access().user(dialogue.claimedUser(token));
+        User user = broker.catalog().access().user(authenticator.claimedUser(token));
         return user == null
             ? Optional.empty()
-            : dialogue.credentialOf(user).map(credential -> new Claim(user.getName(), credential));
+            : authenticator
+                .credentialOf(user)
+                .map(credential -> new Claim(user.getName(), credential));
       } catch (SaslException | RuntimeException _) {
         return Optional.empty();
       }
     }
 
-    private Optional<Dialogue.Answer> answer(byte[] token, Credential credential) {
+    private Optional<Authenticator.Answer> answer(byte[] token, Credential credential) {
       try {
-        return Optional.of(dialogue.answer(token, credential));
+        return Optional.of(authenticator.answer(token, credential));
       } catch (SaslException | GeneralSecurityException | RuntimeException _) {
         return Optional.empty();
       }
     }
 
-    private void send(Exchange exchange, Claim claimed, Dialogue.Answer answer) {
+    private void send(Exchange exchange, Claim claimed, Authenticator.Answer answer) {
       if (answer.proved()) {
         over = true;
         gate.admit(client, claimed.user(), claimed.credential());
@@ -193,7 +195,7 @@ public final class SaslApi implements AutoCloseable {
           new SaslAuthenticateResponseData()
               .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
               .setErrorMessage("Authentication failed: invalid credentials for " + mechanism);
-      boolean bare = client.phase() == Phase.BARE_TOKENS;
+      boolean bare = client.phase() == ConnectionPhase.BARE_TOKENS;
       client.closeAfterAnswers();
       broker
           .scheduler()

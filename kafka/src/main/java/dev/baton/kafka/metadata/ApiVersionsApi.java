@@ -1,7 +1,7 @@
 package dev.baton.kafka.metadata;
 
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.wire.Api;
@@ -31,7 +31,7 @@ public final class ApiVersionsApi {
   private static final long MISADDRESSED_STAY_MS = 1_000;
 
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final Map<ApiKeys, Api> apis;
   private final LagMonitors monitors;
   private final ForcedRefresh refresh;
@@ -41,13 +41,13 @@ public final class ApiVersionsApi {
 
   public ApiVersionsApi(
       Mirror broker,
-      Directory directory,
+      MetadataCache metadataCache,
       Map<ApiKeys, Api> apis,
       LagMonitors monitors,
       ForcedRefresh refresh) {
     this.refresh = refresh;
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
     this.apis = apis;
     this.monitors = monitors;
   }
@@ -58,7 +58,7 @@ public final class ApiVersionsApi {
       return;
     }
     Client client = exchange.client();
-    if (request.clusterId() != null && !request.clusterId().equals(directory.clusterId())) {
+    if (request.clusterId() != null && !request.clusterId().equals(metadataCache.clusterId())) {
       exchange.answer(refusal(Errors.REBOOTSTRAP_REQUIRED));
       // Java closes only its connections to listed nodes, and would keep one to a coordinator.
       client.closeAfterAnswers();
@@ -76,7 +76,7 @@ public final class ApiVersionsApi {
       return;
     }
     if (request.nodeId() != broker.self().getId()
-        && directory.serving().containsKey(request.nodeId())) {
+        && metadataCache.serving().containsKey(request.nodeId())) {
       broker.scheduler().after(MISADDRESSED_STAY_MS, client::closeAfterAnswers);
     }
     if (request.nodeId() < 0) {

@@ -2,9 +2,9 @@ package dev.baton.kafka.metadata;
 
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
@@ -33,16 +33,17 @@ public final class MetadataApi {
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 12;
 
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final ForcedRefresh refresh;
   private final TopicViews views;
   private final BrokerLists brokerLists = new BrokerLists();
 
-  public MetadataApi(Mirror broker, Directory directory, Leaders leaders, ForcedRefresh refresh) {
+  public MetadataApi(
+      Mirror broker, MetadataCache metadataCache, Leaders leaders, ForcedRefresh refresh) {
     this.refresh = refresh;
     this.broker = broker;
-    this.directory = directory;
-    this.views = new TopicViews(broker, directory, leaders);
+    this.metadataCache = metadataCache;
+    this.views = new TopicViews(broker, metadataCache, leaders);
   }
 
   /** Such a request is refused whole, with nothing in the answer but what it asked. */
@@ -75,18 +76,18 @@ public final class MetadataApi {
     }
     var response =
         new MetadataResponseData()
-            .setClusterId(directory.clusterId())
-            .setControllerId(directory.controllerId());
+            .setClusterId(metadataCache.clusterId())
+            .setControllerId(metadataCache.controllerId());
     ClientProfile profile = exchange.client().profile();
-    if (directory.successor() != null) {
+    if (metadataCache.successor() != null) {
       profile.toldOfSuccessor();
     }
-    Map<Integer, Endpoint> serving = directory.serving();
+    Map<Integer, Endpoint> serving = metadataCache.serving();
     // librdkafka, from 2.10, drops its connection to a broker that is no longer listed, and sends
     // again what it had in flight there. Java keeps it, and is better off not knowing.
     var alsoListed = new HashSet<Endpoint>();
     if (!profile.has(Trait.KEEPS_UNLISTED_BROKERS)) {
-      alsoListed.addAll(directory.shedding());
+      alsoListed.addAll(metadataCache.shedding());
     }
     if (wantsAll) {
       broker.catalog().topics().forEach(topic -> addTopic(response, topic, serving, alsoListed));
@@ -122,8 +123,10 @@ public final class MetadataApi {
           .setErrorCode(error.code())
           .setErrorMessage("Baton has no controller endpoints: use bootstrap.servers");
     } else {
-      response.setClusterId(directory.clusterId()).setControllerId(directory.controllerId());
-      for (Endpoint node : directory.serving().values()) {
+      response
+          .setClusterId(metadataCache.clusterId())
+          .setControllerId(metadataCache.controllerId());
+      for (Endpoint node : metadataCache.serving().values()) {
         response
             .brokers()
             .add(
@@ -139,7 +142,7 @@ public final class MetadataApi {
   }
 
   private @Nullable Topic find(MetadataRequestTopic asked) {
-    return directory.topic(asked.name(), asked.topicId());
+    return metadataCache.topic(asked.name(), asked.topicId());
   }
 
   private void addTopic(
@@ -153,10 +156,10 @@ public final class MetadataApi {
         .add(
             new MetadataResponseTopic()
                 .setName(topic.getName())
-                .setTopicId(directory.idOf(topic))
+                .setTopicId(metadataCache.idOf(topic))
                 .setPartitions(view.partitions()));
     for (int leader : view.absentLeaders()) {
-      Endpoint node = directory.known(leader);
+      Endpoint node = metadataCache.known(leader);
       if (node != null) {
         absentLeaders.add(node);
       }

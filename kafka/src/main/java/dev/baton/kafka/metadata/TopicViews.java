@@ -5,9 +5,9 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.MetadataCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,15 +31,15 @@ final class TopicViews {
       long routesVersion, List<MetadataResponsePartition> partitions, Set<Integer> absentLeaders) {}
 
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final Map<Integer, View> views = new HashMap<>();
   private long servingVersion;
   private long catalogVersion;
 
-  TopicViews(Mirror broker, Directory directory, Leaders leaders) {
+  TopicViews(Mirror broker, MetadataCache metadataCache, Leaders leaders) {
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
     this.leaders = leaders;
   }
 
@@ -62,8 +62,8 @@ final class TopicViews {
   }
 
   private void dropOutdated() {
-    if (servingVersion != directory.servingVersion()) {
-      servingVersion = directory.servingVersion();
+    if (servingVersion != metadataCache.servingVersion()) {
+      servingVersion = metadataCache.servingVersion();
       views.clear();
     }
     if (catalogVersion != broker.catalog().version()) {

@@ -12,14 +12,14 @@ final class LoopScheduler implements Scheduler {
   private final ScheduledExecutorService loop;
   private final Scheduler clock;
   private final Executor protocolLoop;
-  private final Lane later;
+  private final TaskQueue later;
   private final TimerWheel shortTimers;
 
   LoopScheduler(ScheduledExecutorService loop, Scheduler clock, Executor protocolLoop) {
     this.loop = loop;
     this.clock = clock;
     this.protocolLoop = protocolLoop;
-    this.later = new Lane(loop, actions -> actions.forEach(this::guard));
+    this.later = new TaskQueue(loop, actions -> actions.forEach(this::guard));
     this.shortTimers =
         new TimerWheel(
             System::nanoTime,
@@ -59,7 +59,7 @@ final class LoopScheduler implements Scheduler {
       action.run();
     } catch (RuntimeException | Error failure) {
       if (!loop.isShutdown()) {
-        Lane.offer(
+        TaskQueue.offer(
             protocolLoop,
             () -> {
               throw failure;

@@ -41,7 +41,7 @@ public final class Mirror implements RealmView {
   private final Broker broker;
 
   private final LoopScheduler scheduler;
-  private final Lane toProtocol;
+  private final TaskQueue toProtocol;
   private final Publisher.Subscriber subscriber;
   private final PartitionMap<Route> routes = new PartitionMap<>();
   private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
@@ -57,7 +57,7 @@ public final class Mirror implements RealmView {
   Mirror(
       Broker broker,
       LoopScheduler scheduler,
-      Lane toProtocol,
+      TaskQueue toProtocol,
       Update first,
       Function<Runnable, Publisher.Subscriber> subscribe) {
     this.broker = broker;
@@ -118,9 +118,9 @@ public final class Mirror implements RealmView {
 
   /** See {@link Broker#watch}. The watcher first hears the bounds as they are. */
   public Watch watch(PartitionId partition, Broker.Watcher watcher) {
-    var relay = new WatchRelay(subscriber, watcher);
-    toProtocol.execute(() -> relay.start(broker, partition));
-    return () -> toProtocol.execute(relay::cancel);
+    var forwarder = new WatchForwarder(subscriber, watcher);
+    toProtocol.execute(() -> forwarder.start(broker, partition));
+    return () -> toProtocol.execute(forwarder::cancel);
   }
 
   /** Known in mid-turn, as a starved loop takes seconds to come to the next update. */

@@ -97,7 +97,7 @@ public final class Publisher implements AutoCloseable {
   private final List<Route> routes = new ArrayList<>();
   private Scheduler.Timer nextLook = () -> {};
   private Runnable starvationListener = () -> {};
-  private boolean newsForAll;
+  private boolean changedForAll;
   private boolean due;
   private volatile long published;
   private volatile boolean starved;
@@ -116,13 +116,14 @@ public final class Publisher implements AutoCloseable {
   public Mirror mirrorOn(ScheduledExecutorService loop) {
     var scheduler = new LoopScheduler(loop, broker.scheduler(), protocolLoop);
     var toProtocol =
-        new Lane(loop, tasks -> Lane.offer(protocolLoop, () -> tasks.forEach(Runnable::run)));
+        new TaskQueue(
+            loop, tasks -> TaskQueue.offer(protocolLoop, () -> tasks.forEach(Runnable::run)));
     return new Mirror(
         broker,
         scheduler,
         toProtocol,
         new Update(published, catalog, nodes, List.copyOf(broker.routes()), List.of()),
-        catchUp -> subscribe(() -> Lane.offer(loop, catchUp)));
+        catchUp -> subscribe(() -> TaskQueue.offer(loop, catchUp)));
   }
 
   /** The one listener hears before the mirrors do that the node is starved. */
@@ -144,7 +145,7 @@ public final class Publisher implements AutoCloseable {
 
   private void onRouteChanged(PartitionId partition) {
     routes.add(requireNonNull(broker.route(partition)));
-    newsForAll = true;
+    changedForAll = true;
     publishSoon();
   }
 
@@ -172,7 +173,7 @@ public final class Publisher implements AutoCloseable {
     var latest = NodesSnapshot.of(broker, silent);
     if (!latest.equals(nodes)) {
       nodes = latest;
-      newsForAll = true;
+      changedForAll = true;
     }
     publish();
   }
@@ -191,18 +192,18 @@ public final class Publisher implements AutoCloseable {
 
   private void publish() {
     CatalogSnapshot latest = catalog.following(broker.catalog());
-    newsForAll |= !latest.equals(catalog);
+    changedForAll |= !latest.equals(catalog);
     catalog = latest;
     List<Route> changedRoutes = List.copyOf(routes);
     routes.clear();
     long number = published + 1;
     for (Subscriber subscriber : subscribers) {
-      if (newsForAll || !subscriber.events.isEmpty()) {
+      if (changedForAll || !subscriber.events.isEmpty()) {
         subscriber.queue(number, changedRoutes);
         toWake.add(subscriber);
       }
     }
-    newsForAll = false;
+    changedForAll = false;
     published = number;
     toWake.forEach(subscriber -> subscriber.wake.run());
     toWake.clear();

@@ -16,7 +16,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Produce. Every batch waits for its quorum, whatever its {@code acks}, on whichever node. */
 public final class ProduceApi {
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final Redirects redirects;
   private final ProducerTraffic traffic;
   private final ForcedRefresh refresh;
@@ -43,13 +43,13 @@ public final class ProduceApi {
 
   public ProduceApi(
       Mirror broker,
-      Directory directory,
+      MetadataCache metadataCache,
       Redirects redirects,
       ProducerTraffic traffic,
       ForcedRefresh refresh) {
     this.refresh = refresh;
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
     this.redirects = redirects;
     this.traffic = traffic;
     this.firstOffsets = new FirstOffsets(broker);
@@ -116,7 +116,7 @@ public final class ProduceApi {
       for (int i = 0; i < writes.size(); i++) {
         PartitionWrite write = writes.get(i);
         if (!write.hasFailed()
-            && !Directory.has(topicOf(write), write.index)
+            && !MetadataCache.has(topicOf(write), write.index)
             && exchange.awaitCatalog()) {
           return;
         }
@@ -151,15 +151,15 @@ public final class ProduceApi {
     }
 
     private @Nullable Topic topicOf(PartitionWrite write) {
-      return directory.topic(write.topicName, write.topicId);
+      return metadataCache.topic(write.topicName, write.topicId);
     }
 
     private void start(PartitionWrite write) {
       Topic topic = topicOf(write);
-      PartitionId partition = Directory.partition(topic, write.index);
+      PartitionId partition = MetadataCache.partition(topic, write.index);
       if (topic == null || partition == null) {
         boolean confirmed = exchange.isCatalogConfirmed();
-        write.fail(Directory.missing(confirmed, topic, write.topicId), null);
+        write.fail(MetadataCache.missing(confirmed, topic, write.topicId), null);
         return;
       }
       exchange

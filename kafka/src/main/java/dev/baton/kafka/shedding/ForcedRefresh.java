@@ -6,8 +6,8 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKE
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.routing.SilentNodes;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientProfile;
@@ -52,11 +52,15 @@ public final class ForcedRefresh {
   private Scheduler.Timer end = () -> {};
 
   public ForcedRefresh(
-      Mirror broker, Clients clients, Directory directory, Leaders leaders, SharedByLoops shared) {
+      Mirror broker,
+      Clients clients,
+      MetadataCache metadataCache,
+      Leaders leaders,
+      SharedByLoops shared) {
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.clients = clients;
-    this.rebootstrap = new Rebootstrap(broker, directory, shared);
+    this.rebootstrap = new Rebootstrap(broker, metadataCache, shared);
     leaders.onLeaderChange(new SilentNodes(broker, leaders, this::begin)::onLeaderChange);
   }
 

@@ -2,7 +2,7 @@ package dev.baton.kafka.shedding;
 
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.GroupApi;
-import dev.baton.groups.routing.Directory;
+import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
@@ -94,7 +94,9 @@ public final class GroupTraffic {
     if (!hasFragileCommits(profile) || profile.commits().hasStopped(nowMs)) {
       return 0;
     }
-    return profile.commits().leavesRoomFor(NOTICE_MS) ? BUSY_NODE_MS : Directory.SHED_PATIENCE_MS;
+    return profile.commits().leavesRoomFor(NOTICE_MS)
+        ? BUSY_NODE_MS
+        : CoordinatorLocator.SHED_PATIENCE_MS;
   }
 
   private static boolean hasFragileCommits(ClientProfile profile) {

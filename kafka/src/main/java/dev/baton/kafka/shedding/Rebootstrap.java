@@ -4,8 +4,8 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientProfile;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ final class Rebootstrap {
 
   private final Mirror broker;
   private final Scheduler scheduler;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final Set<Integer> silentNodes = new HashSet<>();
   private final Set<PartitionId> failedOver = new HashSet<>();
   private final Set<Integer> failedOverTopics = new HashSet<>();
@@ -98,11 +98,11 @@ final class Rebootstrap {
   /** Bootstrap connections, until they are closed or turn out to be others. */
   private final Set<Client> closing = new HashSet<>();
 
-  Rebootstrap(Mirror broker, Directory directory, SharedByLoops shared) {
+  Rebootstrap(Mirror broker, MetadataCache metadataCache, SharedByLoops shared) {
     this.awaitingSpare = shared.awaitingSpare;
     this.broker = broker;
     this.scheduler = broker.scheduler();
-    this.directory = directory;
+    this.metadataCache = metadataCache;
   }
 
   /** For a connection that has sent ApiVersions with this correlation id. */
@@ -210,7 +210,7 @@ final class Rebootstrap {
       brokers.add(Endpoint.of(broker.self()).toBroker());
     }
     for (int id : silentNodes) {
-      Endpoint node = directory.known(id);
+      Endpoint node = metadataCache.known(id);
       if (node != null && brokers.find(id) == null) {
         brokers.add(node.toBroker());
       }
@@ -238,18 +238,18 @@ final class Rebootstrap {
   }
 
   private boolean hasFailedOver(MetadataResponseTopic shown) {
-    Topic topic = directory.topic(shown.name(), shown.topicId());
+    Topic topic = metadataCache.topic(shown.name(), shown.topicId());
     return topic != null && failedOverTopics.contains(topic.getNumber());
   }
 
   /** Answers share their lists of partitions, so those are replaced, not changed. */
   private MetadataResponseData withoutNewLeaders(MetadataResponseData response) {
     for (MetadataResponseTopic shown : response.topics()) {
-      Topic topic = directory.topic(shown.name(), shown.topicId());
+      Topic topic = metadataCache.topic(shown.name(), shown.topicId());
       var partitions = new ArrayList<>(shown.partitions());
       partitions.replaceAll(
           partition ->
-              failedOver.contains(Directory.partition(topic, partition.partitionIndex()))
+              failedOver.contains(MetadataCache.partition(topic, partition.partitionIndex()))
                   ? new MetadataResponsePartition()
                       .setPartitionIndex(partition.partitionIndex())
                       .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code())

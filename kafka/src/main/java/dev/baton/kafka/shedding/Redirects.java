@@ -3,9 +3,9 @@ package dev.baton.kafka.shedding;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Route;
 import dev.baton.kafka.mirror.Mirror;
-import dev.baton.kafka.routing.Directory;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +32,13 @@ public final class Redirects {
   static final long NEWCOMERS_MS = 10_000;
 
   private final Mirror broker;
-  private final Directory directory;
+  private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final int self;
 
-  public Redirects(Mirror broker, Directory directory, Leaders leaders) {
+  public Redirects(Mirror broker, MetadataCache metadataCache, Leaders leaders) {
     this.broker = broker;
-    this.directory = directory;
+    this.metadataCache = metadataCache;
     this.leaders = leaders;
     this.self = broker.self().getId();
   }
@@ -52,7 +52,7 @@ public final class Redirects {
     if (route == null || isLedHere(route) || !route.getOpen() || isComingHere(route)) {
       return null;
     }
-    Endpoint leader = directory.serving().get(route.getLeader());
+    Endpoint leader = metadataCache.serving().get(route.getLeader());
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 

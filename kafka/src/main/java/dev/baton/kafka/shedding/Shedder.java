@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.SheddingPolicy.Action;
@@ -93,15 +93,15 @@ public final class Shedder implements AutoCloseable {
   }
 
   /** Adds the clients that this loop waits for now, and names a few. */
-  public void addVitals(Vitals.Builder vitals) {
+  public void addStats(NodeStats.Builder stats) {
     if (broker.isVacating()) {
       long nowMs = broker.scheduler().nowMs();
       followReason(nowMs);
       List<Client> awaited = clients.all().stream().filter(c -> isAwaited(c, nowMs)).toList();
-      vitals.setDependentClients(vitals.getDependentClients() + awaited.size());
+      stats.setDependentClients(stats.getDependentClients() + awaited.size());
       awaited.stream()
-          .limit(REPORTED_CLIENTS - vitals.getDependentExamplesCount())
-          .forEach(client -> vitals.addDependentExamples(explain(client)));
+          .limit(REPORTED_CLIENTS - stats.getDependentExamplesCount())
+          .forEach(client -> stats.addDependentExamples(explain(client)));
     }
   }
 

@@ -64,7 +64,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
   private @Nullable TlsStream tls;
   private @Nullable Consumer<SSLException> tlsFailures;
   private @Nullable Future<?> handshakeLimit;
-  private @Nullable Backlog backlog;
+  private @Nullable SendQueue sendQueue;
   private boolean reading = true;
   private boolean readable;
   private boolean readIsDue;
@@ -110,11 +110,11 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
 
   /** Whether its client keeps up with its answers. */
   public boolean isWritable() {
-    return backlog == null || backlog.bytes() < WRITABLE_BACKLOG_BYTES;
+    return sendQueue == null || sendQueue.bytes() < WRITABLE_BACKLOG_BYTES;
   }
 
   public long unsentBytes() {
-    return backlog == null ? 0 : backlog.bytes();
+    return sendQueue == null ? 0 : sendQueue.bytes();
   }
 
   /**
@@ -138,7 +138,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
       if (tls != null) {
         tls.encrypt(out.bytes());
       } else if (!trySend(out)) {
-        loop.outgoing.moveRestTo(backlog());
+        loop.outgoing.moveRestTo(sendQueue());
       }
     } catch (SSLException | RuntimeException | Error e) {
       // Nothing may follow bytes that were lost.
@@ -152,10 +152,10 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
   /** Shuts this half of the socket, once all that was flushed has gone. */
   public void finishOutput() {
     if (tls != null && !mute) {
-      tls.sayFarewell();
+      tls.sendCloseNotify();
     }
     mute = true;
-    if (backlog == null) {
+    if (sendQueue == null) {
       sendBacklog();
     }
   }
@@ -190,7 +190,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     int ready = ((EpollIoEvent) event).ops().value();
     hungUp |= (ready & HUNG_UP) != 0;
     readable |= (ready & (IN | HUNG_UP)) != 0;
-    serve(backlog != null && (ready & OUT) != 0);
+    serve(sendQueue != null && (ready & OUT) != 0);
   }
 
   private void serve(boolean hasRoomAgain) {
@@ -255,7 +255,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
 
   private void sendOrKeep(NativeBuffer out) {
     if (!mute && !trySend(out)) {
-      backlog().copy(out.bytes());
+      sendQueue().copy(out.bytes());
     }
   }
 
@@ -263,7 +263,7 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
   private boolean trySend(NativeBuffer out) {
     ByteBuffer bytes = out.bytes();
     try {
-      for (int sent = 1; backlog == null && sent > 0 && bytes.hasRemaining(); ) {
+      for (int sent = 1; sendQueue == null && sent > 0 && bytes.hasRemaining(); ) {
         sent = sendAddress(out.address(), bytes.position(), bytes.limit());
         bytes.position(bytes.position() + sent);
       }
@@ -276,11 +276,11 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
 
   private void sendBacklog() {
     try {
-      if (backlog != null) {
-        backlog.sendTo(this);
-        backlog = backlog.bytes() == 0 ? null : backlog;
+      if (sendQueue != null) {
+        sendQueue.sendTo(this);
+        sendQueue = sendQueue.bytes() == 0 ? null : sendQueue;
       }
-      if (backlog == null && mute) {
+      if (sendQueue == null && mute) {
         shutdown(/* read= */ false, /* write= */ true);
       }
     } catch (IOException | NotYetConnectedException _) {
@@ -288,11 +288,11 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     }
   }
 
-  private Backlog backlog() {
-    if (backlog == null) {
-      backlog = new Backlog();
+  private SendQueue sendQueue() {
+    if (sendQueue == null) {
+      sendQueue = new SendQueue();
     }
-    return backlog;
+    return sendQueue;
   }
 
   /** The client has gone. What it sent before is still read, as it may not send that again. */
@@ -305,9 +305,9 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
 
   private void dropOutput() {
     mute = true;
-    if (backlog != null) {
-      backlog.release();
-      backlog = null;
+    if (sendQueue != null) {
+      sendQueue.release();
+      sendQueue = null;
     }
   }
 
@@ -322,8 +322,8 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     if (handshakeLimit != null) {
       handshakeLimit.cancel(false);
     }
-    if (!mute && backlog == null) {
-      stream.sayFarewell();
+    if (!mute && sendQueue == null) {
+      stream.sendCloseNotify();
     }
     stream.release();
   }

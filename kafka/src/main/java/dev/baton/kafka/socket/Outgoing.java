@@ -35,7 +35,7 @@ final class Outgoing {
   }
 
   /** Passes on what the socket did not take. A large answer is not copied. */
-  void moveRestTo(Backlog backlog) {
+  void moveRestTo(SendQueue backlog) {
     if (large == null) {
       backlog.copy(buffer.bytes());
     } else {

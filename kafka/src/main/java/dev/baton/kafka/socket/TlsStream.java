@@ -77,7 +77,7 @@ final class TlsStream {
   }
 
   /** Sends the alert that explains a failure, or else the notice that no more will come. */
-  void sayFarewell() {
+  void sendCloseNotify() {
     try {
       wrap(NOTHING);
       engine.closeOutbound();

@@ -66,10 +66,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       throws IOException {
     var channel = (EpollSocketChannel) socket;
     InetAddress address = channel.remoteAddress().getAddress();
-    if (!room.headcount.enter(address)) {
+    if (!room.quotas.enter(address)) {
       log.warn(
           "Refusing a client on %s: too many connections. Open files and heap allow %d in all"
-              .formatted(address.getHostAddress(), room.headcount.limit()));
+              .formatted(address.getHostAddress(), room.quotas.limit()));
       channel.fd().close();
       return;
     }

@@ -2,7 +2,7 @@ package dev.baton.kafka.wire;
 
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
-import dev.baton.kafka.mirror.Lane;
+import dev.baton.kafka.mirror.TaskQueue;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ public final class Client {
 
   private final Clients clients;
   private final Connection connection;
-  private final Lane toSocket;
+  private final TaskQueue toSocket;
 
   private final Runnable writeAnswers;
   private final InetAddress address;
@@ -54,7 +54,7 @@ public final class Client {
   private @Nullable GroupClient groupClient;
 
   /** No request starts while a change of it is under way. */
-  private Phase phase;
+  private ConnectionPhase phase;
 
   boolean closing;
 
@@ -63,7 +63,7 @@ public final class Client {
   private @Nullable ApiKeys lastApi;
   private String clientId = "";
 
-  Client(Clients clients, Connection connection, Lane toSocket, InetAddress address) {
+  Client(Clients clients, Connection connection, TaskQueue toSocket, InetAddress address) {
     this.clients = clients;
     this.connection = connection;
     this.toSocket = toSocket;
@@ -78,11 +78,11 @@ public final class Client {
     return address;
   }
 
-  public Phase phase() {
+  public ConnectionPhase phase() {
     return phase;
   }
 
-  public void setPhase(Phase phase) {
+  public void setPhase(ConnectionPhase phase) {
     this.phase = phase;
   }
 
@@ -92,7 +92,7 @@ public final class Client {
 
   public void loggedIn(Login login) {
     this.login = login;
-    phase = Phase.OPEN;
+    phase = ConnectionPhase.OPEN;
   }
 
   /** Only the protocol loop may use it. */
@@ -144,7 +144,7 @@ public final class Client {
 
   /** Whether it has asked for anything but to log in. */
   public boolean isPastLogin() {
-    return lastApi != null && !Phase.LOGIN_APIS.contains(lastApi);
+    return lastApi != null && !ConnectionPhase.LOGIN_APIS.contains(lastApi);
   }
 
   public boolean isClosed() {

@@ -1,7 +1,7 @@
 package dev.baton.kafka.wire;
 
-import dev.baton.kafka.mirror.Lane;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.SocketLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
@@ -19,8 +19,8 @@ record ClientLoop(
     Map<ApiKeys, Api> apis,
     Clients clients,
     NodeRoom room,
-    Lane toHandlers,
-    Lane toSockets,
+    TaskQueue toHandlers,
+    TaskQueue toSockets,
     Admission admission,
     SharedBytes.Line forRequestRoom,
     SharedBytes.Line forAnswerRoom) {
@@ -34,7 +34,7 @@ record ClientLoop(
       NodeRoom room) {
     Mirror broker = handlers.broker();
     var toHandlers =
-        new Lane(
+        new TaskQueue(
             broker.scheduler()::soon,
             tasks -> {
               // A request may follow an answer that another loop has given.
@@ -61,8 +61,8 @@ record ClientLoop(
   }
 
   /** One client's failure does not strand the answers that are written with it. */
-  static Lane toSockets(Executor loop) {
-    return new Lane(
+  static TaskQueue toSockets(Executor loop) {
+    return new TaskQueue(
         loop,
         tasks -> {
           for (Runnable task : tasks) {

@@ -15,11 +15,11 @@ public final class Clients {
   private final Scheduler scheduler;
   private final CatalogChecks catalogChecks;
   private final Set<Client> connected = new LinkedHashSet<>();
-  private final Phase firstPhase;
+  private final ConnectionPhase firstPhase;
   private final RefusalLog log = new RefusalLog(Clients.class);
   private Consumer<Client> connectListener = _ -> {};
 
-  public Clients(Mirror broker, Phase firstPhase) {
+  public Clients(Mirror broker, ConnectionPhase firstPhase) {
     this.firstPhase = firstPhase;
     this.broker = broker;
     this.scheduler = broker.scheduler();
@@ -65,10 +65,10 @@ public final class Clients {
 
   /** Any thread may ask. */
   public boolean isUnprotected() {
-    return firstPhase == Phase.OPEN && !broker.catalog().access().users().isEmpty();
+    return firstPhase == ConnectionPhase.OPEN && !broker.catalog().access().users().isEmpty();
   }
 
-  Phase firstPhase() {
+  ConnectionPhase firstPhase() {
     return firstPhase;
   }
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.groups.request.Moment;
-import dev.baton.kafka.mirror.Lane;
+import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.ClientSocket;
 import dev.baton.kafka.socket.TlsPort;
 import io.netty.buffer.ByteBuf;
@@ -54,9 +54,9 @@ final class Connection implements ClientSocket.Owner {
   private final ClientLoop loop;
   private final Map<ApiKeys, Api> apis;
   private final NodeRoom room;
-  private final Allowance allowance;
+  private final ConnectionBudget budget;
   private final Clients clients;
-  private final Lane toHandlers;
+  private final TaskQueue toHandlers;
   private final Admission admission;
   private final Runnable resume = this::startRequests;
   private final Admission.Flow flow = new Admission.Flow(resume);
@@ -86,7 +86,7 @@ final class Connection implements ClientSocket.Owner {
     this.loop = loop;
     this.apis = loop.apis();
     this.room = loop.room();
-    this.allowance = new Allowance(room, loop, resume);
+    this.budget = new ConnectionBudget(room, loop, resume);
     this.clients = loop.clients();
     this.toHandlers = loop.toHandlers();
     this.admission = loop.admission();
@@ -133,7 +133,7 @@ final class Connection implements ClientSocket.Owner {
 
   @Override
   public void closed() {
-    room.headcount.leave(client.address());
+    room.quotas.leave(client.address());
     countUnsent();
     if (state != State.GONE) {
       state = State.MUTE;
@@ -152,8 +152,8 @@ final class Connection implements ClientSocket.Owner {
       oldest = exchange.next;
       exchange.next = null;
       newest = oldest == null ? null : newest;
-      allowance.answered(exchange.header().apiKey());
-      allowance.release(exchange.requestBytes);
+      budget.answered(exchange.header().apiKey());
+      budget.release(exchange.requestBytes);
       if (exchange.writingWork > 0) {
         admission.writeAnswered(exchange.writingWork);
       }
@@ -211,9 +211,9 @@ final class Connection implements ClientSocket.Owner {
 
   private void forget() {
     state = State.GONE;
-    allowance.stopWaiting();
+    budget.stopWaiting();
     if (reservedBytes > 0) {
-      allowance.release(takeReservation());
+      budget.release(takeReservation());
     }
     releaseUnread();
     toHandlers.execute(() -> clients.remove(client));
@@ -231,11 +231,11 @@ final class Connection implements ClientSocket.Owner {
   private void startRequests(ByteBuffer bytes) {
     int start = bytes.position();
     boolean wantsBytes = true;
-    while (state != State.GONE && bytes.remaining() >= Frames.HEAD_BYTES) {
+    while (state != State.GONE && bytes.remaining() >= RequestCodec.HEAD_BYTES) {
       int size = bytes.getInt(bytes.position());
-      short apiKey = bytes.getShort(bytes.position() + Frames.PREFIX_BYTES);
-      Phase phase = client.phase();
-      if (resting || (phase != Phase.OPEN && oldest != null)) {
+      short apiKey = bytes.getShort(bytes.position() + RequestCodec.PREFIX_BYTES);
+      ConnectionPhase phase = client.phase();
+      if (resting || (phase != ConnectionPhase.OPEN && oldest != null)) {
         wantsBytes = false;
         break;
       } else if (size <= 0 || size > phase.requestBytes()) {
@@ -243,7 +243,7 @@ final class Connection implements ClientSocket.Owner {
       } else if (state == State.FINISHING || (reservedBytes == 0 && !reserve(size, apiKey))) {
         wantsBytes = false;
         break;
-      } else if (bytes.remaining() < Frames.PREFIX_BYTES + size) {
+      } else if (bytes.remaining() < RequestCodec.PREFIX_BYTES + size) {
         break;
       } else if (takesTurns(apiKey) && !admission.admits(flow, isWrite(apiKey))) {
         endArrival();
@@ -251,7 +251,7 @@ final class Connection implements ClientSocket.Owner {
         break;
       } else {
         int limit = bytes.limit();
-        int end = bytes.position() + Frames.PREFIX_BYTES + size;
+        int end = bytes.position() + RequestCodec.PREFIX_BYTES + size;
         startRequest(phase, bytes.position(end - size).limit(end));
         bytes.limit(limit).position(end);
       }
@@ -280,7 +280,7 @@ final class Connection implements ClientSocket.Owner {
   }
 
   private int missingBytes() {
-    return Frames.PREFIX_BYTES + reservedBytes - requireNonNull(unread).readableBytes();
+    return RequestCodec.PREFIX_BYTES + reservedBytes - requireNonNull(unread).readableBytes();
   }
 
   private void releaseUnread() {
@@ -300,10 +300,10 @@ final class Connection implements ClientSocket.Owner {
   }
 
   private boolean reserve(int size, short apiKey) {
-    if (allowance.isConnectionFull() || (state == State.OPEN && !socket.isWritable())) {
+    if (budget.isConnectionFull() || (state == State.OPEN && !socket.isWritable())) {
       return false;
     }
-    if (allowance.reserve(size, apiKey)) {
+    if (budget.reserve(size, apiKey)) {
       reservedBytes = size;
       return true;
     }
@@ -346,33 +346,33 @@ final class Connection implements ClientSocket.Owner {
     return size;
   }
 
-  private void startRequest(Phase phase, ByteBuffer frame) {
+  private void startRequest(ConnectionPhase phase, ByteBuffer frame) {
     int size = takeReservation();
     Exchange exchange;
     int work;
     try {
-      Frames.Parsed request = Frames.parse(frame, apis, phase, clientId);
+      RequestCodec.Parsed request = RequestCodec.parse(frame, apis, phase, clientId);
       clientId = request.header().clientId();
       if (state == State.MUTE && !request.isSentOnce()) {
-        allowance.release(size);
+        budget.release(size);
         return;
       }
       exchange = new Exchange(client, request.header(), size, room);
       exchange.work = request.api().handler().prepare(exchange, request.body());
       work = Admission.workOf(exchange.requestBytes, request.fields());
-      int restMs = allowance.restMsAfter(size, request.fields(), exchange.expandedBytes);
+      int restMs = budget.restMsAfter(size, request.fields(), exchange.expandedBytes);
       if (restMs > 0) {
         rest(restMs);
       }
     } catch (RuntimeException | Error malformed) {
-      allowance.release(size);
+      budget.release(size);
       drop(malformed.toString());
       return;
     }
     if (exchange.requestBytes > size) {
-      allowance.overdraw(exchange.requestBytes - size);
+      budget.overdraw(exchange.requestBytes - size);
     }
-    allowance.expectAnswer(exchange.header().apiKey());
+    budget.expectAnswer(exchange.header().apiKey());
     if (newest == null) {
       oldest = exchange;
     } else {
@@ -394,8 +394,9 @@ final class Connection implements ClientSocket.Owner {
       return;
     }
     try {
-      Response layout = Frames.layOut(exchange.header(), exchange.layOut(response));
-      Frames.encode(exchange.header(), layout, socket.outgoing(Frames.maxBytes(layout)));
+      Response layout = RequestCodec.layOut(exchange.header(), exchange.layOut(response));
+      RequestCodec.encode(
+          exchange.header(), layout, socket.outgoing(RequestCodec.maxBytes(layout)));
     } catch (RuntimeException | Error e) {
       drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A request on its way to an answer. */
 public final class Exchange {
   /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
-  public interface Censor {
+  public interface ResponseFilter {
     boolean passes(Object response);
   }
 
@@ -33,7 +33,7 @@ public final class Exchange {
   @Nullable Exchange next;
 
   private CatalogCheck catalogCheck = CatalogCheck.NOT_ASKED;
-  private @Nullable Censor censor;
+  private @Nullable ResponseFilter responseFilter;
 
   /** An {@link ApiMessage} or a {@link Response}. */
   private @Nullable Object response;
@@ -83,8 +83,8 @@ public final class Exchange {
     return room.isCrowdedWithAnswers();
   }
 
-  public void setCensor(Censor censor) {
-    this.censor = censor;
+  public void setResponseFilter(ResponseFilter responseFilter) {
+    this.responseFilter = responseFilter;
   }
 
   /** The response is encoded later, so nothing in it may change afterwards. */
@@ -92,7 +92,7 @@ public final class Exchange {
     send(response);
   }
 
-  /** The same, with a layout that is made once the censor has had its say. */
+  /** The same, with a layout that is made once the filter has had its say. */
   public void answer(ApiMessage response, Supplier<Response> layout) {
     this.layout = layout;
     send(response);
@@ -103,7 +103,7 @@ public final class Exchange {
   }
 
   private void send(Object response) {
-    if (!client.isBarred() && (censor == null || censor.passes(response))) {
+    if (!client.isBarred() && (responseFilter == null || responseFilter.passes(response))) {
       this.response = response;
     }
     finish();

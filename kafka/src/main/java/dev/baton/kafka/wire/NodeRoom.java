@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * use it.
  */
 final class NodeRoom {
-  final Headcount headcount = Headcount.ofThisProcess();
+  final ConnectionQuotas quotas = ConnectionQuotas.ofThisProcess();
   final SharedBytes requests = new SharedBytes(Limits.NODE_BYTES_IN_FLIGHT);
 
   /** Answers that wait for their clients to read them. */

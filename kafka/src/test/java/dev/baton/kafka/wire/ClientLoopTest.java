@@ -2,7 +2,7 @@ package dev.baton.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.kafka.mirror.Lane;
+import dev.baton.kafka.mirror.TaskQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +14,14 @@ class ClientLoopTest {
   void anErrorOnTheWayToOneSocketStrandsNoOtherAnswer() {
     Queue<Runnable> loop = new ArrayDeque<>();
     List<String> written = new ArrayList<>();
-    Lane lane = ClientLoop.toSockets(loop::add);
+    TaskQueue taskQueue = ClientLoop.toSockets(loop::add);
 
-    lane.execute(() -> written.add("first"));
-    lane.execute(
+    taskQueue.execute(() -> written.add("first"));
+    taskQueue.execute(
         () -> {
           throw new OutOfMemoryError("no direct memory");
         });
-    lane.execute(() -> written.add("last"));
+    taskQueue.execute(() -> written.add("last"));
     while (!loop.isEmpty()) {
       loop.remove().run();
     }

@@ -22,9 +22,9 @@ public final class Layouts {
   /** With its header, as a client gets it. */
   public static byte[] written(ApiKeys key, short version, Response response) {
     var request = new Header(key, version, CORRELATION_ID, "");
-    var frame = ByteBuffer.allocate(Frames.maxBytes(response));
-    Frames.encode(request, response, frame);
-    return Utils.toArray(frame.slice(Frames.PREFIX_BYTES, frame.getInt(0)));
+    var frame = ByteBuffer.allocate(RequestCodec.maxBytes(response));
+    RequestCodec.encode(request, response, frame);
+    return Utils.toArray(frame.slice(RequestCodec.PREFIX_BYTES, frame.getInt(0)));
   }
 
   public static byte[] writtenByKafka(short version, ApiMessage response) {

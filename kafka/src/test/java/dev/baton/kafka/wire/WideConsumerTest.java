@@ -86,7 +86,8 @@ class WideConsumerTest {
         RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
     var apis = Map.of(key, Api.of(version, version, ApiMessage.class, (_, _) -> {}));
 
-    assertThat(Frames.parse(frame, apis, Phase.OPEN, "").body().equals(request)).isTrue();
+    assertThat(RequestCodec.parse(frame, apis, ConnectionPhase.OPEN, "").body().equals(request))
+        .isTrue();
   }
 
   private static <T> List<T> list(int size, IntFunction<T> item) {

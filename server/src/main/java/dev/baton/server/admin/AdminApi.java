@@ -53,7 +53,7 @@ public final class AdminApi {
   }
 
   /** A malformed body is refused here, with an {@link IllegalArgumentException}. */
-  CompletableFuture<Answer> ask(Route route, byte[] body) {
+  CompletableFuture<Answer> ask(AdminRoute route, byte[] body) {
     return switch (route) {
       case METRICS -> monitor.metrics().thenApply(text -> new Answer(OK, text));
       case USAGE_METRICS -> monitor.usageMetrics().thenApply(text -> new Answer(OK, text));
@@ -81,7 +81,7 @@ public final class AdminApi {
     return answer;
   }
 
-  private Action action(Route route, byte[] body) {
+  private Action action(AdminRoute route, byte[] body) {
     return switch (route) {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
       case READY -> done -> done.accept(ifReady(Answer.of(Replies.OK)));

@@ -1,7 +1,7 @@
 package dev.baton.server.admin;
 
-import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Encryption;
+import dev.baton.server.net.RateLimitedLog;
 import dev.baton.server.net.Sockets;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,12 +22,12 @@ public final class AdminListener {
 
   private final EventLoop loop;
   private final Encryption encryption;
-  private final Gate gate;
-  private final Complaints complaints =
-      new Complaints(LoggerFactory.getLogger(AdminListener.class));
+  private final AdminGate gate;
+  private final RateLimitedLog warnings =
+      new RateLimitedLog(LoggerFactory.getLogger(AdminListener.class));
   private int connections;
 
-  public AdminListener(EventLoop loop, Encryption encryption, Gate gate) {
+  public AdminListener(EventLoop loop, Encryption encryption, AdminGate gate) {
     this.loop = loop;
     this.encryption = encryption;
     this.gate = gate;
@@ -40,7 +40,7 @@ public final class AdminListener {
 
   private void accept(SocketChannel channel) {
     if (connections >= MAX_CONNECTIONS) {
-      complaints.warn("Refusing admin connections, as " + MAX_CONNECTIONS + " are open");
+      warnings.warn("Refusing admin connections, as " + MAX_CONNECTIONS + " are open");
       var _ = channel.close();
       return;
     }
@@ -48,14 +48,14 @@ public final class AdminListener {
     var _ = Sockets.closeAfter(channel, MAX_CONNECTION_MS);
     channel.closeFuture().addListener(_ -> connections--);
     encryption.accepted(channel);
-    var exchange = new Exchange(gate, complaints, channel.remoteAddress().getHostString());
+    var connection = new AdminConnection(gate, warnings, channel.remoteAddress().getHostString());
     var wholeRequests =
         new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true) {
           @Override
           protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage head) {
-            exchange.refuseOversized(context);
+            connection.refuseOversized(context);
           }
         };
-    channel.pipeline().addLast(new HttpServerCodec(), wholeRequests, exchange);
+    channel.pipeline().addLast(new HttpServerCodec(), wholeRequests, connection);
   }
 }

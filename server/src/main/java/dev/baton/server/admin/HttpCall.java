@@ -27,7 +27,7 @@ public final class HttpCall {
   public static Response send(
       Address node,
       @Nullable SSLSocketFactory tls,
-      Route route,
+      AdminRoute route,
       @Nullable String secret,
       byte[] body,
       long timeoutMs)

@@ -27,7 +27,7 @@ public final class MaintenanceApi {
   private MaintenanceApi() {}
 
   /** A malformed body is refused here, with an {@link IllegalArgumentException}. */
-  static Consumer<Consumer<Answer>> action(Maintenance core, Route route, byte[] body) {
+  static Consumer<Consumer<Answer>> action(Maintenance core, AdminRoute route, byte[] body) {
     return switch (route) {
       case DRAIN -> {
         List<Integer> nodes = nodes(body);

@@ -111,7 +111,8 @@ public final class NodeSearch {
 
   private Probe probe(Address node) {
     try {
-      int code = HttpCall.send(node, tls, Route.READY, null, new byte[0], remainingMs()).code();
+      int code =
+          HttpCall.send(node, tls, AdminRoute.READY, null, new byte[0], remainingMs()).code();
       boolean isNode = code == HTTP_OK || code == HTTP_UNAVAILABLE;
       return new Probe(node, code == HTTP_OK, isNode ? null : "not a Baton admin port");
     } catch (IOException e) {

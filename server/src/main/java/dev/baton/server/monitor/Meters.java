@@ -2,7 +2,7 @@ package dev.baton.server.monitor;
 
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -72,9 +72,9 @@ public final class Meters {
     return copiedBytes.get();
   }
 
-  void addTo(Vitals.Builder vitals) {
-    vitals.setCopiedBytes(copiedBytes()).setForwardedRequests(of(Event.WRITE_FORWARDED));
-    Arrays.stream(of(Timing.WRITE).counts()).forEach(vitals::addWriteWaits);
-    Arrays.stream(of(Timing.SEAL_TO_OPEN).counts()).forEach(vitals::addSealToOpen);
+  void addTo(NodeStats.Builder stats) {
+    stats.setCopiedBytes(copiedBytes()).setForwardedRequests(of(Event.WRITE_FORWARDED));
+    Arrays.stream(of(Timing.WRITE).counts()).forEach(stats::addWriteWaits);
+    Arrays.stream(of(Timing.SEAL_TO_OPEN).counts()).forEach(stats::addSealToOpen);
   }
 }

@@ -6,7 +6,7 @@ import dev.baton.core.port.Observer.Event;
 import dev.baton.core.port.Observer.Timing;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The node's metrics in Prometheus's text format. None has a label for a user's topic or group. */
 final class Metrics {
   /** What only the protocol loop can tell. */
-  record Reading(boolean ready, PartitionSummary summary, Vitals vitals) {}
+  record Reading(boolean ready, PartitionSummary summary, NodeStats stats) {}
 
   private static final double MICROS_PER_SECOND = 1e6;
   private static final double[] BOUNDS_SECONDS =
@@ -118,7 +118,7 @@ final class Metrics {
     FunctionCounter.builder(
             "baton.requests.deferred",
             meters,
-            _ -> reading == null ? 0 : reading.vitals().getDeferredRequests())
+            _ -> reading == null ? 0 : reading.stats().getDeferredRequests())
         .description("Times that a connection had to wait for its turn")
         .register(registry);
   }
@@ -131,14 +131,16 @@ final class Metrics {
     Gauge.builder("baton.ready", () -> reading != null && reading.ready() ? 1 : 0)
         .description("Whether this node serves clients")
         .register(registry);
-    vital("connections", "Open client connections", Vitals::getConnections);
-    vital("dependent.connections", "Those that hold up retirement", Vitals::getDependentClients);
-    vital("requests.held", "Requests that await a leader", Vitals::getHeldRequests);
-    vital("history.missing.bytes", "History left to copy here", Vitals::getMissingBytes);
-    vital("scheduled.pending", "Scheduled messages where this node leads", Vitals::getScheduled);
-    vital(
-        "consumer.lag", "Uncommitted records where this node leads", Vitals::getConsumerLagRecords);
-    vital("loop.lag.seconds", "How late the protocol loop runs", own -> own.getLoopLagMs() / 1e3);
+    stat("connections", "Open client connections", NodeStats::getConnections);
+    stat("dependent.connections", "Those that hold up retirement", NodeStats::getDependentClients);
+    stat("requests.held", "Requests that await a leader", NodeStats::getHeldRequests);
+    stat("history.missing.bytes", "History left to copy here", NodeStats::getMissingBytes);
+    stat("scheduled.pending", "Scheduled messages where this node leads", NodeStats::getScheduled);
+    stat(
+        "consumer.lag",
+        "Uncommitted records where this node leads",
+        NodeStats::getConsumerLagRecords);
+    stat("loop.lag.seconds", "How late the protocol loop runs", own -> own.getLoopLagMs() / 1e3);
     gauge("partitions.led", "Partitions that this node leads", now -> own(now, true));
     gauge("replicas", "Partitions that this node is a member of", now -> own(now, false));
   }
@@ -193,8 +195,8 @@ final class Metrics {
     return status.clusters().stream().flatMap(cluster -> cluster.nodes().stream()).toList();
   }
 
-  private void vital(String name, String help, ToDoubleFunction<Vitals> value) {
-    gauge(name, help, now -> value.applyAsDouble(now.vitals()));
+  private void stat(String name, String help, ToDoubleFunction<NodeStats> value) {
+    gauge(name, help, now -> value.applyAsDouble(now.stats()));
   }
 
   private void status(String name, String help, ToDoubleFunction<RealmStatus> value) {

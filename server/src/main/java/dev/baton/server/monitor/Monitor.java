@@ -7,7 +7,7 @@ import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.PartitionSummary;
 import dev.baton.core.api.Usage;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,8 +41,8 @@ public final class Monitor {
   private final Executor adminLoop;
   private final Shared<PartitionSummary> summary;
   private final Shared<Usage> usage;
-  private final Shared<Vitals> ownVitals;
-  private final Shared<List<Vitals>> allVitals;
+  private final Shared<NodeStats> ownStats;
+  private final Shared<List<NodeStats>> allStats;
   private final Shared<Boolean> ready;
 
   /** Made by the first scrape, so that a node that nobody scrapes does not load Micrometer. */
@@ -54,18 +54,18 @@ public final class Monitor {
     this.adminLoop = adminLoop;
     summary = new Shared<>(node.metricsSource()::partitions);
     usage = new Shared<>(node.metricsSource()::usage);
-    ownVitals = new Shared<>(node.metricsSource()::ownVitals);
-    allVitals = new Shared<>(node.metricsSource()::allVitals);
+    ownStats = new Shared<>(node.metricsSource()::ownStats);
+    allStats = new Shared<>(node.metricsSource()::allStats);
     ready = new Shared<>(done -> done.accept(node.ready().getAsBoolean()));
   }
 
   /** It answers even while the protocol loop is stuck, with the counts that need no reading. */
   public CompletableFuture<Document> metrics() {
     var isReady = ready.get();
-    var vitals = ownVitals.get();
+    var stats = ownStats.get();
     var partitions = summary.get();
-    return CompletableFuture.allOf(isReady, vitals, partitions)
-        .thenApply(_ -> new Metrics.Reading(isReady.join(), partitions.join(), vitals.join()))
+    return CompletableFuture.allOf(isReady, stats, partitions)
+        .thenApply(_ -> new Metrics.Reading(isReady.join(), partitions.join(), stats.join()))
         .orTimeout(SCRAPE_PATIENCE_MS, MILLISECONDS)
         .handleAsync((reading, _) -> scrape(reading), adminLoop);
   }
@@ -75,7 +75,7 @@ public final class Monitor {
   }
 
   public CompletableFuture<Overview> overview() {
-    return summary.get().thenCombineAsync(allVitals.get(), Overview::of, adminLoop);
+    return summary.get().thenCombineAsync(allStats.get(), Overview::of, adminLoop);
   }
 
   private Document scrape(Metrics.@Nullable Reading reading) {

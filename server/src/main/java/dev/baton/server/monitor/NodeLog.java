@@ -3,8 +3,8 @@ package dev.baton.server.monitor;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Standing.Stage;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeState.Stage;
+import dev.baton.core.proto.NodeStats;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -19,19 +19,19 @@ public final class NodeLog implements Observer {
 
   private final ActivityLog activity;
   private final Meters meters;
-  private final BiConsumer<Vitals.Builder, Runnable> clientVitals;
+  private final BiConsumer<NodeStats.Builder, Runnable> clientStats;
   private final Consumer<Stage> onStage;
   private final Consumer<String> onRefusal;
 
   public NodeLog(
       Scheduler scheduler,
       Meters meters,
-      BiConsumer<Vitals.Builder, Runnable> clientVitals,
+      BiConsumer<NodeStats.Builder, Runnable> clientStats,
       Consumer<Stage> onStage,
       Consumer<String> onRefusal) {
     this.activity = new ActivityLog(LOG, scheduler);
     this.meters = meters;
-    this.clientVitals = clientVitals;
+    this.clientStats = clientStats;
     this.onStage = onStage;
     this.onRefusal = onRefusal;
   }
@@ -56,9 +56,9 @@ public final class NodeLog implements Observer {
   }
 
   @Override
-  public void addVitals(Vitals.Builder vitals, Runnable done) {
-    meters.addTo(vitals);
-    clientVitals.accept(vitals, done);
+  public void addStats(NodeStats.Builder stats, Runnable done) {
+    meters.addTo(stats);
+    clientStats.accept(stats, done);
   }
 
   @Override

@@ -5,7 +5,7 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.Usage;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.proto.Move;
-import dev.baton.core.proto.Vitals;
+import dev.baton.core.proto.NodeStats;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ public record Overview(
   /** The latest move. */
   public record Intent(long id, String from, String to, String state, long startedMs) {}
 
-  /** One node's {@link Vitals}. */
+  /** One node's {@link NodeStats}. */
   public record Node(
       int id,
       long uptimeMs,
@@ -51,7 +51,7 @@ public record Overview(
   /** Records are refused once no more than the reserve is free. */
   public record Disk(long totalBytes, long freeBytes, long reserveBytes, boolean filling) {}
 
-  static Overview of(PartitionSummary summary, List<Vitals> vitals) {
+  static Overview of(PartitionSummary summary, List<NodeStats> stats) {
     return new Overview(
         summary.status(),
         summary.move().getId() == 0 ? null : intent(summary.move()),
@@ -59,7 +59,7 @@ public record Overview(
         summary.topics(),
         summary.cells(),
         Arrays.stream(Histogram.BOUNDS_MICROS).mapToObj(micros -> micros / 1e3).toList(),
-        vitals.stream().map(Overview::node).toList());
+        stats.stream().map(Overview::node).toList());
   }
 
   private static Intent intent(Move move) {
@@ -67,26 +67,26 @@ public record Overview(
     return new Intent(move.getFirstId(), move.getFrom(), move.getTo(), state, move.getStartedMs());
   }
 
-  private static Node node(Vitals vitals) {
+  private static Node node(NodeStats stats) {
     return new Node(
-        vitals.getNode(),
-        vitals.getUptimeMs(),
-        vitals.getConnections(),
-        vitals.getDependentClients(),
-        vitals.getDependentExamplesList(),
-        vitals.getWriteWaitsList(),
-        vitals.getSealToOpenList(),
-        vitals.getHeldRequests(),
-        vitals.getForwardedRequests(),
-        vitals.getCopiedBytes(),
-        vitals.getMissingBytes(),
-        vitals.getConsumerLagRecords(),
-        vitals.getLagPartitions(),
-        vitals.getGroupsBehindList().stream().map(Overview::lag).toList(),
-        disk(new DiskSpace(vitals.getDiskFreeBytes(), vitals.getDiskBytes())));
+        stats.getNode(),
+        stats.getUptimeMs(),
+        stats.getConnections(),
+        stats.getDependentClients(),
+        stats.getDependentExamplesList(),
+        stats.getWriteWaitsList(),
+        stats.getSealToOpenList(),
+        stats.getHeldRequests(),
+        stats.getForwardedRequests(),
+        stats.getCopiedBytes(),
+        stats.getMissingBytes(),
+        stats.getConsumerLagRecords(),
+        stats.getLagPartitions(),
+        stats.getGroupsBehindList().stream().map(Overview::lag).toList(),
+        disk(new DiskSpace(stats.getDiskFreeBytes(), stats.getDiskBytes())));
   }
 
-  private static Usage.Lag lag(Vitals.Lag lag) {
+  private static Usage.Lag lag(NodeStats.Lag lag) {
     return new Usage.Lag(
         lag.getGroup(), lag.getRecords(), lag.getRetentionUsed(), lag.getPartition());
   }

@@ -22,7 +22,8 @@ final class AcceptFailures extends ChannelInboundHandlerAdapter {
   private static final int REST_MS = 200;
 
   private final Consumer<Throwable> fatal;
-  private final Complaints complaints = new Complaints(LoggerFactory.getLogger(Sockets.class));
+  private final RateLimitedLog warnings =
+      new RateLimitedLog(LoggerFactory.getLogger(Sockets.class));
 
   AcceptFailures(Consumer<Throwable> fatal) {
     this.fatal = fatal;
@@ -36,7 +37,7 @@ final class AcceptFailures extends ChannelInboundHandlerAdapter {
       var _ = port.close();
       fatal.accept(new IOException("the socket that listens on " + address + " was destroyed"));
     } else {
-      complaints.warn("Cannot accept connections on " + address + ": " + cause.getMessage());
+      warnings.warn("Cannot accept connections on " + address + ": " + cause.getMessage());
       port.config().setAutoRead(false);
       var _ =
           port.eventLoop().schedule(() -> port.config().setAutoRead(true), REST_MS, MILLISECONDS);

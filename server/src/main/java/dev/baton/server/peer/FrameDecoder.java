@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final int TRUSTED_BYTES = 4 << 20;
 
-  private final Frames frames;
+  private final EnvelopeCodec codec;
   private int checksum;
   private int length;
   private @Nullable ProtoWriter partial;
   private boolean failed;
 
-  FrameDecoder(Frames frames) {
-    this.frames = frames;
+  FrameDecoder(EnvelopeCodec codec) {
+    this.codec = codec;
   }
 
   @Override
@@ -34,7 +34,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         in.skipBytes(in.readableBytes());
       } else if (partial != null) {
         gather(context, partial, in);
-      } else if (in.readableBytes() >= Frames.HEADER_BYTES) {
+      } else if (in.readableBytes() >= EnvelopeCodec.HEADER_BYTES) {
         begin(in, out);
       }
     } catch (PeerException e) {
@@ -46,13 +46,13 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private void begin(ByteBuf in, List<Object> out) throws PeerException {
     length = in.readInt();
     checksum = in.readInt();
-    if (length < 0 || length > Frames.MAX_BODY_BYTES) {
-      throw new PeerException("a frame is larger than " + Frames.MAX_BODY_BYTES + " bytes");
+    if (length < 0 || length > EnvelopeCodec.MAX_BODY_BYTES) {
+      throw new PeerException("a frame is larger than " + EnvelopeCodec.MAX_BODY_BYTES + " bytes");
     }
     if (length <= in.readableBytes()) {
-      out.add(frames.decode(in, length, checksum));
+      out.add(codec.decode(in, length, checksum));
     } else {
-      partial = frames.partial.take(Math.min(length, TRUSTED_BYTES));
+      partial = codec.partial.take(Math.min(length, TRUSTED_BYTES));
     }
   }
 
@@ -63,8 +63,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
     in.readBytes(body.array(), at, bytes);
     if (body.size() == length) {
       partial = null;
-      context.fireChannelRead(frames.decode(body.array(), length, checksum));
-      frames.partial.giveBack(body);
+      context.fireChannelRead(codec.decode(body.array(), length, checksum));
+      codec.partial.giveBack(body);
     }
   }
 }

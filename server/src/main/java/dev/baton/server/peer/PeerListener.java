@@ -2,9 +2,9 @@ package dev.baton.server.peer;
 
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.proto.Member;
-import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.RateLimitedLog;
 import dev.baton.server.net.Secret;
 import dev.baton.server.net.Sockets;
 import dev.baton.server.peer.Handshake.Role;
@@ -38,8 +38,9 @@ public final class PeerListener {
   private final Consumer<EncodedEnvelope> receive;
   private final Consumer<Member> connectionLost;
   private final Consumer<Channel> transfers;
-  private final Frames frames = new Frames();
-  private final Complaints complaints = new Complaints(LoggerFactory.getLogger(PeerListener.class));
+  private final EnvelopeCodec codec = new EnvelopeCodec();
+  private final RateLimitedLog warnings =
+      new RateLimitedLog(LoggerFactory.getLogger(PeerListener.class));
   private final Set<Connection> unauthenticated = new HashSet<>();
   private final Map<Member, Connection> newest = new HashMap<>();
   private long accepted;
@@ -66,7 +67,7 @@ public final class PeerListener {
 
   private void accept(SocketChannel channel) {
     if (unauthenticated.size() >= MAX_HANDSHAKES) {
-      complaints.warn("Refusing peer connections, as " + MAX_HANDSHAKES + " are in a handshake");
+      warnings.warn("Refusing peer connections, as " + MAX_HANDSHAKES + " are in a handshake");
       var _ = channel.close();
       return;
     }
@@ -77,7 +78,7 @@ public final class PeerListener {
         .pipeline()
         .addLast(
             new Handshake(Role.LISTENER, secret, Versions.CURRENT),
-            new FrameDecoder(frames),
+            new FrameDecoder(codec),
             connection);
   }
 
@@ -127,7 +128,7 @@ public final class PeerListener {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       switch (cause) {
         case PeerException _ ->
-            complaints.warn("Closed a connection from " + remoteHost + ": " + cause.getMessage());
+            warnings.warn("Closed a connection from " + remoteHost + ": " + cause.getMessage());
         case IOException _ -> {} // The core reports a peer that is gone.
         default -> loop.fail(cause);
       }

@@ -2,9 +2,9 @@ package dev.baton.server.peer;
 
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.port.Network;
-import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.ProtocolLoop;
+import dev.baton.server.net.RateLimitedLog;
 import dev.baton.server.net.Secret;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
@@ -29,8 +29,9 @@ public final class PeerNetwork implements Network {
 
   private final ProtocolLoop loop;
   private final Dialer dialer;
-  private final Frames frames = new Frames();
-  private final Complaints complaints = new Complaints(LoggerFactory.getLogger(PeerNetwork.class));
+  private final EnvelopeCodec codec = new EnvelopeCodec();
+  private final RateLimitedLog warnings =
+      new RateLimitedLog(LoggerFactory.getLogger(PeerNetwork.class));
   private final Map<String, Link> links = new HashMap<>();
 
   /** Connections start from {@code localAddress}, or else from the one that the system picks. */
@@ -43,9 +44,12 @@ public final class PeerNetwork implements Network {
 
   @Override
   public void send(String peerAddress, EncodedEnvelope envelope) {
-    if (envelope.size() > Frames.MAX_BODY_BYTES) {
-      complaints.warn(
-          "Dropped an envelope of over " + Frames.MAX_BODY_BYTES + " bytes for " + peerAddress);
+    if (envelope.size() > EnvelopeCodec.MAX_BODY_BYTES) {
+      warnings.warn(
+          "Dropped an envelope of over "
+              + EnvelopeCodec.MAX_BODY_BYTES
+              + " bytes for "
+              + peerAddress);
     } else if (!loop.isShuttingDown()) {
       links.computeIfAbsent(peerAddress, Link::new).send(envelope);
     }
@@ -91,9 +95,9 @@ public final class PeerNetwork implements Network {
 
     private void write(Channel open, EncodedEnvelope envelope) {
       if (open.isWritable()) {
-        var _ = open.writeAndFlush(frames.encode(envelope, open.alloc()), open.voidPromise());
+        var _ = open.writeAndFlush(codec.encode(envelope, open.alloc()), open.voidPromise());
       } else if (open.isActive()) {
-        complaints.warn(
+        warnings.warn(
             "Closed the connection to %s, which was over %d bytes behind"
                 .formatted(address, Dialer.MAX_BACKLOG_BYTES));
         var _ = open.close();
@@ -114,7 +118,7 @@ public final class PeerNetwork implements Network {
         backoffMs = 0;
         queue.forEach(envelope -> write(opened, envelope));
       } else if (failure instanceof PeerException || failure instanceof SSLException) {
-        complaints.warn("Cannot use the peer at " + address + ": " + failure.getMessage());
+        warnings.warn("Cannot use the peer at " + address + ": " + failure.getMessage());
         backoffMs = MISTAKE_BACKOFF_MS;
       } else {
         backoffMs = Math.clamp(backoffMs * 2, MIN_BACKOFF_MS, MAX_BACKOFF_MS);

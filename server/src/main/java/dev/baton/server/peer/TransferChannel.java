@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
 
 /**
  * Either end of a connection for transfers. It carries one request and then its answer, again and
- * again, framed as {@link Frames} are. Anything amiss closes it, and so does a long silence.
+ * again, framed as {@link EnvelopeCodec} are. Anything amiss closes it, and so does a long silence.
  */
 abstract class TransferChannel extends ChannelInboundHandlerAdapter {
   final Channel channel;
@@ -39,7 +39,11 @@ abstract class TransferChannel extends ChannelInboundHandlerAdapter {
         .addLast(
             new IdleStateHandler(true, 0, 0, silentSeconds, TimeUnit.SECONDS),
             new LengthFieldBasedFrameDecoder(
-                Frames.HEADER_BYTES + maxBodyBytes, 0, Integer.BYTES, Integer.BYTES, Integer.BYTES),
+                EnvelopeCodec.HEADER_BYTES + maxBodyBytes,
+                0,
+                Integer.BYTES,
+                Integer.BYTES,
+                Integer.BYTES),
             this);
   }
 
@@ -49,7 +53,7 @@ abstract class TransferChannel extends ChannelInboundHandlerAdapter {
         channel.write(
             channel
                 .alloc()
-                .ioBuffer(Frames.HEADER_BYTES)
+                .ioBuffer(EnvelopeCodec.HEADER_BYTES)
                 .writeInt(body.remaining())
                 .writeInt(checksum(body)));
     return channel.writeAndFlush(wrappedBuffer(body));

@@ -60,13 +60,13 @@ public final class TransferClient implements Transfers {
   public void fetch(
       String address, TransferRequest request, Consumer<@Nullable PackedBatches> done) {
     used = true;
-    Handover.run(loop, () -> start(address, new Fetch(request, done)));
+    LoopBridge.run(loop, () -> start(address, new Fetch(request, done)));
   }
 
   @Override
   public void cancel(String address) {
     if (used) {
-      Handover.run(
+      LoopBridge.run(
           loop,
           () ->
               connections.stream()
@@ -89,7 +89,7 @@ public final class TransferClient implements Transfers {
           if (attempt.isSuccess() && attempt.getNow().isActive()) {
             var connection = new Connection(address, attempt.getNow());
             connections.add(connection);
-            connection.start(Frames.MAX_BODY_BYTES, SILENT_SECONDS);
+            connection.start(EnvelopeCodec.MAX_BODY_BYTES, SILENT_SECONDS);
             connection.ask(fetch);
           } else {
             fail(fetch);
@@ -98,7 +98,7 @@ public final class TransferClient implements Transfers {
   }
 
   private void fail(Fetch fetch) {
-    Handover.run(protocolLoop, () -> fetch.done().accept(null));
+    LoopBridge.run(protocolLoop, () -> fetch.done().accept(null));
   }
 
   private final class Connection extends TransferChannel {
@@ -124,7 +124,7 @@ public final class TransferClient implements Transfers {
         close();
         return;
       }
-      Handover.run(
+      LoopBridge.run(
           protocolLoop,
           () -> {
             answered.done().accept(PackedBatches.read(body.nioBuffer()));

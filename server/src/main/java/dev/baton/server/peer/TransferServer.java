@@ -91,8 +91,8 @@ public final class TransferServer {
           PackedBatches.roomFor(Math.clamp(request.getMaxBytes(), 0, MAX_PAYLOAD_BYTES));
       ByteBuf room = channel.alloc().directBuffer(roomBytes);
       PackedBatches answer = PackedBatches.in(room.nioBuffer(0, roomBytes));
-      Runnable reply = () -> Handover.run(loop, () -> reply(answer, room));
-      Handover.run(protocolLoop, () -> store.serve(request, answer, reply));
+      Runnable reply = () -> LoopBridge.run(loop, () -> reply(answer, room));
+      LoopBridge.run(protocolLoop, () -> store.serve(request, answer, reply));
     }
 
     private void reply(PackedBatches answer, ByteBuf room) {

@@ -44,7 +44,7 @@ public record Certificates(
         texts -> {
           Certificates certificates = parse(files, texts);
           for (String host : hosts) {
-            certificates.rehearse(files, host);
+            certificates.warmUp(files, host);
           }
           return certificates;
         });
@@ -138,7 +138,7 @@ public record Certificates(
    * Shakes hands with itself in memory, which checks the name by TLS's own rules. It also loads
    * much code that would otherwise hold up the protocol loop at the first connection.
    */
-  private void rehearse(TlsFiles files, String host) throws IOException {
+  private void warmUp(TlsFiles files, String host) throws IOException {
     var client = new EmbeddedChannel(peerClient.newHandler(ByteBufAllocator.DEFAULT, host, -1));
     var listener = new EmbeddedChannel(server.newHandler(ByteBufAllocator.DEFAULT));
     try {

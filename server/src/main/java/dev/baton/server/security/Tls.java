@@ -2,8 +2,8 @@ package dev.baton.server.security;
 
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.server.net.Address;
-import dev.baton.server.net.Complaints;
 import dev.baton.server.net.Encryption;
+import dev.baton.server.net.RateLimitedLog;
 import dev.baton.server.security.TlsFiles.Port;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -23,12 +23,12 @@ import org.slf4j.LoggerFactory;
 
 /** TLS on one port. A connection keeps the certificates that were current when it opened. */
 public final class Tls implements Encryption, TlsPort {
-  /** A connection is often closed because it is stuck, so its farewell cannot be waited for. */
-  private static final long FAREWELL_MS = 100;
+  /** A connection is often closed because it is stuck, so its close_notify cannot be waited for. */
+  private static final long CLOSE_NOTIFY_MS = 100;
 
   private final Port port;
   private final Supplier<Certificates> certificates;
-  private final Complaints complaints = new Complaints(LoggerFactory.getLogger(Tls.class));
+  private final RateLimitedLog warnings = new RateLimitedLog(LoggerFactory.getLogger(Tls.class));
 
   public Tls(Port port, Supplier<Certificates> certificates) {
     this.port = port;
@@ -72,7 +72,7 @@ public final class Tls implements Encryption, TlsPort {
   }
 
   private void add(Channel channel, SslHandler handler, String otherEnd) {
-    handler.setCloseNotifyFlushTimeoutMillis(FAREWELL_MS);
+    handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_MS);
     channel.pipeline().addFirst(handler, new Failures(otherEnd));
   }
 
@@ -81,7 +81,7 @@ public final class Tls implements Encryption, TlsPort {
   }
 
   private synchronized void complain(String otherEnd, String reason) {
-    complaints.warn("TLS failed with " + otherEnd + ": " + reason);
+    warnings.warn("TLS failed with " + otherEnd + ": " + reason);
   }
 
   /** Logs what goes wrong in TLS, and passes it on as a broken connection. */

@@ -1,7 +1,7 @@
 package dev.baton.server.signpost;
 
 import dev.baton.server.net.Address;
-import dev.baton.server.net.Complaints;
+import dev.baton.server.net.RateLimitedLog;
 import java.io.IOException;
 import java.net.Proxy;
 import java.net.ServerSocket;
@@ -38,7 +38,7 @@ public final class Signpost implements AutoCloseable {
   private final List<Thread> acceptors = new ArrayList<>();
   private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
   private final AtomicInteger turn = new AtomicInteger();
-  private final Complaints complaints = new Complaints(LOG);
+  private final RateLimitedLog warnings = new RateLimitedLog(LOG);
 
   private Signpost(List<Address> targets) {
     this.targets = List.copyOf(targets);
@@ -112,7 +112,7 @@ public final class Signpost implements AutoCloseable {
     try (client;
         Socket node = dial()) {
       if (node != null) {
-        Relay.between(client, node);
+        SocketForwarder.between(client, node);
       }
     } catch (IOException | InterruptedException _) {
       // Either end has gone, and closing both tells the other.
@@ -139,6 +139,6 @@ public final class Signpost implements AutoCloseable {
   }
 
   private synchronized void complain(String message) {
-    complaints.warn(message);
+    warnings.warn(message);
   }
 }

@@ -54,7 +54,7 @@ class PeerTlsTest {
   void envelopesOfAnySizeArrive() throws Exception {
     String address = listen(tls(ours, HERE));
     var network = new PeerNetwork(loop, secret, tls(ours, HERE), Optional.empty());
-    var envelopes = List.of(FramesTest.carrying(1), FramesTest.carrying(3_000_000));
+    var envelopes = List.of(EnvelopeCodecTest.carrying(1), EnvelopeCodecTest.carrying(3_000_000));
 
     loop.execute(
         () -> envelopes.forEach(envelope -> network.send(address, EncodedEnvelope.of(envelope))));

@@ -56,8 +56,8 @@ class PeerTransportTest {
   void envelopesSentWhileDiallingAndAfterArriveInOrder() throws InterruptedException {
     int port = listen(newLoop(), 0, received::add);
     var sender = new Sender(Optional.empty());
-    var early = Stream.of(1, 300_000, 2).map(FramesTest::carrying).toList();
-    var late = Stream.of(3, 20 << 20, 4).map(FramesTest::carrying).toList();
+    var early = Stream.of(1, 300_000, 2).map(EnvelopeCodecTest::carrying).toList();
+    var late = Stream.of(3, 20 << 20, 4).map(EnvelopeCodecTest::carrying).toList();
 
     for (var batch : List.of(early, late)) {
       batch.forEach(envelope -> sender.send(port, envelope));
@@ -114,7 +114,7 @@ class PeerTransportTest {
     next(received);
     var thaw = new CompletableFuture<Void>();
     listenerLoop.execute(thaw::join);
-    var big = FramesTest.carrying(8 << 20).toBuilder().setFrom(ANN).build();
+    var big = EnvelopeCodecTest.carrying(8 << 20).toBuilder().setFrom(ANN).build();
 
     for (int i = 0; i < 2 * Dialer.MAX_BACKLOG_BYTES / big.getSerializedSize(); i++) {
       sender.send(port, big);
@@ -133,7 +133,8 @@ class PeerTransportTest {
   @Test
   void aFrameWithoutTheSecretIsNeverDelivered() throws IOException {
     int port = listen(newLoop(), 0, received::add);
-    var frame = new Frames().encode(EncodedEnvelope.of(FROM_ANN), UnpooledByteBufAllocator.DEFAULT);
+    var frame =
+        new EnvelopeCodec().encode(EncodedEnvelope.of(FROM_ANN), UnpooledByteBufAllocator.DEFAULT);
     String helloAndWrongProof = "BATN\0\1\0\1" + "x".repeat(64);
 
     try (Socket stranger = Loopback.connect(port)) {

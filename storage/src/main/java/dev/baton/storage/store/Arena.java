@@ -12,8 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * The bytes of the batches between two writes of the whole buffer, in the order in which they came.
  * They lie in native slabs that are used again, so the collector sees nothing of them.
  *
- * <p>It belongs to the protocol loop, but the writer reads the batches of the stretches in its
- * pass.
+ * <p>It belongs to the protocol loop, but the writer reads the batches of the spans in its pass.
  */
 final class Arena {
   /** An address is a slab's number, and a position in it. */
@@ -21,7 +20,7 @@ final class Arena {
 
   private static final int POSITION_BITS = 24;
 
-  final List<Stretch> stretches = new ArrayList<>();
+  final List<BatchSpan> spans = new ArrayList<>();
 
   private final Queue<ByteBuffer> pool;
   private final int slabBytes;

@@ -34,7 +34,7 @@ final class Buffer {
   private Arena backfill;
 
   private final List<Arena> closed = new ArrayList<>();
-  private final List<Stretch> writing = new ArrayList<>();
+  private final List<BatchSpan> writing = new ArrayList<>();
 
   /** The size of the live arena at which the oldest cached one has had its time. */
   private long evictAtBytes = Long.MAX_VALUE;
@@ -50,24 +50,24 @@ final class Buffer {
     return live.bytes() + backfill.bytes();
   }
 
-  /** The open stretch that takes a batch at an offset which is not held. */
-  Stretch stretchAt(PartitionState partition, long offset) {
-    Range<Stretch> before = partition.inMemory().at(offset - 1);
+  /** The open span that takes a batch at an offset which is not held. */
+  BatchSpan spanAt(BufferedPartition partition, long offset) {
+    Range<BatchSpan> before = partition.inMemory().at(offset - 1);
     if (before != null && before.value().continuesAt(offset)) {
       return before.value();
     }
     return open(partition, partition.held().atOrAfter(offset) == null ? live : backfill, offset);
   }
 
-  /** A new stretch at the partition's end. */
-  Stretch liveStretchAt(PartitionState partition, long offset) {
+  /** A new span at the partition's end. */
+  BatchSpan liveSpanAt(BufferedPartition partition, long offset) {
     return open(partition, live, offset);
   }
 
-  private static Stretch open(PartitionState partition, Arena arena, long offset) {
-    var stretch = new Stretch(partition, arena, offset, partition.takeExpectedBatches());
-    arena.stretches.add(stretch);
-    return stretch;
+  private static BatchSpan open(BufferedPartition partition, Arena arena, long offset) {
+    var span = new BatchSpan(partition, arena, offset, partition.takeExpectedBatches());
+    arena.spans.add(span);
+    return span;
   }
 
   void added() {
@@ -93,13 +93,13 @@ final class Buffer {
   List<BatchCursor> startWriting(Predicate<PartitionId> partitions) {
     var batches = new ArrayList<BatchCursor>();
     for (Arena arena : List.of(live, backfill)) {
-      for (Stretch stretch : arena.stretches) {
-        if (stretch.state == Stretch.State.OPEN && partitions.test(stretch.partition.id)) {
-          stretch.state = Stretch.State.WRITING;
-          writing.add(stretch);
-          stretch.partition.expectBatches(stretch.batchCount());
-          for (Range<Stretch> part : stretch.partition.partsOf(stretch)) {
-            batches.add(stretch.batches(part.from(), part.to()));
+      for (BatchSpan span : arena.spans) {
+        if (span.state == BatchSpan.State.OPEN && partitions.test(span.partition.id)) {
+          span.state = BatchSpan.State.WRITING;
+          writing.add(span);
+          span.partition.expectBatches(span.batchCount());
+          for (Range<BatchSpan> part : span.partition.partsOf(span)) {
+            batches.add(span.batches(part.from(), part.to()));
           }
         }
       }
@@ -114,7 +114,7 @@ final class Buffer {
   }
 
   void finishWriting() {
-    writing.forEach(stretch -> stretch.state = Stretch.State.WRITTEN);
+    writing.forEach(span -> span.state = BatchSpan.State.WRITTEN);
     writing.clear();
     closed.stream().filter(arena -> !cached.contains(arena)).forEach(Buffer::evict);
     closed.clear();
@@ -135,7 +135,7 @@ final class Buffer {
   }
 
   private static void evict(Arena arena) {
-    arena.stretches.forEach(stretch -> stretch.partition.evict(stretch));
+    arena.spans.forEach(span -> span.partition.evict(span));
     arena.release();
   }
 }

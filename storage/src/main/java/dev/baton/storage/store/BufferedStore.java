@@ -36,7 +36,7 @@ public final class BufferedStore implements RecordStore {
     T run() throws IOException;
   }
 
-  private final PartitionMap<PartitionState> partitions = new PartitionMap<>();
+  private final PartitionMap<BufferedPartition> partitions = new PartitionMap<>();
   private final RecordFiles files;
 
   private final Workers workers;
@@ -91,7 +91,7 @@ public final class BufferedStore implements RecordStore {
   @Override
   public Appender appender(PartitionId partition) {
     return new Appender() {
-      private @Nullable PartitionState state;
+      private @Nullable BufferedPartition state;
 
       @Override
       public void add(
@@ -129,22 +129,22 @@ public final class BufferedStore implements RecordStore {
   @Override
   public void addAll(BatchCursor batch) {
     while (batch.hasBatch()) {
-      PartitionState state = stateOf(batch.partition());
+      BufferedPartition state = stateOf(batch.partition());
       long from = batch.offset();
       if (!isNew(state, from, batch.endOffset())) {
         batch.next();
         continue;
       }
       long holeEnd = firstHeld(state.id, from);
-      Stretch stretch = buffer.stretchAt(state, from);
+      BatchSpan span = buffer.spanAt(state, from);
       do {
-        long address = stretch.add((int) (batch.endOffset() - batch.offset()), batch.bytes());
-        batch.copyTo(stretch.arena.slab(address), Arena.position(address));
+        long address = span.add((int) (batch.endOffset() - batch.offset()), batch.bytes());
+        batch.copyTo(span.arena.slab(address), Arena.position(address));
         batch.next();
       } while (batch.hasBatch()
           && batch.endOffset() <= holeEnd
-          && stretch.continuesAt(batch.offset()));
-      state.placed(stretch, from);
+          && span.continuesAt(batch.offset()));
+      state.placed(span, from);
       added();
     }
   }
@@ -156,13 +156,13 @@ public final class BufferedStore implements RecordStore {
 
   @Override
   public long firstMissing(PartitionId partition, long offset) {
-    PartitionState state = partitions.get(partition);
+    BufferedPartition state = partitions.get(partition);
     return state == null ? offset : state.firstMissing(offset);
   }
 
   @Override
   public long firstHeld(PartitionId partition, long offset) {
-    PartitionState state = partitions.get(partition);
+    BufferedPartition state = partitions.get(partition);
     Range<Boolean> next = state == null ? null : state.held().atOrAfter(offset);
     return next == null ? Long.MAX_VALUE : Math.max(offset, next.from());
   }
@@ -185,7 +185,7 @@ public final class BufferedStore implements RecordStore {
   }
 
   private void read(PartitionId partition, long offset, ReadAnswer answer, Runnable done) {
-    PartitionState state = partitions.get(partition);
+    BufferedPartition state = partitions.get(partition);
     if (state != null) {
       visitMemory(state, offset, answer::offerFromMemory);
     }
@@ -209,7 +209,7 @@ public final class BufferedStore implements RecordStore {
 
   @Override
   public void skipOlder(PartitionId partition, long offset, long timestamp, LongConsumer done) {
-    PartitionState state = partitions.get(partition);
+    BufferedPartition state = partitions.get(partition);
     if (state == null) {
       done.accept(offset);
       return;
@@ -236,14 +236,14 @@ public final class BufferedStore implements RecordStore {
 
   @Override
   public void digest(PartitionId partition, long fromOffset, long toOffset, LongConsumer done) {
-    PartitionState state =
-        Objects.requireNonNullElse(partitions.get(partition), new PartitionState(partition));
+    BufferedPartition state =
+        Objects.requireNonNullElse(partitions.get(partition), new BufferedPartition(partition));
     var written = new RangeMap<Boolean>();
     state.held().within(fromOffset, toOffset).forEach(it -> written.put(it.from(), it.to(), true));
     // The slabs may be used again before a reader gets to them, so these are summed here.
     var digest = new DigestSum();
-    for (Range<Stretch> part : state.inMemory().within(fromOffset, toOffset)) {
-      if (part.value().state != Stretch.State.WRITTEN) {
+    for (Range<BatchSpan> part : state.inMemory().within(fromOffset, toOffset)) {
+      if (part.value().state != BatchSpan.State.WRITTEN) {
         written.remove(part.from(), part.to());
         visit(part.value().batches(part.from(), part.to()), digest::add);
       }
@@ -262,7 +262,7 @@ public final class BufferedStore implements RecordStore {
 
   @Override
   public void remove(PartitionId partition, long fromOffset, long toOffset) {
-    PartitionState state = partitions.get(partition);
+    BufferedPartition state = partitions.get(partition);
     if (state == null || !state.remove(fromOffset, toOffset)) {
       return;
     }
@@ -300,24 +300,24 @@ public final class BufferedStore implements RecordStore {
   }
 
   /** Unless the batch is held already, takes it as held and sets {@link #room} to its place. */
-  private boolean makeRoom(PartitionState state, long offset, int count, int payloadBytes) {
+  private boolean makeRoom(BufferedPartition state, long offset, int count, int payloadBytes) {
     Invariants.check(offset >= 0 && count > 0, "a batch has offsets", state.id);
-    Stretch stretch = state.tail();
-    boolean atTail = stretch != null && stretch.endOffset == offset;
-    if (stretch == null || !atTail) {
+    BatchSpan span = state.tail();
+    boolean atTail = span != null && span.endOffset == offset;
+    if (span == null || !atTail) {
       if (!isNew(state, offset, offset + count)) {
         return false;
       }
-      stretch = buffer.stretchAt(state, offset);
-    } else if (!stretch.continuesAt(offset)) {
-      stretch = buffer.liveStretchAt(state, offset);
-      state.followTail(stretch);
+      span = buffer.spanAt(state, offset);
+    } else if (!span.continuesAt(offset)) {
+      span = buffer.liveSpanAt(state, offset);
+      state.followTail(span);
     }
-    long address = stretch.add(count, BatchCursor.HEADER_BYTES + payloadBytes);
+    long address = span.add(count, BatchCursor.HEADER_BYTES + payloadBytes);
     if (!atTail) {
-      state.placed(stretch, offset);
+      state.placed(span, offset);
     }
-    room = stretch.arena.slab(address);
+    room = span.arena.slab(address);
     roomPosition = Arena.position(address);
     return true;
   }
@@ -327,7 +327,7 @@ public final class BufferedStore implements RecordStore {
     writeBehind.added();
   }
 
-  private boolean isNew(PartitionState state, long from, long to) {
+  private boolean isNew(BufferedPartition state, long from, long to) {
     Range<Boolean> next = state.held().atOrAfter(from);
     if (next == null || next.from() >= to) {
       return true;
@@ -341,13 +341,14 @@ public final class BufferedStore implements RecordStore {
     return false;
   }
 
-  private PartitionState stateOf(PartitionId partition) {
-    return partitions.computeIfAbsent(partition, PartitionState::new);
+  private BufferedPartition stateOf(PartitionId partition) {
+    return partitions.computeIfAbsent(partition, BufferedPartition::new);
   }
 
   /** Visits consecutive batches in memory, and gives the offset at which it stopped. */
-  private static long visitMemory(PartitionState state, long from, Predicate<BatchCursor> visitor) {
-    Stretch tail = state.tail();
+  private static long visitMemory(
+      BufferedPartition state, long from, Predicate<BatchCursor> visitor) {
+    BatchSpan tail = state.tail();
     if (tail != null && state.tailFrom() <= from && from < tail.endOffset) {
       return visit(tail.batches(from, tail.endOffset), visitor);
     }
@@ -371,7 +372,7 @@ public final class BufferedStore implements RecordStore {
 
   /** Asks the files on a reader's thread, and starts again after a removal or damage. */
   private <T> void query(
-      PartitionState state, FileQuery<T> query, Consumer<T> done, Runnable startAgain) {
+      BufferedPartition state, FileQuery<T> query, Consumer<T> done, Runnable startAgain) {
     long removals = state.removals;
     workers.onReader(
         () -> {

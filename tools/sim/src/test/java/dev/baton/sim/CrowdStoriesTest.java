@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator.MoveRequest;
-import dev.baton.core.leg.Relaying;
+import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
@@ -63,7 +63,7 @@ class CrowdStoriesTest {
   /** The limit is each sender's, so here one node feeds them all. */
   @Test
   void aCrowdOfShadowsGetsItsSnapshotsAFewAtATime() {
-    Scenario scenario = Scenario.start(1, Layout.wide(30, 0).with(new Relaying(30, 0)));
+    Scenario scenario = Scenario.start(1, Layout.wide(30, 0).with(new RelaySettings(30, 0)));
     Realm realm = scenario.realm();
     scenario.createTopic("orders", 1);
     scenario.runFor(1_000);

@@ -3,7 +3,7 @@ package dev.baton.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.leg.Relaying;
+import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Envelope;
@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The trees through which control and the catalog reach every node. */
 class RelayStoriesTest {
-  private static final Relaying PAIRS = new Relaying(2, 100);
+  private static final RelaySettings PAIRS = new RelaySettings(2, 100);
   private static final int OTHER_MEMBERS = 4;
 
   private record Hop(int from, int to, long partition, boolean isSnapshot) {}
@@ -137,13 +137,13 @@ class RelayStoriesTest {
   }
 
   /**
-   * A charge that was never withdrawn would show as a change that arrives twice. In seed 76 a
-   * charge crosses a reset, and in seed 205 a snapshot is overtaken.
+   * An assignment that was never withdrawn would show as a change that arrives twice. In seed 76 an
+   * assignment crosses a reset, and in seed 205 a snapshot is overtaken.
    */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 76, 205})
   void aStormLeavesExactlyOneTree(long seed) {
-    start(seed, Layout.wide(12, 18).with(PAIRS, new Relaying(3, 0), Relaying.DEFAULT));
+    start(seed, Layout.wide(12, 18).with(PAIRS, new RelaySettings(3, 0), RelaySettings.DEFAULT));
     var dice = new Dice(seed);
     var faults =
         EnumSet.of(

@@ -1,9 +1,9 @@
 package dev.baton.cli.command.fleet;
 
 import dev.baton.cli.console.Deadline;
+import dev.baton.cli.fleet.ClusterInit;
 import dev.baton.cli.fleet.FleetPlan;
 import dev.baton.cli.fleet.FleetSpec;
-import dev.baton.cli.fleet.Founding;
 import dev.baton.cli.local.ClusterSpec;
 import dev.baton.cli.local.JvmOptions;
 import dev.baton.cli.local.LocalNode;
@@ -172,7 +172,7 @@ public final class FleetCommand {
       List<Integer> ids = fleet.folder().cluster(cluster).stream().map(LocalNode::id).toList();
       List<String> firstSeed = fleet.addresses(cluster, "admin").subList(0, 1);
       Admin admin = Admin.connect(firstSeed, AdminAccess.read(fleet.folder().secretFile(), caFile));
-      new Founding(admin.client(), ids, Deadline.after(timeout)).run();
+      new ClusterInit(admin.client(), ids, Deadline.after(timeout)).run();
       output.print(Map.of("initialized", true), "All " + ids.size() + " nodes serve.");
       return ExitCode.OK;
     }

@@ -4,8 +4,8 @@ import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.Failure;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
+import dev.baton.cli.operate.MovePhase;
 import dev.baton.cli.operate.MoveText;
-import dev.baton.cli.operate.Phase;
 import dev.baton.cli.operate.Polling;
 import dev.baton.cli.option.MoveOptions;
 import dev.baton.core.api.Audit;
@@ -142,7 +142,7 @@ public final class MoveCommand {
           "done: it holds all history too, and the source is released or held (the default).",
           "released: the source has been let go."
         })
-    Phase phase = Phase.DONE;
+    MovePhase phase = MovePhase.DONE;
 
     @Option(
         names = "--move",
@@ -168,7 +168,8 @@ public final class MoveCommand {
         OptionalLong asked = id == null ? OptionalLong.empty() : OptionalLong.of(id);
         move = admin.awaitPhase(phase, asked, deadline, progress::show);
       }
-      Object reached = phase != Phase.DONE ? phase : move.held() > 0 ? "held" : Phase.RELEASED;
+      Object reached =
+          phase != MovePhase.DONE ? phase : move.held() > 0 ? "held" : MovePhase.RELEASED;
       output.print(
           move, "The move from %s to %s is %s.".formatted(move.from(), move.to(), reached));
       return ExitCode.OK;

@@ -19,7 +19,7 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
-import dev.baton.core.proto.Standing.Stage;
+import dev.baton.core.proto.NodeState.Stage;
 import dev.baton.core.proto.TransferRequest;
 import dev.baton.groups.Coordinators;
 import dev.baton.groups.GroupApi;
@@ -70,7 +70,7 @@ public final class Incarnation {
                 machine.seeds(),
                 machine.link(),
                 checkpointBytes,
-                realm.layout().relaying(id),
+                realm.layout().relaySettings(id),
                 realm.producerLimits(),
                 realm.heapBytes()),
             new Node.Ports(

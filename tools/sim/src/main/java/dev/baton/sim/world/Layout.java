@@ -1,6 +1,6 @@
 package dev.baton.sim.world;
 
-import dev.baton.core.leg.Relaying;
+import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
 import java.util.List;
@@ -28,13 +28,13 @@ public record Layout(
     int diskMicros,
     int checkpointBytes,
     StorageSettings storage,
-    List<Relaying> relayings) {
+    List<RelaySettings> relayings) {
   public static final String OLD = "old";
   public static final String NEW = "new";
 
   private static final List<Integer> SIZES = List.of(1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7);
   private static final List<String> STORES = List.of("segments", "packs");
-  private static final List<Relaying> USUAL = List.of(Relaying.DEFAULT);
+  private static final List<RelaySettings> USUAL = List.of(RelaySettings.DEFAULT);
 
   /** Small enough for trees in these clusters. */
   private static final List<Integer> FAN_OUTS = List.of(1, 1, 1, 2, 2, 8);
@@ -79,7 +79,7 @@ public record Layout(
         oldNodes, "segments", newNodes, "packs", 3, 200, 1_000, 300, 128 << 20, storage, USUAL);
   }
 
-  public Layout with(Relaying... ways) {
+  public Layout with(RelaySettings... ways) {
     return new Layout(
         oldNodes,
         oldStore,
@@ -94,7 +94,7 @@ public record Layout(
         List.of(ways));
   }
 
-  Relaying relaying(long incarnation) {
+  RelaySettings relaySettings(long incarnation) {
     return relayings.get(Math.floorMod(incarnation, relayings.size()));
   }
 
@@ -119,8 +119,8 @@ public record Layout(
     // Dice of their own, so that these draws shift no others.
     var ways = new Dice(layout.checkpointBytes());
     return layout.with(
-        Stream.generate(() -> new Relaying(ways.pick(FAN_OUTS), ways.pick(TAILS)))
+        Stream.generate(() -> new RelaySettings(ways.pick(FAN_OUTS), ways.pick(TAILS)))
             .limit(ways.between(1, 3))
-            .toArray(Relaying[]::new));
+            .toArray(RelaySettings[]::new));
   }
 }

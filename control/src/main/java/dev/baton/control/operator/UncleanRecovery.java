@@ -1,0 +1,356 @@
+package dev.baton.control.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.control.controller.Placer;
+import dev.baton.control.controller.Survey;
+import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.salvage.Inventory;
+import dev.baton.control.salvage.SurvivingLog;
+import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.port.BatchSink;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Cluster;
+import dev.baton.core.proto.ControlChange;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Finding;
+import dev.baton.core.proto.Holdings.Copy;
+import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.MaintenanceChange;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
+import dev.baton.core.state.CatalogContent;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One round of going on in place after the loss of too many disks. It keeps nothing: the caller
+ * repeats it until it is done.
+ *
+ * <p>Every node must be up, blank if need be. So nothing is taken on trust: no unheard node can
+ * have a better copy, and no cut-off majority can still be writing. Each kind of partition needs
+ * the one before it, so a round takes only the first kind of which some are lost.
+ *
+ * <pre>
+ * control       goes on from the best copy
+ * the catalog   fence, compare the copies again, go on from the best
+ * all others    the same, once the feature level allows gaps
+ * history       whatever no disk holds is written off
+ * </pre>
+ *
+ * <p>The fence is a floor above every leg that the lost disks can know of, in every cluster. Say
+ * that A, B and C kept a leg, and B and C handed it to B, C and D without A. If they came back on
+ * their old disks, they and D would be a quorum, though A had long gone on. Control has no floor,
+ * but every node of its cluster shadows it, so such a D has left that leg too.
+ */
+final class UncleanRecovery {
+  /** Keeps a round well within the time that an admin request may take. */
+  private static final int MAX_PARTITIONS = 1_000;
+
+  private static final int MAX_FENCE_CHECKS = 20;
+  private static final long FENCE_CHECK_MS = 50;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final NodeDirectory directory;
+  private final CatalogCopy catalog;
+  private final Calls calls;
+  private final Inquiries inquiries;
+  private final Inquiry.Round round;
+  private final Consumer<RecoveryPlan> done;
+  private final Consumer<Reply> failed;
+
+  /** Those with a control partition. What was on any other is left to {@code abandon}. */
+  private List<String> clusters = List.of();
+
+  private List<IncompleteHistory> incomplete = List.of();
+
+  UncleanRecovery(
+      Host host,
+      Replicas replicas,
+      CatalogCopy catalog,
+      Calls calls,
+      Inquiries inquiries,
+      boolean acts,
+      Consumer<RecoveryPlan> done,
+      Consumer<Reply> failed) {
+    this.host = host;
+    this.replicas = replicas;
+    this.directory = host.directory();
+    this.catalog = catalog;
+    this.calls = calls;
+    this.inquiries = inquiries;
+    this.round = HoldingsPoll.newRound(host, acts);
+    this.done = done;
+    this.failed = failed;
+  }
+
+  void run() {
+    clusters =
+        catalog.content().clusters().stream()
+            .filter(it -> !it.getRetired())
+            .map(Cluster::getName)
+            .toList();
+    List<Integer> old =
+        nodes()
+            .filter(
+                node ->
+                    directory.isUp(node.getId()) && node.getMaxFeatureLevel() < FeatureLevel.FENCES)
+            .map(NodeInfo::getId)
+            .toList();
+    if (clusters.isEmpty()) {
+      notYet("node " + host.node() + " has no copy of the catalog: ask one that kept its disk");
+    } else if (!old.isEmpty()) {
+      failed.accept(
+          Replies.refused("nodes " + old + " cannot recover: start them with this build"));
+    } else if (round.getId() == 0) {
+      survey(this::plan);
+    } else {
+      holdingsPoll().claim(round, Replies.then(_ -> survey((_, lost) -> act(lost)), failed));
+    }
+  }
+
+  private void survey(BiConsumer<Inventory, List<LostPartition>> next) {
+    Set<Route> routesBefore = new HashSet<>(host.routes().all());
+    holdingsPoll()
+        .take(
+            round,
+            holdings -> {
+              var inventory = new Inventory(holdings, host.routes());
+              clusters =
+                  clusters.stream()
+                      .filter(it -> inventory.best(PartitionId.control(it)).isPresent())
+                      .toList();
+              Stream<Survey.Item> controls =
+                  clusters.stream().flatMap(it -> Survey.control(it, host.routes()).stream());
+              List<Survey.Item> items =
+                  Stream.concat(controls, Survey.of(latestCatalog(), host.routes()).stream())
+                      .filter(item -> clusters.contains(item.route().getLeg().getCluster()))
+                      .toList();
+              incomplete =
+                  items.stream()
+                      .flatMap(item -> IncompleteHistory.of(item, inventory, routesBefore).stream())
+                      .toList();
+              next.accept(
+                  inventory,
+                  items.stream()
+                      .flatMap(item -> LostPartition.of(item, inventory, directory).stream())
+                      .sorted(Comparator.comparing(LostPartition::id))
+                      .toList());
+            },
+            failed);
+  }
+
+  /** The catalog as it would be if it were recovered from this node's copy. */
+  private CatalogContent latestCatalog() {
+    Replica copy = replicas.get(PartitionId.CATALOG);
+    return copy == null
+        ? catalog.content()
+        : (CatalogContent)
+            SurvivingLog.of(copy)
+                .withoutOverruled(requireNonNull(host.routes().get(PartitionId.CATALOG)))
+                .fold(BatchSink.NONE)
+                .content();
+  }
+
+  /** A list from any copy of a lost catalog but the best could leave topics out. */
+  private void plan(Inventory inventory, List<LostPartition> lost) {
+    Copy best = inventory.best(PartitionId.CATALOG).orElseThrow();
+    if (lost.stream().anyMatch(it -> it.id().equals(PartitionId.CATALOG))
+        && inventory.copies(PartitionId.CATALOG).stream()
+            .anyMatch(it -> it.getNode() == host.node() && !it.getLast().equals(best.getLast()))) {
+      String address = requireNonNull(directory.info(best.getNode())).getAdminAddress();
+      notYet("node " + best.getNode() + " has a later copy of the catalog: ask " + address);
+    } else {
+      answer(lost, Set.of());
+    }
+  }
+
+  private void act(List<LostPartition> lost) {
+    int first = lost.isEmpty() ? PartitionId.FIRST_USER_TOPIC : lost.getFirst().id().topic();
+    List<LostPartition> due =
+        lost.stream()
+            .filter(it -> it.id().topic() == first || first > PartitionId.CATALOG_TOPIC)
+            .limit(MAX_PARTITIONS)
+            .toList();
+    if (first == PartitionId.CONTROL_TOPIC) {
+      goOn(due, lost);
+    } else if (nodes()
+        .anyMatch(node -> directory.participant(node.getId(), PartitionId.CATALOG) == null)) {
+      answer(lost, Set.of());
+    } else if (first != PartitionId.CATALOG_TOPIC && needsLevel(lost)) {
+      raiseLevel(lost);
+    } else if (lost.isEmpty()) {
+      writeOff();
+    } else {
+      fence(due);
+    }
+  }
+
+  private void writeOff() {
+    var orders = new Gather();
+    var recovered = new LinkedHashMap<PartitionId, RecoveryPlan.Partition>();
+    incomplete.stream()
+        .filter(IncompleteHistory::certain)
+        .limit(MAX_PARTITIONS)
+        .forEach(
+            history ->
+                new WriteOffs(calls, inquiries)
+                    .send(
+                        history.records(),
+                        orders.part(
+                            whole -> {
+                              if (whole) {
+                                recovered.put(history.item().id(), history.describe(true));
+                              }
+                            })));
+    orders.then(
+        () -> {
+          new RecoveryRecord(host, calls, catalog).write(List.copyOf(recovered.values()));
+          answer(List.of(), recovered.keySet());
+        });
+  }
+
+  private boolean needsLevel(List<LostPartition> lost) {
+    return (!incomplete.isEmpty() || lost.stream().anyMatch(it -> it.id().isData()))
+        && (catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES
+            || clusters.stream()
+                .flatMap(directory::nodeStatesOf)
+                .anyMatch(
+                    it -> it.getFeatureLevel() != 0 && it.getFeatureLevel() < FeatureLevel.FENCES));
+  }
+
+  /** It is refused until every node has enlisted with its new build, which takes a moment. */
+  private void raiseLevel(List<LostPartition> lost) {
+    var raise = MaintenanceChange.newBuilder().setRaiseLevel(FeatureLevel.FENCES);
+    catalog.change(
+        CatalogChange.newBuilder().setMaintenance(raise),
+        Replies.then(
+            _ -> answer(lost, Set.of()),
+            reply -> notYet("the feature level cannot be raised: " + reply.getReason())));
+  }
+
+  private void fence(List<LostPartition> due) {
+    var floors = new Gather();
+    Map<PartitionId, Long> legs = new HashMap<>();
+    for (LostPartition lost : due) {
+      legs.put(lost.id(), lost.leg());
+      var floor =
+          ControlChange.Floor.newBuilder().setPartition(lost.id().packed()).setLeg(lost.leg());
+      var raise =
+          Entry.newBuilder().setControlChange(ControlChange.newBuilder().setRaiseFloor(floor));
+      clusters.forEach(
+          it -> calls.call(PartitionId.control(it), Requests.write(raise), floors.part(_ -> {})));
+    }
+    floors.then(() -> awaitFences(legs, MAX_FENCE_CHECKS));
+  }
+
+  /** The copies are final only once every running node keeps to the new floor. */
+  private void awaitFences(Map<PartitionId, Long> legs, int checksLeft) {
+    survey(
+        (inventory, lost) -> {
+          List<LostPartition> due =
+              lost.stream()
+                  .filter(it -> legs.containsKey(it.id()))
+                  .map(it -> it.into(requireNonNull(legs.get(it.id()))))
+                  .toList();
+          List<LostPartition> fenced =
+              due.stream()
+                  .filter(it -> inventory.floors(it.id()).allMatch(floor -> floor == it.leg()))
+                  .toList();
+          if (fenced.size() < due.size() && checksLeft > 0) {
+            host.scheduler().after(FENCE_CHECK_MS, () -> awaitFences(legs, checksLeft - 1));
+          } else {
+            goOn(fenced, lost);
+          }
+        });
+  }
+
+  private void goOn(List<LostPartition> due, List<LostPartition> lost) {
+    var orders = new Gather();
+    var placers = new HashMap<String, Placer>();
+    var recovered = new LinkedHashMap<PartitionId, LostPartition>();
+    for (LostPartition partition : due) {
+      Placer placer =
+          placers.computeIfAbsent(
+              partition.item().route().getLeg().getCluster(), it -> new Placer(it, directory));
+      Optional<Inquiry.Recover.Builder> order = partition.order(placer, directory);
+      if (order.isEmpty()) {
+        continue;
+      }
+      inquiries.poll(
+          List.of(partition.best().getNode()),
+          partition.id(),
+          Inquiry.newBuilder().setRecover(order.get().setRound(round)),
+          HoldingsPoll.PATIENCE_MS,
+          orders.part(
+              findings -> {
+                if (findings.values().stream().anyMatch(Finding::getComplied)) {
+                  recovered.put(partition.id(), partition);
+                }
+              }));
+    }
+    orders.then(
+        () -> {
+          new RecoveryRecord(host, calls, catalog)
+              .write(recovered.values().stream().map(it -> it.describe(true)).toList());
+          answer(
+              lost.stream().map(it -> recovered.getOrDefault(it.id(), it)).toList(),
+              recovered.keySet());
+        });
+  }
+
+  private void answer(List<LostPartition> lost, Set<PartitionId> recovered) {
+    boolean serving =
+        nodes()
+            .map(node -> directory.nodeState(node.getId()))
+            .allMatch(it -> it != null && it.getStage() == NodeState.Stage.SERVING);
+    done.accept(
+        new RecoveryPlan(
+            lost.isEmpty() && incomplete.isEmpty() && serving,
+            needsLevel(lost),
+            Stream.concat(
+                    lost.stream().map(it -> it.describe(recovered.contains(it.id()))),
+                    incomplete.stream()
+                        .map(
+                            it ->
+                                it.describe(lost.isEmpty() && recovered.contains(it.item().id()))))
+                .toList()));
+  }
+
+  private HoldingsPoll holdingsPoll() {
+    return new HoldingsPoll(
+        host, inquiries, nodes().map(NodeInfo::getId).toList(), _ -> Replies.OK);
+  }
+
+  private Stream<NodeInfo> nodes() {
+    return clusters.stream().flatMap(cluster -> directory.nodesOf(cluster).stream());
+  }
+
+  private void notYet(String reason) {
+    failed.accept(Replies.of(Status.NOT_YET, reason));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.baton.control.salvage;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.ChunkOrBuilder;
+import dev.baton.core.proto.Crossing;
+import dev.baton.core.proto.Holdings;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.ControlContent;
+import dev.baton.core.state.History;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Lists what this node holds, so that the best copy of each partition can be chosen. */
+record HoldingsCollector(Host host, Replicas replicas) {
+  Holdings.Builder take() {
+    Holdings.Builder holdings = Holdings.newBuilder();
+    host.directory().nodes().stream()
+        .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node.getId())))
+        .forEach(holdings::addReachable);
+    for (Replica replica : replicas.all()) {
+      Holdings.Copy.Builder copy =
+          holdings
+              .addCopiesBuilder()
+              .setNode(host.node())
+              .setRoute(replica.route())
+              .setIndex(replica.state().index())
+              .setBelowFloor(isBelowFloor(replica))
+              .setLast(SurvivingLog.lastEntryOf(replica))
+              .setLeading(replica.leadership() != null)
+              .setCommittedOffset(replica.id().isData() ? replica.state().data().endOffset() : 0);
+      replica
+          .state()
+          .content()
+          .histories()
+          .forEach(history -> copy.addSpans(span(replica, history)));
+    }
+    addFloors(holdings);
+    return holdings.addAllDeparted(replicas.departed());
+  }
+
+  private void addFloors(Holdings.Builder holdings) {
+    ControlContent control = replicas.control();
+    if (control == null) {
+      return;
+    }
+    var snapshot = Snapshot.newBuilder();
+    control.writeTo(snapshot);
+    snapshot
+        .getControl()
+        .getFloorsMap()
+        .forEach(
+            (partition, floor) -> {
+              Route route = host.routes().get(PartitionId.unpack(partition));
+              if (route == null || route.getLeg().getNumber() < floor) {
+                holdings.putFloors(partition, floor);
+              }
+            });
+  }
+
+  private boolean isBelowFloor(Replica replica) {
+    ControlContent control = replicas.control();
+    return control != null
+        && replica.route().getLeg().getNumber() < control.floors().of(replica.id());
+  }
+
+  private Holdings.Span.Builder span(Replica replica, History history) {
+    Holdings.Span.Builder span =
+        Holdings.Span.newBuilder()
+            .setKey(history.key().packed())
+            .setStart(history.retainedFrom())
+            .setMovedEnd(movedEnd(replica, history))
+            .setEnd(history.endOffset());
+    for (Chunk chunk : history.chunks()) {
+      if (host.store().firstMissing(history.key(), chunk.getFirstOffset()) < chunk.getEndOffset()) {
+        span.addIncomplete(chunk);
+        continue;
+      }
+      int last = span.getHeldCount() - 1;
+      if (last >= 0 && span.getHeld(last).getTo() == chunk.getFirstOffset()) {
+        span.getHeldBuilder(last).setTo(chunk.getEndOffset());
+      } else {
+        span.addHeldBuilder().setFrom(chunk.getFirstOffset()).setTo(chunk.getEndOffset());
+      }
+    }
+    long from = host.store().firstHeld(history.key(), history.retainedFrom());
+    while (from < history.endOffset()) {
+      long to = Math.min(host.store().firstMissing(history.key(), from), history.endOffset());
+      span.addStoredBuilder().setFrom(from).setTo(to);
+      from = host.store().firstHeld(history.key(), to);
+    }
+    return span;
+  }
+
+  /** A crossing records no offsets for lanes, but it does close their chunks. */
+  private static long movedEnd(Replica replica, History history) {
+    List<Crossing> crossings = replica.state().data().crossings().all();
+    if (history.key().equals(replica.id()) && !crossings.isEmpty()) {
+      return crossings.getLast().getSealOffset();
+    }
+    ChunkOrBuilder open = history.open();
+    return open == null ? history.endOffset() : open.getFirstOffset();
+  }
+}

@@ -1,0 +1,240 @@
+package dev.baton.core.history;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.Meter;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.HistoryHeld;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Route;
+import dev.baton.core.state.History;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Makes this node hold all retained history of each partition that it is a member or a standby of,
+ * and tells the leader when it does. It does one thing at a time for each partition.
+ *
+ * <pre>
+ * a hole in the store       copy: a leader from anyone, a follower once its leader has it all
+ * no hole, not yet a member report to a plan that copies first
+ * no hole, leg unreleased   flush, check the digests if others are to let go, and report
+ * a digest differs          remove that chunk, which leaves a hole
+ * </pre>
+ */
+public final class HistoryRepair {
+  /** One chunk of one history. */
+  record Piece(PartitionId key, Chunk chunk) {}
+
+  private static final class Progress {
+    boolean busy;
+
+    /** The leg for which the history was last found durable and whole. */
+    long heldInLeg;
+
+    /** For each history, how far this incarnation has checked the digests. */
+    final Map<PartitionId, Long> verifiedTo = new HashMap<>(1);
+
+    /** The leg in which a copy has last fetched all that any holder would give. */
+    long copiedInLeg;
+
+    int failures;
+  }
+
+  private final Host host;
+  private final Replicas replicas;
+  private final Verifier verifier;
+  private final Copier copier;
+  private final Releases releases;
+  private final Map<PartitionId, Progress> progress = new HashMap<>();
+
+  public HistoryRepair(
+      Host host,
+      Replicas replicas,
+      HistoryPeers peers,
+      Releases releases,
+      LongSupplier moveBytesPerSecond) {
+    this.host = host;
+    this.replicas = replicas;
+    this.releases = releases;
+    this.verifier = new Verifier(host, peers);
+    this.copier = new Copier(host, peers, verifier, moveBytesPerSecond);
+    host.store().onDamage(this::onDamage);
+  }
+
+  /** The bytes that this node has copied from others. */
+  public Meter copied() {
+    return copier.copied();
+  }
+
+  public void onReset() {
+    copier.onReset();
+  }
+
+  public void onDropped(PartitionId partition) {
+    progress.remove(partition);
+  }
+
+  /** Takes the next step, if any. Calling it too often does no harm. */
+  public void reconsider(Replica replica) {
+    if (!keepsHistory(host, replica)) {
+      return;
+    }
+    Progress state = progressOf(replica);
+    boolean holed = verifier.firstHole(replica, Map.of()) != null;
+    long leg = replica.route().getLeg().getNumber();
+    replica.setHistoryWhole(!holed || state.copiedInLeg == leg);
+    if (state.busy) {
+      return;
+    }
+    Route route = replica.route();
+    if (holed) {
+      state.heldInLeg = 0;
+      for (History history : replica.state().content().histories()) {
+        long missing = host.store().firstMissing(history.key(), history.retainedFrom());
+        state.verifiedTo.computeIfPresent(history.key(), (_, to) -> Math.min(to, missing));
+      }
+      if (replica.leadership() != null || replica.leaderHasHistory()) {
+        Runnable resume = occupy(replica, state);
+        copier.copy(
+            replica,
+            state.failures,
+            () -> {
+              state.copiedInLeg = leg;
+              resume.run();
+            });
+      }
+    } else if (!replica.mayTakePart()) {
+      if (EarlyCopies.isDue(host, replica)) {
+        EarlyCopies.report(host, replica);
+      }
+    } else if (route.getUnreleased() && route.getOpen()) {
+      if (state.heldInLeg == leg) {
+        report(replica);
+      } else {
+        confirm(replica, state, occupy(replica, state));
+      }
+    }
+  }
+
+  /** Checks one chunk, unless the partition has more urgent work. */
+  void scrub(Replica replica, Piece piece, Runnable done) {
+    if (!keepsHistory(host, replica) || progressOf(replica).busy) {
+      done.run();
+      return;
+    }
+    Progress state = progressOf(replica);
+    Runnable resume = occupy(replica, state);
+    host.observer().on(Observer.Event.SCRUBBED, replica.id());
+    verifier.verify(
+        replica,
+        piece.key(),
+        piece.chunk(),
+        _ -> {
+          resume.run();
+          done.run();
+        });
+  }
+
+  static boolean keepsHistory(Host host, Replica replica) {
+    return replica.mayTakePart()
+        || EarlyCopies.isDue(host, replica)
+        || (!replica.isDropped() && Routes.isStandby(replica.route(), host.node()));
+  }
+
+  static Stream<Piece> pieces(Replica replica) {
+    return replica.state().content().histories().stream()
+        .flatMap(
+            history -> history.chunks().stream().map(chunk -> new Piece(history.key(), chunk)));
+  }
+
+  private Progress progressOf(Replica replica) {
+    return progress.computeIfAbsent(replica.id(), _ -> new Progress());
+  }
+
+  /** Starts a step, and returns the action that ends it. */
+  private Runnable occupy(Replica replica, Progress state) {
+    state.busy = true;
+    return () -> {
+      state.busy = false;
+      reconsider(replica);
+    };
+  }
+
+  /** A report lets others delete their copies, so it speaks only of what a crash would keep. */
+  private void confirm(Replica replica, Progress state, Runnable done) {
+    long leg = replica.route().getLeg().getNumber();
+    Runnable held =
+        () -> {
+          state.heldInLeg = leg;
+          host.journal().whenDurable(done);
+        };
+    if (pieces(replica).findAny().isEmpty()) {
+      held.run();
+      return;
+    }
+    List<Piece> unverified =
+        pieces(replica)
+            .filter(piece -> piece.chunk().getClosed() && replica.route().getFormerCount() > 0)
+            .filter(
+                piece ->
+                    piece.chunk().getEndOffset() > state.verifiedTo.getOrDefault(piece.key(), 0L))
+            .toList();
+    List<PartitionId> keys =
+        replica.state().content().histories().stream().map(History::key).toList();
+    host.store().flush(keys, () -> verify(replica, state, unverified.iterator(), held, done));
+  }
+
+  private void verify(
+      Replica replica, Progress state, Iterator<Piece> pieces, Runnable passed, Runnable failed) {
+    if (!pieces.hasNext()) {
+      passed.run();
+      return;
+    }
+    Piece piece = pieces.next();
+    verifier.verify(
+        replica,
+        piece.key(),
+        piece.chunk(),
+        good -> {
+          if (good) {
+            state.verifiedTo.put(piece.key(), piece.chunk().getEndOffset());
+            verify(replica, state, pieces, passed, failed);
+          } else {
+            state.failures++;
+            failed.run();
+          }
+        });
+  }
+
+  private void report(Replica replica) {
+    Member leader = replica.leader();
+    if (host.self().equals(leader)) {
+      releases.onHeld(host.self(), replica.id(), replica.route().getLeg().getNumber());
+    } else if (leader != null) {
+      replica.send(
+          leader, PeerMessage.newBuilder().setHistoryHeld(HistoryHeld.getDefaultInstance()));
+    }
+  }
+
+  private void onDamage(PartitionId key) {
+    host.observer().on(Observer.Event.DAMAGE_FOUND, key.owner());
+    host.scheduler()
+        .soon(
+            () -> {
+              Replica replica = replicas.get(key.owner());
+              if (replica != null) {
+                reconsider(replica);
+              }
+            });
+  }
+}

@@ -1,0 +1,196 @@
+package dev.baton.core.history;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Chunk;
+import dev.baton.core.proto.Crossing;
+import dev.baton.core.proto.Examination;
+import dev.baton.core.proto.Finding;
+import dev.baton.core.proto.Inquiry.Examine;
+import dev.baton.core.state.Crossings;
+import dev.baton.core.state.DataContent;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Describes this node's replica of a partition for an inspection, and reads its records back from
+ * the files to show that they are what the log says. What proves damaged is then repaired.
+ */
+public final class ReplicaInspector {
+  private static final int READS_AT_ONCE = 2;
+  private static final int MAX_WAITING = 10_000;
+  private static final int MAX_FLAWS = 10;
+
+  /** A sound member hears of a commit a moment after its leader. */
+  private static final long CATCH_UP_MS = 1_000;
+
+  private static final long CATCH_UP_POLL_MS = 50;
+
+  private final Host host;
+  private final Replicas replicas;
+  private final HistoryRepair historyRepair;
+  private final Pace pace;
+  private final Deque<Job> waiting = new ArrayDeque<>();
+  private long bytesPerSecond;
+  private int reading;
+
+  public ReplicaInspector(Host host, Replicas replicas, HistoryRepair historyRepair) {
+    this.host = host;
+    this.replicas = replicas;
+    this.historyRepair = historyRepair;
+    this.pace = new Pace(host.scheduler(), () -> bytesPerSecond, this::next);
+  }
+
+  /** Finds nothing if there is no replica here, or too much is waiting to be read. */
+  public void examine(PartitionId partition, Examine request, Consumer<Finding.Builder> done) {
+    examine(partition, request, CATCH_UP_MS, done);
+  }
+
+  private void examine(
+      PartitionId partition, Examine request, long patienceMs, Consumer<Finding.Builder> done) {
+    Replica replica = replicas.get(partition);
+    if (replica == null || !partition.isData() || waiting.size() >= MAX_WAITING) {
+      done.accept(Finding.newBuilder());
+      return;
+    }
+    long behind = Math.max(0, request.getCommittedIndex() - replica.state().index());
+    if (behind > 0 && patienceMs > 0) {
+      host.scheduler()
+          .after(
+              CATCH_UP_POLL_MS,
+              () -> examine(partition, request, patienceMs - CATCH_UP_POLL_MS, done));
+      return;
+    }
+    var job = new Job(replica, request.getReading(), done);
+    job.found.setEntriesBehind(behind);
+    if (request.getReading() == Examine.Reading.NOTHING) {
+      job.pieces.stream().filter(job::isHeld).forEach(piece -> job.count(piece, piece.chunk()));
+      job.finish();
+    } else {
+      bytesPerSecond = request.getBytesPerSecond();
+      // Until they are flushed, recent records would be read from memory.
+      host.store()
+          .flush(
+              () -> {
+                waiting.add(job);
+                next();
+              });
+    }
+  }
+
+  private void next() {
+    while (reading < READS_AT_ONCE && !waiting.isEmpty() && pace.allows()) {
+      Job job = waiting.removeFirst();
+      HistoryRepair.Piece piece = job.pieces.poll();
+      if (piece == null) {
+        job.finish();
+      } else if (job.isHeld(piece)) {
+        read(job, piece);
+      } else {
+        job.lacks(piece, true);
+        waiting.addFirst(job);
+      }
+    }
+  }
+
+  private void read(Job job, HistoryRepair.Piece piece) {
+    Chunk chunk = piece.chunk();
+    reading++;
+    pace.spend(chunk.getBytes());
+    host.store()
+        .digest(
+            piece.key(),
+            chunk.getFirstOffset(),
+            chunk.getEndOffset(),
+            digest -> {
+              job.found.setBytesRead(job.found.getBytesRead() + chunk.getBytes());
+              if (digest == chunk.getDigest()) {
+                job.count(piece, chunk);
+              } else if (job.lacks(piece, false)) {
+                job.count(piece, chunk.toBuilder().setDigest(digest).build());
+                historyRepair.scrub(job.replica, piece, () -> {});
+              }
+              reading--;
+              waiting.addFirst(job);
+              host.scheduler().soon(this::next);
+            });
+  }
+
+  /** One replica, as it was when the question came. */
+  private final class Job {
+    final Replica replica;
+    final Examination.Builder found;
+    final Deque<HistoryRepair.Piece> pieces;
+    final Crossing latest;
+    final Consumer<Finding.Builder> done;
+
+    Job(Replica replica, Examine.Reading reading, Consumer<Finding.Builder> done) {
+      this.replica = replica;
+      this.done = done;
+      DataContent data = replica.state().data();
+      found =
+          Examination.newBuilder()
+              .setRoute(replica.route())
+              .setStartOffset(data.startOffset())
+              .setEndOffset(data.endOffset())
+              .setScheduled(data.schedule().pending())
+              .addAllCrossings(data.crossings().all())
+              .putAllGroupOffsets(data.commits().offsets());
+      latest =
+          found.getCrossingsCount() == 0
+              ? Crossing.getDefaultInstance()
+              : found.getCrossingsList().getLast();
+      found.setExpired(latest.getExpired());
+      pieces =
+          HistoryRepair.pieces(replica)
+              .filter(piece -> reading == Examine.Reading.EVERYTHING || wasMoved(piece))
+              .collect(Collectors.toCollection(ArrayDeque::new));
+    }
+
+    boolean isHeld(HistoryRepair.Piece piece) {
+      Chunk chunk = piece.chunk();
+      return host.store().firstMissing(piece.key(), chunk.getFirstOffset()) >= chunk.getEndOffset();
+    }
+
+    void count(HistoryRepair.Piece piece, Chunk asStored) {
+      if (wasMoved(piece)) {
+        found.setHeld(Crossings.plus(found.getHeld(), asStored));
+      }
+    }
+
+    /** Notes a chunk that is not there as it should be. Returns false if it has merely expired. */
+    boolean lacks(HistoryRepair.Piece piece, boolean absent) {
+      Chunk chunk = piece.chunk();
+      if (Verifier.isExpired(replica, piece.key(), chunk)) {
+        if (wasMoved(piece)) {
+          found.setExpired(Crossings.plus(found.getExpired(), chunk));
+        }
+        return false;
+      }
+      // Wrong records matter more than absent ones, which a copy under way leaves many of.
+      if (found.getFlawsCount() < (absent ? MAX_FLAWS / 2 : MAX_FLAWS)) {
+        found
+            .addFlawsBuilder()
+            .setFirstOffset(chunk.getFirstOffset())
+            .setEndOffset(chunk.getEndOffset())
+            .setScheduled(!piece.key().equals(replica.id()))
+            .setAbsent(absent);
+      }
+      return true;
+    }
+
+    void finish() {
+      Finding.Builder finding = Finding.newBuilder();
+      done.accept(replica.isDropped() ? finding : finding.setExamination(found));
+    }
+
+    private boolean wasMoved(HistoryRepair.Piece piece) {
+      return piece.key().equals(replica.id())
+          && piece.chunk().getEndOffset() <= latest.getSealOffset();
+    }
+  }
+}

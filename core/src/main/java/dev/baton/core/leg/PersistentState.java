@@ -1,0 +1,359 @@
+package dev.baton.core.leg;
+
+import static dev.baton.core.model.Invariants.check;
+import static dev.baton.core.proto.JournalRecord.Entries.COMMIT_INDEX_FIELD_NUMBER;
+import static dev.baton.core.proto.JournalRecord.Entries.FIRST_INDEX_FIELD_NUMBER;
+
+import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EncodedEntry;
+import dev.baton.core.codec.EntryPool;
+import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.model.Ballot;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.BatchSink;
+import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Entry.BodyCase;
+import dev.baton.core.proto.Gap;
+import dev.baton.core.proto.JournalRecord;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Snapshot;
+import dev.baton.core.state.History;
+import dev.baton.core.state.PartitionState;
+import dev.baton.core.state.TermHistory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica must remember: its state, the log beyond it, and its vote. Every change is written
+ * to the journal, and replay takes the same steps as the live change did.
+ */
+final class PersistentState {
+  /** Hears the outcome of each entry as it is folded in. */
+  interface Outcomes {
+    Outcomes IGNORE = (_, _) -> {};
+
+    void accept(long index, Reply reply);
+  }
+
+  private final PartitionId id;
+  private final Host host;
+  private final EntryPool pool;
+  private final Log log;
+  private BatchSink toStore;
+  private PartitionState state;
+  private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
+
+  // Derived from the state and the vote. Every message reads them, so they lie close at hand.
+  private long legNumber;
+  private long term;
+  private boolean isMember;
+
+  /** The records of later entries are folded in without being stored. */
+  private long storeThrough = Long.MAX_VALUE;
+
+  PersistentState(Host host, EntryPool pool, Snapshot snapshot) {
+    this.host = host;
+    this.pool = pool;
+    this.id = Routes.partition(snapshot.getRoute());
+    this.state = new PartitionState(snapshot);
+    this.log = new Log(pool, state.index(), state.ballot());
+    this.toStore = host.store();
+    derive();
+  }
+
+  PartitionState state() {
+    return state;
+  }
+
+  /** Where the fold puts batches from now on. */
+  void setStore(BatchSink store) {
+    toStore = store;
+  }
+
+  Log log() {
+    return log;
+  }
+
+  /** Committed entries are folded in at once, so this is also the state's index. */
+  long commitIndex() {
+    return state.index();
+  }
+
+  Leg leg() {
+    return state.route().getLeg();
+  }
+
+  long legNumber() {
+    return legNumber;
+  }
+
+  /** Whether the leg is in force, and names this node. */
+  boolean isMember() {
+    return isMember;
+  }
+
+  Ballot lastBallot() {
+    return log.ballot(log.lastIndex());
+  }
+
+  /** The latest term of this leg that the replica knows of. */
+  long term() {
+    return term;
+  }
+
+  /** Votes are cast for an incarnation, since a restarted candidate may forget what it wrote. */
+  boolean mayVoteFor(Member candidate) {
+    boolean voted = vote.getLeg() == legNumber && vote.getTerm() == term;
+    return !voted || !vote.hasCandidate() || vote.getCandidate().equals(candidate);
+  }
+
+  void enterTerm(long term, @Nullable Member candidate) {
+    check(term >= term(), "terms only rise", id);
+    var next = JournalRecord.Vote.newBuilder().setLeg(legNumber).setTerm(term);
+    vote = (candidate == null ? next : next.setCandidate(candidate)).build();
+    derive();
+    write(JournalRecord.newBuilder().setVote(vote));
+  }
+
+  /** Whether the entries continue this log, and contradict nothing that has committed. */
+  boolean continuesWith(AppendMessage append) {
+    long previous = append.previousIndex;
+    if (previous > log.lastIndex()
+        || (previous >= log.baseIndex()
+            && !log.matches(previous, append.previousLeg, append.previousTerm))) {
+      return false;
+    }
+    // Two logs that agree at one index agree at all before it.
+    long overlap = Math.min(previous + append.entries.size(), commitIndex());
+    return overlap <= previous
+        || overlap < log.baseIndex()
+        || isInLog(overlap, append.entries.get((int) (overlap - previous - 1)));
+  }
+
+  /** Appends the leader's own entry, which it has put in the pool. */
+  void append(long handle, long entryLeg, long entryTerm) {
+    check(entryLeg == legNumber && entryTerm == term, "only the latest term appends", id);
+    log.append(handle, entryLeg, entryTerm);
+    writeEntriesFrom(log.lastIndex(), commitIndex());
+  }
+
+  /**
+   * Copies those entries up to an index that continue this log, replacing a tail that differs.
+   *
+   * @param committedThrough how far a replay may commit once it has these entries
+   */
+  void add(long previousIndex, List<EncodedEntry> entries, long through, long committedThrough) {
+    long first = previousIndex + 1;
+    while (first <= through && holds(first, entries.get((int) (first - previousIndex - 1)))) {
+      first++;
+    }
+    if (first > through) {
+      return;
+    }
+    if (first <= log.lastIndex()) {
+      host.observer().on(Observer.Event.TAIL_REPLACED, id);
+    }
+    cutAfter(first - 1);
+    for (long index = first; index <= through; index++) {
+      EncodedEntry entry = entries.get((int) (index - previousIndex - 1));
+      log.append(pool.copy(entry), entry.leg(), entry.term());
+    }
+    writeEntriesFrom(first, committedThrough);
+  }
+
+  /** The entries beyond the state, which may or may not have committed. */
+  List<Entry> tail() {
+    return log.parse(commitIndex(), log.lastIndex());
+  }
+
+  /** Folds in the entries up to an index. */
+  void commit(long index, Outcomes outcomes) {
+    check(index <= log.lastIndex(), "only entries that are held are committed", id);
+    Route before = state.route();
+    fold(index, outcomes);
+    // A vote in a new leg must not outlive its seal. Other commit points wait for an entry.
+    if (state.route().getVersion() != before.getVersion()) {
+      write(
+          JournalRecord.newBuilder()
+              .setEntries(JournalRecord.Entries.newBuilder().setCommitIndex(commitIndex())));
+    }
+  }
+
+  /** Runs a commit that leaves a hole in the store, in place of the records after an index. */
+  void withoutStoringAfter(long index, Runnable commit) {
+    storeThrough = index;
+    commit.run();
+    storeThrough = Long.MAX_VALUE;
+  }
+
+  /** Skips ahead to a later state. The records in between become a hole in the store. */
+  void install(Snapshot snapshot) {
+    skipTo(snapshot);
+    checkpoint();
+  }
+
+  void checkpoint() {
+    Snapshot snapshot = state.snapshot();
+    host.journal()
+        .append(
+            out -> {
+              out.number(JournalRecord.PARTITION_FIELD_NUMBER, id.packed());
+              int checkpoint = out.begin(JournalRecord.CHECKPOINT_FIELD_NUMBER);
+              out.message(JournalRecord.Checkpoint.SNAPSHOT_FIELD_NUMBER, snapshot);
+              writeEntries(commitIndex() + 1, JournalRecord.Checkpoint.TAIL_FIELD_NUMBER, out);
+              out.message(JournalRecord.Checkpoint.VOTE_FIELD_NUMBER, vote);
+              out.end(checkpoint);
+            });
+  }
+
+  void replay(JournalRecord record) {
+    switch (record.getKindCase()) {
+      case VOTE -> vote = record.getVote();
+      case ENTRIES -> {
+        JournalRecord.Entries entries = record.getEntries();
+        if (entries.getEntriesCount() > 0) {
+          replaceAfter(entries.getFirstIndex() - 1, entries.getEntriesList());
+        }
+        fold(entries.getCommitIndex(), Outcomes.IGNORE);
+      }
+      case CHECKPOINT -> {
+        JournalRecord.Checkpoint checkpoint = record.getCheckpoint();
+        skipTo(checkpoint.getSnapshot());
+        replaceAfter(commitIndex(), checkpoint.getTailList());
+        vote = checkpoint.getVote();
+      }
+      case TOMBSTONE, KIND_NOT_SET -> throw new IllegalStateException("cannot replay " + record);
+    }
+    derive();
+    log.forgetThrough(commitIndex());
+  }
+
+  /**
+   * Frees the space of records that have expired or were given up in a recovery, and of scheduled
+   * messages that were delivered.
+   */
+  void removeExpired() {
+    for (History history : state.content().histories()) {
+      host.store().remove(history.key(), 0, history.retainedFrom());
+      history.gaps().forEach(gap -> host.store().remove(history.key(), gap.getFrom(), gap.getTo()));
+    }
+  }
+
+  /**
+   * This node may be one of only two that hold an acknowledged entry, without knowing that it
+   * committed. So whatever of the tail the snapshot vouches for goes to the store first.
+   */
+  private void skipTo(Snapshot snapshot) {
+    var committed = new TermHistory(snapshot);
+    long vouched = Math.min(log.lastIndex(), snapshot.getIndex());
+    while (vouched > commitIndex() && !log.ballot(vouched).equals(committed.at(vouched))) {
+      vouched--;
+    }
+    fold(vouched, Outcomes.IGNORE);
+    if (snapshot.getIndex() > commitIndex()) {
+      Route before = state.route();
+      state = new PartitionState(snapshot);
+      derive();
+      log.restartAfter(state.index(), state.ballot());
+      eraseOverruled(before);
+      removeExpired();
+    }
+  }
+
+  /**
+   * A recovery keeps the tail of the surviving log. If this disk was away then, and had heard from
+   * a later leader, it may hold other records at those offsets.
+   */
+  private void eraseOverruled(Route before) {
+    for (History history : state.content().histories()) {
+      for (Gap gap : history.gaps()) {
+        if (before.getLeg().getNumber() < gap.getLeg()
+            && before.getLeaderEpoch() > gap.getLeaderEpoch()
+            && gap.getUnconfirmedFrom() < gap.getFrom()) {
+          host.store().erase(history.key(), gap.getUnconfirmedFrom());
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // IGNORE is one instance.
+  private void fold(long through, Outcomes outcomes) {
+    while (commitIndex() < Math.min(through, log.lastIndex())) {
+      long index = commitIndex() + 1;
+      EncodedEntry entry = log.entry(index);
+      BodyCase body = entry.body();
+      Reply reply =
+          state.apply(
+              entry, outcomes != Outcomes.IGNORE, index <= storeThrough ? toStore : BatchSink.NONE);
+      // A leg or a term begins only with an entry of another kind.
+      if (body != BodyCase.RECORDS && body != BodyCase.COMMIT) {
+        derive();
+      }
+      host.observer().applied(id, index, entry);
+      if (body == BodyCase.TRIM || body == BodyCase.WRITE_OFF || body == BodyCase.DELIVER) {
+        removeExpired();
+      }
+      // No-ops that helped to commit a seal give up their places to the next leg.
+      if (body == BodyCase.SEAL
+          && index < log.lastIndex()
+          && log.entry(index + 1).body() == BodyCase.NO_OP) {
+        log.truncateAfter(index);
+      }
+      outcomes.accept(index, reply);
+    }
+  }
+
+  private void derive() {
+    legNumber = leg().getNumber();
+    long voted = vote.getLeg() == legNumber ? vote.getTerm() : Ballot.FIRST_TERM;
+    term = state.ballot().leg() == legNumber ? Math.max(voted, state.ballot().term()) : voted;
+    isMember = !state.route().getDeleted() && Routes.member(leg(), host.node()) != null;
+  }
+
+  private boolean holds(long index, EncodedEntry entry) {
+    return index <= commitIndex() || (index <= log.lastIndex() && isInLog(index, entry));
+  }
+
+  private boolean isInLog(long index, EncodedEntry entry) {
+    return log.matches(index, entry.leg(), entry.term());
+  }
+
+  private void replaceAfter(long index, List<Entry> entries) {
+    cutAfter(index);
+    entries.forEach(entry -> log.append(pool.encode(entry), entry.getLeg(), entry.getTerm()));
+  }
+
+  private void cutAfter(long index) {
+    check(index >= commitIndex(), "a committed entry is never replaced", id);
+    check(index <= log.lastIndex(), "a log has no gaps", id);
+    log.truncateAfter(index);
+  }
+
+  private void writeEntriesFrom(long firstIndex, long committedThrough) {
+    host.journal()
+        .append(
+            out -> {
+              out.number(JournalRecord.PARTITION_FIELD_NUMBER, id.packed());
+              int entries = out.begin(JournalRecord.ENTRIES_FIELD_NUMBER);
+              out.number(FIRST_INDEX_FIELD_NUMBER, firstIndex);
+              writeEntries(firstIndex, JournalRecord.Entries.ENTRIES_FIELD_NUMBER, out);
+              out.number(COMMIT_INDEX_FIELD_NUMBER, committedThrough);
+              out.end(entries);
+            });
+  }
+
+  private void writeEntries(long firstIndex, int field, ProtoWriter out) {
+    for (long index = firstIndex; index <= log.lastIndex(); index++) {
+      pool.writeTo(log.handle(index), field, out);
+    }
+  }
+
+  private void write(JournalRecord.Builder record) {
+    host.journal().append(record.setPartition(id.packed()).build());
+  }
+}

@@ -1,0 +1,419 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.codec.WriterPool;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Duty;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that this one knows of, itself included, and how each of them stands. */
+public final class NodeDirectory {
+  private static final long MAX_SPARE_OUTBOX_BYTES = 16 << 20;
+  private static final Comparator<NodeInfo> BY_ID = Comparator.comparingInt(NodeInfo::getId);
+
+  /** A starved node first gets rid of its clients, and leaves it to its peers to depose it. */
+  private static final long RECOUNT_DELAY_WHEN_STARVED_MS = 1_000;
+
+  private final Member self;
+  private final NodeInfo selfInfo;
+  private final Scheduler scheduler;
+  private final Observer observer;
+  private final long startedAtMs;
+  private final Duties duties;
+  private final SlowNodes slowNodes;
+  private final Starvation starvation;
+  private final Throttle neverOn = new Throttle();
+  private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
+  private final WriterPool outboxBuffers = new WriterPool(MAX_SPARE_OUTBOX_BYTES);
+  private final Set<String> retiredClusters = new HashSet<>();
+  private NodeState nodeState = NodeState.getDefaultInstance();
+  private @Nullable List<NodeInfo> sortedNodes;
+  private @Nullable Map<String, List<NodeInfo>> nodesByCluster;
+  private @Nullable Set<String> addresses;
+  private Runnable fitnessListener = () -> {};
+  private Set<Integer> neighbours = Set.of();
+  private boolean recountDue;
+  private int linksUp;
+  private int peersWithFullDisks;
+  private long lastStranger;
+
+  public NodeDirectory(Member self, NodeInfo selfInfo, Scheduler scheduler, Observer observer) {
+    this.self = self;
+    this.selfInfo = selfInfo;
+    this.scheduler = scheduler;
+    this.observer = observer;
+    this.startedAtMs = scheduler.nowMs();
+    this.duties = new Duties(scheduler);
+    this.starvation = new Starvation(self.getNode(), scheduler);
+    this.slowNodes = new SlowNodes(this, scheduler, observer);
+  }
+
+  public Member self() {
+    return self;
+  }
+
+  public NodeInfo selfInfo() {
+    return selfInfo;
+  }
+
+  /** This node's own state, which every envelope carries. */
+  public NodeState nodeState() {
+    return nodeState;
+  }
+
+  public void setNodeState(NodeState.Builder changed) {
+    NodeState before = nodeState;
+    nodeState = changed.setWallClockMinutes((int) (scheduler.wallClockMs() / 60_000)).build();
+    compare(before, nodeState);
+  }
+
+  /** The one listener hears when a node has become more or less fit to be given work. */
+  public void onFitnessChanged(Runnable listener) {
+    fitnessListener = listener;
+  }
+
+  public boolean isRetired(String cluster) {
+    return retiredClusters.contains(cluster);
+  }
+
+  public void markRetired(String cluster) {
+    retiredClusters.add(cluster);
+  }
+
+  /** Takes the duties of all nodes that are not in service. */
+  public void setDuties(Map<Integer, Duty> latest) {
+    if (duties.set(latest)) {
+      nodesChanged();
+    }
+  }
+
+  public Duties duties() {
+    return duties;
+  }
+
+  /** Whether the node is to lead nothing: by its duty, or as it last said that it would stop. */
+  public boolean isDraining(int node) {
+    return duties.of(node) != Duty.IN_SERVICE
+        || lastNodeState(node).getDrain() != NodeState.Drain.UNDRAINED;
+  }
+
+  public SlowNodes slowNodes() {
+    return slowNodes;
+  }
+
+  public boolean isSlow(int node) {
+    return slowNodes.contains(node);
+  }
+
+  public Starvation starvation() {
+    return starvation;
+  }
+
+  public Throttle throttle(int node) {
+    Link link = links.get(node);
+    return link == null ? neverOn : link.throttle;
+  }
+
+  /** The nodes that keep, or are about to keep, a partition together with this one. */
+  public Set<Integer> neighbours() {
+    return neighbours;
+  }
+
+  public void setNeighbours(Set<Integer> nodes) {
+    neighbours = nodes;
+  }
+
+  /** Whether the node is up, but has been told to end. */
+  public boolean isStopping(int node) {
+    NodeState stands = nodeState(node);
+    return stands != null && stands.getStopping();
+  }
+
+  /** All known nodes by rising id, alive or not. One that is removed counts only while it is up. */
+  public List<NodeInfo> nodes() {
+    if (sortedNodes == null) {
+      sortedNodes =
+          everyone()
+              .filter(node -> duties.of(node.getId()) != Duty.REMOVED || isUp(node.getId()))
+              .sorted(BY_ID)
+              .toList();
+    }
+    return sortedNodes;
+  }
+
+  public List<NodeInfo> nodesOf(String cluster) {
+    if (nodesByCluster == null) {
+      nodesByCluster =
+          nodes().stream()
+              .collect(
+                  Collectors.groupingBy(NodeInfo::getCluster, Collectors.toUnmodifiableList()));
+    }
+    return nodesByCluster.getOrDefault(cluster, List.of());
+  }
+
+  public @Nullable NodeInfo info(int node) {
+    Link link = links.get(node);
+    return node == self.getNode() ? selfInfo : link == null ? null : link.info;
+  }
+
+  /** The state of a node that is up. */
+  public @Nullable NodeState nodeState(int node) {
+    if (node == self.getNode()) {
+      return nodeState;
+    }
+    Link link = links.get(node);
+    return link != null && link.up ? link.nodeState : null;
+  }
+
+  /** A member that is up and whose disk is full, or zero. */
+  public int memberWithFullDisk(Leg leg) {
+    if (peersWithFullDisks > 0 || nodeState.getDiskFull()) {
+      for (Member member : leg.getMembersList()) {
+        NodeState stands = nodeState(member.getNode());
+        if (stands != null && stands.getDiskFull()) {
+          return member.getNode();
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** The states of a cluster's nodes that are up. */
+  public Stream<NodeState> nodeStatesOf(String cluster) {
+    return nodesOf(cluster).stream().flatMap(node -> Stream.ofNullable(nodeState(node.getId())));
+  }
+
+  /** Whether messages now pass both ways. */
+  public boolean isUp(int node) {
+    return nodeState(node) != null;
+  }
+
+  /** The node's incarnation, if it is up. */
+  public @Nullable Member incarnation(int node) {
+    if (node == self.getNode()) {
+      return self;
+    }
+    Link link = links.get(node);
+    return link != null && link.up ? link.peer : null;
+  }
+
+  /** The node's incarnation, if it is up and may take part in the partition's legs. */
+  public @Nullable Member participant(int node, PartitionId partition) {
+    NodeState stands = nodeState(node);
+    return stands != null && (partition.isControl() || takesPart(stands))
+        ? incarnation(node)
+        : null;
+  }
+
+  /** Zero for a node that is up, or not known. */
+  public long downForMs(int node) {
+    Link link = links.get(node);
+    return link == null || link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
+  }
+
+  /** Zero for a node that is down, or not known. */
+  public long upForMs(int node) {
+    Link link = links.get(node);
+    return node == self.getNode()
+        ? scheduler.nowMs() - startedAtMs
+        : link == null || !link.up ? 0 : scheduler.nowMs() - link.changedAtMs;
+  }
+
+  /** When the node last came up or went down, as this one saw it. */
+  public long changedAtMs(int node) {
+    Link link = links.get(node);
+    return link == null ? startedAtMs : link.changedAtMs;
+  }
+
+  static boolean takesPart(NodeState nodeState) {
+    return nodeState.getStage() == NodeState.Stage.ADMITTED
+        || nodeState.getStage() == NodeState.Stage.SERVING;
+  }
+
+  /** Also of a node that is down. */
+  NodeState lastNodeState(int node) {
+    Link link = links.get(node);
+    return node == self.getNode()
+        ? nodeState
+        : link == null ? NodeState.getDefaultInstance() : link.nodeState;
+  }
+
+  Collection<Link> links() {
+    return links.values();
+  }
+
+  @Nullable Link link(int node) {
+    return links.get(node);
+  }
+
+  /** The sender's link, or null if the sender is unknown or must not be listened to. */
+  @Nullable Link linkFor(Envelope envelope) {
+    Member from = envelope.getFrom();
+    long realm = envelope.getNodeState().getRealmId();
+    if (realm != 0 && nodeState.getRealmId() != 0 && realm != nodeState.getRealmId()) {
+      return ignore(from, "it belongs to another realm");
+    }
+    if (from.getNode() == self.getNode()) {
+      return from.equals(self) ? null : ignore(from, "it has this node's id");
+    }
+    if (!envelope.hasHello()) {
+      return links.get(from.getNode());
+    }
+    NodeInfo hello = envelope.getHello();
+    boolean isNew = !links.containsKey(from.getNode());
+    Link link = links.computeIfAbsent(from.getNode(), _ -> newLink(hello));
+    if (!link.info.getCluster().equals(hello.getCluster())) {
+      return ignore(from, "its id belongs to cluster " + link.info.getCluster());
+    }
+    if (isNew || !link.info.equals(hello)) {
+      link.info = hello;
+      nodesChanged();
+    }
+    return link;
+  }
+
+  /** Returns the node's link if the hearsay is news. A node's own word counts for more. */
+  @Nullable Link learnOf(NodeInfo node) {
+    Link link = links.get(node.getId());
+    if (link == null && node.getId() != self.getNode()) {
+      link = newLink(node);
+      links.put(node.getId(), link);
+      nodesChanged();
+      return link;
+    }
+    if (link == null
+        || link.isHeard()
+        || link.info.equals(node)
+        || !link.info.getCluster().equals(node.getCluster())) {
+      return null;
+    }
+    link.info = node;
+    nodesChanged();
+    return link;
+  }
+
+  void setNodeState(Link link, NodeState latest) {
+    NodeState before = link.nodeState;
+    link.nodeState = latest;
+    peersWithFullDisks += Boolean.compare(latest.getDiskFull(), before.getDiskFull());
+    compare(before, latest);
+  }
+
+  void setUp(Link link, boolean up) {
+    link.up = up;
+    if (duties.of(link.node()) == Duty.REMOVED) {
+      nodesChanged();
+    }
+    if (link.nodeState.getSuspectsCount() > 0) {
+      recountSoon();
+      scheduler.after(SlowNodes.FLAP_MS + 1, this::recountSoon);
+    }
+    linksUp += up ? 1 : -1;
+    link.changedAtMs = scheduler.nowMs();
+    String node = "node " + link.node() + " of " + link.info.getCluster();
+    if (up || isGoneForGood(link)) {
+      observer.log(node + (up ? " is up" : " has gone, as its cluster is retired"));
+    } else if (!link.isHeard()) {
+      observer.warn(node + " is down: its connection has closed, or it has fallen silent");
+    } else {
+      observer.warn(node + " is down: it is heard, but does not hear this node");
+    }
+  }
+
+  int linksUp() {
+    return linksUp;
+  }
+
+  /** The nodes of this cluster whose ids follow this node's, going round from last to first. */
+  List<Integer> nextInOwnCluster(int count) {
+    List<NodeInfo> all = nodes();
+    int place = Collections.binarySearch(all, selfInfo, BY_ID);
+    return IntStream.range(1, all.size())
+        .mapToObj(step -> all.get(Math.floorMod(place + step, all.size())))
+        .filter(node -> node.getCluster().equals(selfInfo.getCluster()))
+        .limit(count)
+        .map(NodeInfo::getId)
+        .toList();
+  }
+
+  boolean isInOwnCluster(Link link) {
+    return link.info.getCluster().equals(selfInfo.getCluster());
+  }
+
+  boolean isGoneForGood(Link link) {
+    return retiredClusters.contains(link.info.getCluster())
+        || duties.of(link.node()) == Duty.REMOVED;
+  }
+
+  boolean knowsAddress(String address) {
+    if (addresses == null) {
+      addresses = everyone().map(NodeInfo::getPeerAddress).collect(Collectors.toSet());
+    }
+    return addresses.contains(address);
+  }
+
+  private void compare(NodeState before, NodeState after) {
+    if (before.getStopping() != after.getStopping()
+        || before.getOverloaded() != after.getOverloaded()) {
+      scheduler.soon(fitnessListener);
+    }
+    if (before.getSuspectsCount() + after.getSuspectsCount() > 0
+        && !before.getSuspectsList().equals(after.getSuspectsList())) {
+      starvation.onCharges(nodeState, before, after);
+      recountSoon();
+    }
+  }
+
+  private void recountSoon() {
+    if (!recountDue) {
+      recountDue = true;
+      scheduler.after(
+          starvation.isOn() ? RECOUNT_DELAY_WHEN_STARVED_MS : 0,
+          () -> {
+            recountDue = false;
+            if (slowNodes.recount()) {
+              fitnessListener.run();
+            }
+          });
+    }
+  }
+
+  private Link newLink(NodeInfo node) {
+    return new Link(node, scheduler.nowMs(), outboxBuffers);
+  }
+
+  private Stream<NodeInfo> everyone() {
+    return Stream.concat(Stream.of(selfInfo), links.values().stream().map(link -> link.info));
+  }
+
+  private void nodesChanged() {
+    sortedNodes = null;
+    nodesByCluster = null;
+    addresses = null;
+  }
+
+  private @Nullable Link ignore(Member stranger, String reason) {
+    if (stranger.getIncarnation() != lastStranger) {
+      lastStranger = stranger.getIncarnation();
+      observer.warn("ignoring node " + stranger.getNode() + ": " + reason);
+    }
+    return null;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.baton.core.service;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.call.Calls;
+import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.history.Reader;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Starts the right service whenever this node begins to lead a partition. */
+public final class LeaderServices {
+  private record Led(Retention retention, DataService service) {}
+
+  private final Host host;
+  private final Reader reader;
+  private final ScheduleBudget scheduleBudget;
+  private final ProducerBudget producerBudget;
+  private final GroupBudget groupBudget;
+  private final Calls calls;
+  private final CatalogCopy catalog;
+  private final Broker broker;
+  private final GroupShard.CoordinatorFactory coordinators;
+  private final Map<PartitionId, Led> led = new LinkedHashMap<>();
+  private final List<Runnable> awaitingCatalog = new ArrayList<>();
+  private boolean catalogIsCurrent;
+
+  public LeaderServices(
+      Host host,
+      Replicas replicas,
+      Reader reader,
+      Calls calls,
+      CatalogCopy catalog,
+      Broker broker,
+      GroupShard.CoordinatorFactory coordinators,
+      ProducerLimits producerLimits,
+      long heapBytes) {
+    this.host = host;
+    this.reader = reader;
+    this.scheduleBudget = new ScheduleBudget(host, replicas);
+    this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
+    this.groupBudget = new GroupBudget(host, replicas, heapBytes);
+    this.calls = calls;
+    this.catalog = catalog;
+    this.broker = broker;
+    this.coordinators = coordinators;
+  }
+
+  public void onLeading(Replica replica, Leadership term) {
+    PartitionId partition = replica.id();
+    if (partition.isData()) {
+      var retention = new Retention(host, replica, term);
+      var scheduledDelivery = new ScheduledDelivery(host, replica, term, reader, retention);
+      var parts =
+          new Led(
+              retention,
+              new DataService(
+                  host,
+                  replica,
+                  term,
+                  retention,
+                  scheduledDelivery,
+                  scheduleBudget,
+                  producerBudget,
+                  groupBudget));
+      led.put(partition, parts);
+      term.whenEnded(() -> led.remove(partition));
+      configure(partition, parts);
+      calls.serve(partition, term, parts.service());
+      scheduleBudget.recountSoon();
+    } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {
+      calls.serve(partition, term, new LogService(term));
+    } else if (catalogIsCurrent) {
+      openShard(replica, term);
+    } else {
+      awaitingCatalog.add(() -> openShard(replica, term));
+    }
+  }
+
+  /**
+   * An old copy of the catalog could expire records by an old config, or hide a topic from its
+   * groups. So retention and coordinators wait until the node has checked its copy.
+   */
+  public void onCatalogCurrent() {
+    catalogIsCurrent = true;
+    awaitingCatalog.forEach(Runnable::run);
+    awaitingCatalog.clear();
+    onCatalogChanged();
+  }
+
+  public void onCatalogChanged() {
+    led.forEach(this::configure);
+  }
+
+  private void configure(PartitionId partition, Led parts) {
+    Topic topic = catalog.topic(partition.topic());
+    if (topic == null) {
+      return;
+    }
+    parts.service().configure(topic);
+    if (catalogIsCurrent) {
+      parts.retention().configure(topic);
+    }
+  }
+
+  private void openShard(Replica replica, Leadership term) {
+    term.whenOpen(
+        () -> {
+          var service = new ShardService(host, replica, term, broker, groupBudget);
+          service.open(coordinators);
+          calls.serve(replica.id(), term, service);
+        });
+  }
+}

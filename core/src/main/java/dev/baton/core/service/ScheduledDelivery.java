@@ -1,0 +1,193 @@
+package dev.baton.core.service;
+
+import dev.baton.core.history.Reader;
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Deliver;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Scheduled;
+import dev.baton.core.state.Schedule;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's delivery of scheduled messages. When some are due it reads their payloads, from a
+ * source that still has them if need be, and appends them in one Deliver entry.
+ */
+final class ScheduledDelivery {
+  private static final int MAX_MESSAGES = 1_000;
+  private static final int MAX_BYTES = 4 << 20;
+  private static final long RETRY_MS = 100;
+  private static final long FULL_DISK_RETRY_MS = 500;
+
+  /** Long waits are taken in steps, in case the wall clock is set meanwhile. */
+  private static final long MAX_WAIT_MS = 10_000;
+
+  private final Host host;
+  private final Replica replica;
+  private final Leadership term;
+  private final Reader reader;
+  private final Retention retention;
+  private Scheduler.@Nullable Timer timer;
+  private long timerDueMs = Long.MAX_VALUE;
+
+  /** One delivery at a time, and none until the inherited entries have committed. */
+  private boolean busy = true;
+
+  ScheduledDelivery(
+      Host host, Replica replica, Leadership term, Reader reader, Retention retention) {
+    this.host = host;
+    this.replica = replica;
+    this.term = term;
+    this.reader = reader;
+    this.retention = retention;
+    term.whenEnded(this::cancelTimer);
+    term.whenOpen(this::resume);
+  }
+
+  void onScheduled(Records records) {
+    long soonestMs =
+        records.getScheduledList().stream().mapToLong(Scheduled::getDueMs).min().orElseThrow();
+    if (!busy && soonestMs < timerDueMs) {
+      wakeAt(soonestMs);
+    }
+  }
+
+  private void resume() {
+    busy = false;
+    wakeAt(replica.state().data().schedule().nextDueMs());
+  }
+
+  private void wakeAt(long dueMs) {
+    cancelTimer();
+    if (dueMs != Long.MAX_VALUE && term.takesWrites()) {
+      timerDueMs = dueMs;
+      long waitMs = Math.clamp(dueMs - host.scheduler().wallClockMs(), 0, MAX_WAIT_MS);
+      timer = host.scheduler().after(waitMs, this::collect);
+    }
+  }
+
+  private void collect() {
+    List<Schedule.Ticket> due =
+        replica.state().data().schedule().due(host.scheduler().wallClockMs(), MAX_MESSAGES);
+    if (due.isEmpty()) {
+      resume();
+    } else if (host.directory().memberWithFullDisk(replica.route().getLeg()) != 0) {
+      wakeAt(host.scheduler().wallClockMs() + FULL_DISK_RETRY_MS);
+    } else {
+      busy = true;
+      new Round(due).start();
+    }
+  }
+
+  private void cancelTimer() {
+    timerDueMs = Long.MAX_VALUE;
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  /** The reading of one delivery's payloads. Neighbours in a lane share a read. */
+  private final class Round {
+    private static final int READS_AT_ONCE = 16;
+    private static final int BYTES_PER_NEIGHBOUR = 2 << 10;
+
+    private final List<Schedule.Ticket> due;
+    private final Deque<List<Schedule.Ticket>> unread = new ArrayDeque<>();
+    private final Map<Schedule.Ticket, Batch> payloads = new HashMap<>();
+    private long bytes;
+    private int reading;
+
+    Round(List<Schedule.Ticket> due) {
+      this.due = due;
+      for (Schedule.Ticket ticket : due) {
+        Schedule.Ticket last = unread.isEmpty() ? null : unread.getLast().getLast();
+        if (last == null || last.lane() != ticket.lane() || last.offset() + 1 != ticket.offset()) {
+          unread.add(new ArrayList<>());
+        }
+        unread.getLast().add(ticket);
+      }
+    }
+
+    void start() {
+      while (reading < READS_AT_ONCE && !unread.isEmpty() && bytes < MAX_BYTES) {
+        List<Schedule.Ticket> run = unread.removeFirst();
+        reading++;
+        reader.fetch(
+            replica,
+            replica.id().lane(run.getFirst().lane()),
+            run.getFirst().offset(),
+            (run.size() - 1) * BYTES_PER_NEIGHBOUR,
+            batches -> host.scheduler().soon(() -> onRead(run, batches)));
+      }
+      if (reading == 0) {
+        deliver();
+      }
+    }
+
+    private void onRead(List<Schedule.Ticket> run, List<Batch> batches) {
+      reading--;
+      int found = Math.min(run.size(), batches.size());
+      for (int i = 0; i < found; i++) {
+        payloads.put(run.get(i), batches.get(i));
+        bytes += batches.get(i).getPayload().size();
+      }
+      if (found > 0 && found < run.size()) {
+        unread.addFirst(run.subList(found, run.size()));
+      }
+      start();
+    }
+
+    /** It stops at a payload that no holder could give, which keeps the messages in order. */
+    private void deliver() {
+      long nowMs = retention.appendMs();
+      Deliver.Builder deliver = Deliver.newBuilder().setAppendTimeMs(nowMs);
+      long closes = retention.chunkToClose(nowMs);
+      if (closes >= 0) {
+        deliver.setClosesChunk(closes);
+      }
+      long size = 0;
+      for (Schedule.Ticket ticket : due) {
+        Batch payload = payloads.get(ticket);
+        if (payload == null || ticket.dueMs() > nowMs || size >= MAX_BYTES) {
+          break;
+        }
+        deliver.addMessages(Deliver.Message.newBuilder().setLane(ticket.lane()).setBatch(payload));
+        size += payload.getSerializedSize();
+      }
+      if (deliver.getMessagesCount() == 0) {
+        host.scheduler().after(RETRY_MS, ScheduledDelivery.this::resume);
+        return;
+      }
+      host.observer().on(Observer.Event.DELIVERED, replica.id());
+      term.propose(
+          Entry.newBuilder().setDeliver(deliver),
+          reply -> {
+            if (Replies.isOk(reply)) {
+              timeLateness(due.subList(0, deliver.getMessagesCount()));
+            }
+            retention.onAppended();
+            resume();
+          });
+    }
+
+    private void timeLateness(List<Schedule.Ticket> delivered) {
+      long nowMs = host.scheduler().wallClockMs();
+      for (Schedule.Ticket ticket : delivered) {
+        host.observer().timed(Observer.Timing.LATENESS, nowMs - ticket.dueMs());
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.baton.groups.offsets;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.proto.GroupTopics;
+import dev.baton.groups.shard.ShardLog;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * For each group that has committed: its creation id and its topics. A topic is logged here before
+ * the first commit to it is sent, so the index finds every offset that the group has.
+ */
+public final class GroupTopicIndex {
+  private final GroupShard shard;
+  private final ShardLog log;
+  private final Map<String, GroupTopics> entries = new LinkedHashMap<>();
+
+  public GroupTopicIndex(GroupShard shard, ShardLog log) {
+    this.shard = shard;
+    this.log = log;
+    shard
+        .state()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(ShardLog.TOPIC_INDEX_PREFIX)) {
+                String group = key.substring(ShardLog.TOPIC_INDEX_PREFIX.size()).toStringUtf8();
+                entries.put(group, ShardLog.parse(GroupTopics.parser(), value));
+              }
+            });
+  }
+
+  public Set<String> groups() {
+    return entries.keySet();
+  }
+
+  /** The entry of a group that has never committed has no topics. */
+  public GroupTopics of(String group) {
+    return entries.getOrDefault(group, GroupTopics.getDefaultInstance());
+  }
+
+  /** The entry's topics that have not been deleted, provided that the catalog is not behind. */
+  public List<Topic> liveTopics(GroupTopics entry) {
+    var topics = new ArrayList<Topic>();
+    for (int number : entry.getTopicsList()) {
+      Topic topic = shard.broker().catalog().topic(number);
+      if (topic != null) {
+        topics.add(topic);
+      }
+    }
+    return topics;
+  }
+
+  public List<PartitionId> livePartitions(GroupTopics entry) {
+    var partitions = new ArrayList<PartitionId>();
+    for (Topic topic : liveTopics(entry)) {
+      for (int index = 0; index < topic.getFirstLegsCount(); index++) {
+        partitions.add(new PartitionId(topic.getNumber(), index));
+      }
+    }
+    return partitions;
+  }
+
+  static boolean has(GroupTopics entry, int topic) {
+    for (int i = 0; i < entry.getTopicsCount(); i++) {
+      if (entry.getTopics(i) == topic) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Logs topics that are new to the group, and returns its creation id. */
+  long enter(String group, List<Integer> topics) {
+    GroupTopics old = of(group);
+    var all = new LinkedHashSet<Integer>();
+    liveTopics(old).forEach(topic -> all.add(topic.getNumber()));
+    all.addAll(topics);
+    long creation = entries.containsKey(group) ? old.getCreation() : shard.random().nextLong();
+    var entry = GroupTopics.newBuilder().setCreation(creation).addAllTopics(all).build();
+    entries.put(group, entry);
+    var write = KeyedWrite.newBuilder();
+    write.addPairsBuilder().setKey(key(group)).setValue(entry.toByteString());
+    log.append(write, () -> {});
+    return creation;
+  }
+
+  /** Voids the group's offsets, by a pair that the caller must log at once. */
+  public void remove(String group, KeyedWrite.Builder write) {
+    if (entries.remove(group) != null) {
+      write.addPairsBuilder().setKey(key(group));
+    }
+  }
+
+  private static ByteString key(String group) {
+    return ShardLog.TOPIC_INDEX_PREFIX.concat(ByteString.copyFromUtf8(group));
+  }
+}

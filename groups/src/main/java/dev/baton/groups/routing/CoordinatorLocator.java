@@ -1,0 +1,205 @@
+package dev.baton.groups.routing;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.api.RealmView;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Token;
+import dev.baton.groups.request.PendingRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Tells clients which node to use for a group, and when to leave this one. */
+public final class CoordinatorLocator {
+  /** How long shedding waits for a moment at which a client has nothing else in flight. */
+  public static final long SHED_PATIENCE_MS = 10_000;
+
+  /** Longer than a client takes to ask every broker. */
+  public static final long KEEP_LISTING_MS = 2_000;
+
+  private static final short BATCHED_FIND_VERSION = 4;
+
+  private static final List<PartitionId> SHARDS =
+      IntStream.range(0, PartitionId.GROUP_SHARDS)
+          .mapToObj(index -> new PartitionId(PartitionId.GROUPS_TOPIC, index))
+          .toList();
+
+  /** Since when this node has wanted to shed the clients of a shard's term. */
+  private record Shedding(int epoch, long sinceMs) {}
+
+  private final Broker broker;
+  private final Map<PartitionId, Shedding> shedding = new HashMap<>();
+
+  /** For each shard that this node leads or has led, when it stops listing its groups. */
+  private final Map<PartitionId, Long> listUntilMs = new HashMap<>();
+
+  private final List<KnownTokens> tokens = SHARDS.stream().map(_ -> new KnownTokens()).toList();
+
+  public CoordinatorLocator(Broker broker) {
+    this.broker = broker;
+    SHARDS.forEach(this::noteLeader);
+    broker.watchRoutes(this::noteLeader);
+  }
+
+  public FindCoordinatorResponseData find(FindCoordinatorRequestData request, short version) {
+    if (version >= BATCHED_FIND_VERSION) {
+      return new FindCoordinatorResponseData()
+          .setCoordinators(
+              request.coordinatorKeys().stream().map(key -> find(request.keyType(), key)).toList());
+    }
+    var found = find(request.keyType(), request.key());
+    return new FindCoordinatorResponseData()
+        .setErrorCode(found.errorCode())
+        .setErrorMessage(found.errorMessage())
+        .setNodeId(found.nodeId())
+        .setHost(found.host())
+        .setPort(found.port());
+  }
+
+  private FindCoordinatorResponseData.Coordinator find(byte type, String key) {
+    if (type == FindCoordinatorRequest.CoordinatorType.SHARE.id()) {
+      return refuse(key, Errors.UNSUPPORTED_VERSION, "Baton does not support share groups.");
+    } else if (type != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+      return refuse(key, Errors.INVALID_REQUEST, "Unknown coordinator type " + type + ".");
+    }
+    // A failed lookup makes some clients rejoin, so this node stands in for a missing leader.
+    NodeInfo node =
+        Objects.requireNonNullElse(leaderToName(PartitionId.shardOf(key)), broker.self());
+    return new FindCoordinatorResponseData.Coordinator()
+        .setKey(key)
+        .setErrorMessage(null)
+        .setNodeId(node.getId())
+        .setHost(Utils.getHost(node.getKafkaAddress()))
+        .setPort(Utils.getPort(node.getKafkaAddress()));
+  }
+
+  private static FindCoordinatorResponseData.Coordinator refuse(
+      String key, Errors error, String cause) {
+    return FindCoordinatorResponse.prepareCoordinatorResponse(error, key, Node.noNode())
+        .setErrorMessage(cause);
+  }
+
+  /**
+   * The shards whose groups this node lists. Clients ask every broker, so the first broker also
+   * answers for the shards whose leader they will not ask. A leader that has just handed over
+   * answers too, as the client may have asked its successor a moment too early.
+   */
+  public List<PartitionId> shardsToList() {
+    int self = broker.self().getId();
+    int first = broker.brokers().stream().mapToInt(NodeInfo::getId).min().orElse(self);
+    var shards = new ArrayList<PartitionId>();
+    for (PartitionId shard : SHARDS) {
+      NodeInfo leader = servingLeader(shard);
+      if ((leader == null ? first : leader.getId()) == self
+          || broker.scheduler().nowMs() < listUntilMs.getOrDefault(shard, Long.MIN_VALUE)) {
+        shards.add(shard);
+      }
+    }
+    return shards;
+  }
+
+  /** The shard's coordinator, if it is on this node and takes requests. */
+  PendingRequest.@Nullable Handler localCoordinator(PartitionId shard) {
+    if (broker.coordinator(shard) instanceof PendingRequest.Handler coordinator) {
+      tokens(shard).runs(coordinator.term());
+      return coordinator;
+    }
+    return null;
+  }
+
+  /** The latest token that this node knew of at that time. */
+  Token tokenAt(PartitionId shard, long atMs) {
+    if (broker.coordinator(shard) instanceof PendingRequest.Handler coordinator) {
+      tokens(shard).runs(coordinator.term());
+    }
+    return tokens(shard).at(atMs);
+  }
+
+  KnownTokens tokens(PartitionId shard) {
+    return tokens.get(shard.index());
+  }
+
+  /**
+   * Whether to send a member to the shard's leader now. A Java client that is sent away drops its
+   * connection, and fails what it had in flight, so a busy one is spared for a while.
+   */
+  boolean shouldShed(PartitionId shard, long sparedMs) {
+    Route route = routeElsewhere(broker, shard);
+    if (route == null) {
+      return false;
+    }
+    long nowMs = broker.scheduler().nowMs();
+    Shedding current = shedding.get(shard);
+    if (current == null || current.epoch() != route.getLeaderEpoch()) {
+      current = new Shedding(route.getLeaderEpoch(), nowMs);
+      shedding.put(shard, current);
+    }
+    return nowMs - current.sinceMs() >= sparedMs;
+  }
+
+  /** The shard's route, if it leads to another node that is ready for clients. */
+  public static @Nullable Route routeElsewhere(RealmView realm, PartitionId shard) {
+    Route route = realm.route(shard);
+    boolean elsewhere =
+        route != null
+            && route.getOpen()
+            && route.getLeader() != realm.self().getId()
+            && realm.broker(route.getLeader()) != null;
+    return elsewhere ? route : null;
+  }
+
+  /** Whether the shard has left this node or its cluster, which is about to be switched off. */
+  boolean hasLeftForGood(PartitionId shard) {
+    NodeInfo leader = broker.isVacating() || broker.isDraining() ? servingLeader(shard) : null;
+    return leader != null && broker.isSuccessor(leader.getId());
+  }
+
+  private void noteLeader(PartitionId partition) {
+    Route route = partition.topic() == PartitionId.GROUPS_TOPIC ? broker.route(partition) : null;
+    if (route == null) {
+      return;
+    }
+    Token termStart = Token.newBuilder().setShardEpoch(route.getLeaderEpoch()).build();
+    tokens(partition).hear(termStart, broker.scheduler().nowMs());
+    if (route.getLeader() == broker.self().getId()) {
+      listUntilMs.put(partition, Long.MAX_VALUE);
+    } else {
+      long untilMs = broker.scheduler().nowMs() + KEEP_LISTING_MS;
+      listUntilMs.computeIfPresent(partition, (_, earlier) -> Math.min(earlier, untilMs));
+    }
+  }
+
+  /**
+   * A drained node leads nothing, so a route that names it is out of date. But it has forwarded the
+   * member's last commit, and can vouch for the next, which this node cannot.
+   */
+  private @Nullable NodeInfo leaderToName(PartitionId shard) {
+    NodeInfo serving = servingLeader(shard);
+    Route route = broker.route(shard);
+    if (serving != null || route == null || broker.isSilent(route.getLeader())) {
+      return serving;
+    }
+    return broker.sheddingBrokers().stream()
+        .filter(node -> node.getId() == route.getLeader())
+        .findAny()
+        .orElse(null);
+  }
+
+  private @Nullable NodeInfo servingLeader(PartitionId shard) {
+    Route route = broker.route(shard);
+    return route == null ? null : broker.broker(route.getLeader());
+  }
+}

@@ -1,0 +1,358 @@
+package dev.baton.groups.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Token;
+import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.ClientCall;
+import dev.baton.groups.request.FencedCommits;
+import dev.baton.groups.request.PendingRequest;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one connection's requests to one shard's coordinator, one at a time. So a request that a
+ * closing coordinator hands back can go to the next one with no risk of overtaking, and the client
+ * sees no error.
+ *
+ * <p>Its length is limited by the number of requests that a connection may have unanswered.
+ */
+public final class RequestQueue implements PendingRequest.Caller {
+  public static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** How long after its first loss a request is still repeated. */
+  static final long REPEAT_FOR_MS = 2_000;
+
+  /** Within the 30 s that clients wait for an answer. The coordinator spares one that is back. */
+  private static final long REPEAT_LEAVE_FOR_MS = 20_000;
+
+  private static final long REPEAT_PAUSE_MS = 10;
+
+  private record Job(ClientCall call, long sparedMs, Consumer<ApiMessage> done) {
+    Job(ClientCall call, Consumer<ApiMessage> done) {
+      this(call, 0, done);
+    }
+  }
+
+  /** A request that was refused as late, with the token to give its retry, if any. */
+  private record Refusal(ApiKeys key, long atMs, @Nullable Token token) {}
+
+  private final Broker broker;
+  private final CoordinatorLocator locator;
+  private final PartitionId shard;
+  private final boolean pipelines;
+  private final Queue<Job> waiting = new ArrayDeque<>(0);
+
+  /** What each request takes with it as it arrives. */
+  private Origin origin;
+
+  /** Not null until the queue is idle. */
+  private @Nullable Job current;
+
+  private boolean merged;
+  private boolean shed;
+  private boolean mustReconnect;
+  private @Nullable Refusal refusal;
+  private long giveUpMs;
+
+  RequestQueue(
+      Broker broker,
+      CoordinatorLocator locator,
+      PartitionId shard,
+      Origin origin,
+      boolean pipelines) {
+    this.pipelines = pipelines;
+    this.broker = broker;
+    this.locator = locator;
+    this.shard = shard;
+    this.origin = origin;
+  }
+
+  PartitionId shard() {
+    return shard;
+  }
+
+  boolean mustReconnect() {
+    return mustReconnect;
+  }
+
+  boolean wasSentAway() {
+    return shed;
+  }
+
+  /**
+   * A heartbeat sends its member on only once another node has coordinated for {@code sparedMs}.
+   */
+  public void send(
+      RequestHeader header, ApiMessage request, long sparedMs, Consumer<ApiMessage> done) {
+    String clientId = Objects.requireNonNullElse(header.clientId(), "");
+    if (!clientId.equals(origin.getClientId())) {
+      origin = origin.toBuilder().setClientId(clientId).build();
+    }
+    if (shed && locator.localCoordinator(shard) != null) {
+      shed = false;
+    }
+    if (refusal != null && refusal.key() == header.apiKey()) {
+      takeForRetry(refusal);
+    }
+    var call = new ClientCall(origin, header.apiVersion(), request, broker.scheduler().nowMs());
+    var job = new Job(call, sparedMs, done);
+    if (current == null) {
+      start(job);
+    } else {
+      waiting.add(job);
+    }
+  }
+
+  @Override
+  public boolean isAlone() {
+    return !merged && waiting.isEmpty();
+  }
+
+  @Override
+  public void answered(ApiMessage response, @Nullable Token refusedAsLate) {
+    Job job = requireNonNull(current);
+    ClientCall call = job.call();
+    FencedCommits fenced = FencedCommits.of(call.request(), response);
+    if (refusedAsLate != null) {
+      awaitSignOfLife(call, refusedAsLate);
+    }
+    if (fenced == null) {
+      finish(shedsByCommit(call) ? call.failure(Errors.NOT_COORDINATOR) : response);
+    } else {
+      Consumer<ApiMessage> done = part -> job.done().accept(fenced.complete(part));
+      repeat(new Job(call.with(fenced.request()), done));
+    }
+  }
+
+  /** The coordinator on this node has given the request up. */
+  @Override
+  public void failed(Status status) {
+    if (status == Status.NO_LEADER) {
+      forward();
+    } else {
+      lost(status);
+    }
+  }
+
+  private void start(Job first) {
+    Job job = withFollowingCommits(first);
+    current = job;
+    giveUpMs = Long.MAX_VALUE;
+    if (isPlainHeartbeat(job.call())
+        && locator.shouldShed(shard, Math.max(job.sparedMs(), busyMs()))) {
+      shed = true;
+      finish(job.call().failure(Errors.NOT_COORDINATOR));
+    } else {
+      attempt();
+    }
+  }
+
+  private void attempt() {
+    ClientCall call = requireNonNull(current).call();
+    PendingRequest.Handler coordinator = locator.localCoordinator(shard);
+    if (coordinator == null) {
+      forward();
+    } else if (call.isRoutine() || call.encode().size() <= MAX_REQUEST_BYTES) {
+      coordinator.handle(PendingRequest.local(call, this));
+    } else {
+      finish(call.failure(Errors.MESSAGE_TOO_LARGE));
+    }
+  }
+
+  private void forward() {
+    ClientCall call = requireNonNull(current).call();
+    ByteString bytes = call.encode();
+    if (bytes.size() > MAX_REQUEST_BYTES) {
+      finish(call.failure(Errors.MESSAGE_TOO_LARGE));
+      return;
+    }
+    broker.call(
+        shard,
+        Request.newBuilder().setGroup(bytes).build(),
+        reply -> {
+          if (Replies.isOk(reply)) {
+            Token token = reply.getCommit().getToken();
+            locator.tokens(shard).hear(token, broker.scheduler().nowMs());
+            answered(
+                call.decodeResponse(reply.getGroup()), reply.getRefusedAsLate() ? token : null);
+          } else {
+            lost(reply.getStatus());
+          }
+        });
+  }
+
+  private void lost(Status status) {
+    Job job = requireNonNull(current);
+    if (status == Status.OUTCOME_UNKNOWN
+        && (!isRepeatable(job.call()) || ClientCall.isLeave(job.call().request()))) {
+      disownRequestsSoFar();
+    }
+    if (deservesAnotherTry(job.call(), status)) {
+      repeat(job);
+    } else {
+      finish(job.call().failure(tryAgain(job.call().key())));
+    }
+  }
+
+  /** One of them may still be on its way, and must not pass for this connection's latest. */
+  private void disownRequestsSoFar() {
+    long connection = origin.getConnection() + 1;
+    origin = origin.toBuilder().setConnection(connection).build();
+    for (int left = waiting.size(); left > 0; left--) {
+      Job job = waiting.remove();
+      Origin renamed = job.call().origin().toBuilder().setConnection(connection).build();
+      waiting.add(new Job(job.call().from(renamed), job.sparedMs(), job.done()));
+    }
+  }
+
+  /**
+   * A client that answers a refusal with a retry has not abandoned its connection. But where
+   * commits are pipelined, the next may be as old as the last, and only a new connection shows
+   * life.
+   *
+   * <p>Clients that share an offset without being members are spared that while their coordinator
+   * stays, or each one's new connection would shut the others out in turn.
+   */
+  private void awaitSignOfLife(ClientCall refused, Token token) {
+    boolean commit = refused.key() == ApiKeys.OFFSET_COMMIT;
+    boolean member =
+        refused.request() instanceof OffsetCommitRequestData request
+            && request.generationIdOrMemberEpoch() >= 0;
+    if (commit && pipelines && (member || !openedInLocalTerm())) {
+      mustReconnect = true;
+    } else if (isAlone()) {
+      // Java and all members go to the coordinator when told to, and need no token to stay here.
+      boolean stays = !origin.getJava() && !member;
+      refusal = new Refusal(refused.key(), broker.scheduler().nowMs(), stays ? token : null);
+    }
+  }
+
+  private boolean openedInLocalTerm() {
+    PendingRequest.Handler coordinator = locator.localCoordinator(shard);
+    return coordinator != null && coordinator.term().openedAtMs() <= origin.getOpenedAtMs();
+  }
+
+  private void takeForRetry(Refusal last) {
+    var next = origin.toBuilder().setAliveAtMs(last.atMs());
+    if (last.token() != null) {
+      next.setAfterEpoch(last.token().getShardEpoch()).setAfterCounter(last.token().getCounter());
+    }
+    origin = next.build();
+    refusal = null;
+  }
+
+  private void repeat(Job job) {
+    Scheduler scheduler = broker.scheduler();
+    current = new Job(job.call().repeatedAt(scheduler.nowMs()), job.done());
+    if (scheduler.nowMs() < giveUpMs) {
+      boolean isLeave = ClientCall.isLeave(job.call().request());
+      long spanMs = isLeave ? REPEAT_LEAVE_FOR_MS : REPEAT_FOR_MS;
+      giveUpMs = Math.min(giveUpMs, scheduler.nowMs() + spanMs);
+      scheduler.after(REPEAT_PAUSE_MS, this::attempt);
+    } else {
+      finish(job.call().failure(tryAgain(job.call().key())));
+    }
+  }
+
+  private void finish(ApiMessage response) {
+    Job job = requireNonNull(current);
+    if (waiting.isEmpty()) {
+      current = null;
+    } else {
+      broker.scheduler().soon(() -> start(waiting.remove()));
+    }
+    job.done().accept(response);
+  }
+
+  /** Commits that queued up travel as one, so a client can commit faster than a round trip. */
+  private Job withFollowingCommits(Job first) {
+    merged = false;
+    if (!(first.call().request() instanceof OffsetCommitRequestData commit) || waiting.isEmpty()) {
+      return first;
+    }
+    var commits = new MergedCommits(commit, first.done());
+    while (!waiting.isEmpty()
+        && waiting.element().call().version() == first.call().version()
+        && waiting.element().call().request() instanceof OffsetCommitRequestData next
+        && commits.accepts(next)) {
+      commits.add(next, waiting.remove().done());
+      merged = true;
+    }
+    return merged ? new Job(first.call().with(commits.request()), commits::answer) : first;
+  }
+
+  /**
+   * A consumer that assigns its own partitions never heartbeats, so only a commit can send it away.
+   * That commit has been stored by now, in case the client does not repeat it.
+   */
+  private boolean shedsByCommit(ClientCall call) {
+    return call.request() instanceof OffsetCommitRequestData commit
+        && commit.generationIdOrMemberEpoch() < 0
+        && locator.hasLeftForGood(shard)
+        && locator.shouldShed(shard, busyMs());
+  }
+
+  private long busyMs() {
+    return waiting.isEmpty() ? 0 : CoordinatorLocator.SHED_PATIENCE_MS;
+  }
+
+  /** A KIP-848 heartbeat may also join or leave, and a client that leaves does not try twice. */
+  private static boolean isPlainHeartbeat(ClientCall call) {
+    return call.request() instanceof HeartbeatRequestData
+        || (call.request() instanceof ConsumerGroupHeartbeatRequestData beat
+            && beat.memberEpoch() > 0);
+  }
+
+  private static boolean deservesAnotherTry(ClientCall call, Status status) {
+    return switch (status) {
+      case OUTCOME_UNKNOWN -> isRepeatable(call);
+      // No client repeats a leave, and Java does not repeat an asynchronous commit.
+      case NO_LEADER -> ClientCall.isLeave(call.request()) || call.key() == ApiKeys.OFFSET_COMMIT;
+      case OVERLOADED -> ClientCall.isLeave(call.request());
+      default -> false;
+    };
+  }
+
+  /**
+   * Whether a request that may have taken effect can be sent again. A commit or a deletion cannot:
+   * the second would undo whatever was acknowledged in between. A KIP-848 heartbeat holds only what
+   * has changed, so its repeat would fence the member. In each case the client knows what to do.
+   */
+  private static boolean isRepeatable(ClientCall call) {
+    return switch (call.request()) {
+      case OffsetCommitRequestData _, OffsetDeleteRequestData _, DeleteGroupsRequestData _ -> false;
+      case ConsumerGroupHeartbeatRequestData beat -> beat.memberEpoch() <= 0;
+      case LeaveGroupRequestData leave -> !ClientCall.mayNameLaterMember(leave);
+      default -> true;
+    };
+  }
+
+  /** The code after which every client repeats this kind of request. */
+  private static Errors tryAgain(ApiKeys key) {
+    return switch (key) {
+      case HEARTBEAT, SYNC_GROUP, OFFSET_COMMIT -> Errors.NOT_COORDINATOR;
+      default -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    };
+  }
+}

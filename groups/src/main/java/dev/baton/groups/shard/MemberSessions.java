@@ -1,0 +1,188 @@
+package dev.baton.groups.shard;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.KeyedWrite;
+import dev.baton.groups.proto.ServedTime;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries members' silences from term to term. Kafka starts each session anew when it loads a
+ * group, so a dead member would stay for as long as coordinators kept changing.
+ *
+ * <p>Silence is measured in <em>served time</em>, which passes only while the shard has a
+ * coordinator. A member that is overdue is logged with the time at which it was last heard, and the
+ * time itself is logged for as long as anyone is overdue. The next term shortens those members'
+ * sessions. Whatever was not logged counts in the member's favour, and its mark is removed before
+ * it gets an answer. So no member expires before it has been silent for its whole session timeout.
+ *
+ * <p>A member is known by the key of its session's timer.
+ */
+final class MemberSessions {
+  private static final long SWEEP_MS = 2_000;
+
+  /** Every member has this long to find a new coordinator. */
+  private static final long GRACE_MS = 5_000;
+
+  /** The usual heartbeat interval, and some slack. */
+  private static final long FIRST_HEARTBEAT_MS = 4_000;
+
+  /** A classic member's expiry is logged only as the rebalance ends, so its mark outlasts it. */
+  private static final long KEEP_AFTER_SESSION_MS = 60_000;
+
+  private static final int MAX_KEY_BYTES_PER_SWEEP = 1 << 20;
+  private static final String CLASSIC_SESSION = "heartbeat-";
+  private static final String CONSUMER_SESSION = "session-timeout-";
+
+  /** Both are in served time. */
+  private record Mark(long heardMs, long dropMs) {}
+
+  private final GroupShard shard;
+  private final ShardLog log;
+  private final LoopTasks tasks;
+  private final Scheduler scheduler;
+  private final Supplier<Set<String>> waiting;
+  private final Map<String, Mark> marks = new HashMap<>();
+  private long loadedMs;
+  private long servedBeforeMs;
+  private Scheduler.@Nullable Timer sweeper;
+
+  /** Members that are {@code waiting} for an answer send nothing, and are not silent. */
+  MemberSessions(GroupShard shard, ShardLog log, LoopTasks tasks, Supplier<Set<String>> waiting) {
+    this.shard = shard;
+    this.log = log;
+    this.tasks = tasks;
+    this.waiting = waiting;
+    scheduler = shard.broker().scheduler();
+  }
+
+  static String classicSession(String group, String member) {
+    return CLASSIC_SESSION + group + "-" + member;
+  }
+
+  /** Call it once the groups have loaded, and before any request. */
+  void start() {
+    loadedMs = scheduler.nowMs();
+    ByteString served = shard.state().get(ShardLog.SERVED_KEY);
+    servedBeforeMs = served == null ? 0 : ShardLog.parse(ServedTime.parser(), served).getMs();
+    shard
+        .state()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(ShardLog.SESSIONS_PREFIX)) {
+                String session = key.substring(ShardLog.SESSIONS_PREFIX.size()).toStringUtf8();
+                long heardMs = ShardLog.parse(ServedTime.parser(), value).getMs();
+                marks.put(session, new Mark(heardMs, servedBeforeMs));
+                tasks.hasten(session, servedBeforeMs - heardMs, GRACE_MS);
+              }
+            });
+    tasks.onStart(this::onHeard);
+    if (!marks.isEmpty() || tasks.size() > 0) {
+      sweepLater();
+    }
+  }
+
+  void onHeard(String session) {
+    sweepLater();
+    if (!marks.isEmpty() && marks.remove(session) != null) {
+      var write = KeyedWrite.newBuilder();
+      write.addPairsBuilder().setKey(keyOf(session));
+      log.append(write, () -> {});
+    }
+  }
+
+  void close() {
+    if (sweeper != null) {
+      sweeper.cancel();
+    }
+  }
+
+  private void sweepLater() {
+    if (sweeper == null && !log.isEnded()) {
+      sweeper = scheduler.after(SWEEP_MS, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    sweeper = null;
+    // A coordinator of 0.1.0 would hear a member and leave its mark.
+    if (shard.featureLevel() >= FeatureLevel.FENCES) {
+      var write = KeyedWrite.newBuilder();
+      if (markOverdue(write)) {
+        write.addPairsBuilder().setKey(ShardLog.SERVED_KEY).setValue(valueOf(servedMs()));
+      }
+      dropMarksOfEndedSessions(write);
+      if (write.getPairsCount() > 0) {
+        log.append(write, () -> {});
+      }
+    }
+    if (!marks.isEmpty() || tasks.size() > 0) {
+      sweepLater();
+    }
+  }
+
+  /** Returns whether any member is overdue. */
+  private boolean markOverdue(KeyedWrite.Builder write) {
+    long nowMs = scheduler.nowMs();
+    long servedMs = servedMs();
+    Set<String> excused = waiting.get();
+    boolean overdue = false;
+    long keyBytes = 0;
+    for (LoopTasks.Task timer : tasks.all()) {
+      long silentMs = nowMs - timer.startedMs;
+      // Clients are advised to send heartbeats at a third of the timeout, or more often.
+      long usualMs = timer.startedMs <= loadedMs ? FIRST_HEARTBEAT_MS : timer.delayMs / 3 + 1_000;
+      Mark mark = marks.isEmpty() ? null : marks.get(timer.key);
+      if (mark == null
+          && silentMs >= usualMs
+          && keyBytes < MAX_KEY_BYTES_PER_SWEEP
+          && isSession(timer.key)
+          && !excused.contains(timer.key)) {
+        mark = new Mark(servedMs - silentMs, 0);
+        var pair =
+            write.addPairsBuilder().setKey(keyOf(timer.key)).setValue(valueOf(mark.heardMs()));
+        keyBytes += pair.getKey().size();
+      }
+      if (mark != null) {
+        marks.put(timer.key, new Mark(mark.heardMs(), servedMs + KEEP_AFTER_SESSION_MS));
+        overdue = true;
+      }
+    }
+    return overdue;
+  }
+
+  private void dropMarksOfEndedSessions(KeyedWrite.Builder write) {
+    long servedMs = servedMs();
+    long keyBytes = 0;
+    for (var each = marks.entrySet().iterator();
+        each.hasNext() && keyBytes < MAX_KEY_BYTES_PER_SWEEP; ) {
+      var mark = each.next();
+      if (mark.getValue().dropMs() < servedMs) {
+        keyBytes += write.addPairsBuilder().setKey(keyOf(mark.getKey())).getKey().size();
+        each.remove();
+      }
+    }
+  }
+
+  private long servedMs() {
+    return servedBeforeMs + scheduler.nowMs() - loadedMs;
+  }
+
+  private static boolean isSession(String key) {
+    return key.startsWith(CLASSIC_SESSION) || key.startsWith(CONSUMER_SESSION);
+  }
+
+  private static ByteString keyOf(String session) {
+    return ShardLog.SESSIONS_PREFIX.concat(ByteString.copyFromUtf8(session));
+  }
+
+  private static ByteString valueOf(long servedMs) {
+    return ServedTime.newBuilder().setMs(servedMs).build().toByteString();
+  }
+}

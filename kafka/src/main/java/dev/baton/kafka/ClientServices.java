@@ -1,0 +1,211 @@
+package dev.baton.kafka;
+
+import dev.baton.core.proto.NodeStats;
+import dev.baton.groups.GroupApi;
+import dev.baton.kafka.admin.ConfigsApi;
+import dev.baton.kafka.admin.DeleteRecordsApi;
+import dev.baton.kafka.admin.LogDirsApi;
+import dev.baton.kafka.admin.TopicsApi;
+import dev.baton.kafka.fetch.EpochEndApi;
+import dev.baton.kafka.fetch.FetchApi;
+import dev.baton.kafka.fetch.FetchMessage;
+import dev.baton.kafka.fetch.ListOffsetsApi;
+import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.metadata.ApiVersionsApi;
+import dev.baton.kafka.metadata.MetadataApi;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.produce.ProduceApi;
+import dev.baton.kafka.produce.ProduceMessage;
+import dev.baton.kafka.produce.ProducerIdApi;
+import dev.baton.kafka.produce.Transactions;
+import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.shedding.ForcedRefresh;
+import dev.baton.kafka.shedding.GroupTraffic;
+import dev.baton.kafka.shedding.ProducerTraffic;
+import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.SharedByLoops;
+import dev.baton.kafka.shedding.Shedder;
+import dev.baton.kafka.wire.Acceptor;
+import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.ConnectionPhase;
+import dev.baton.kafka.wire.Exchange;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** All that serves the clients of one client loop, and its table of APIs. It lives on that loop. */
+final class ClientServices implements AutoCloseable {
+  /**
+   * What all client loops use.
+   *
+   * @param groups belongs to the protocol loop
+   * @param sessionPartitions how many partitions all fetch sessions hold
+   */
+  record Shared(
+      Optional<SaslSettings> sasl,
+      GroupApi groups,
+      SharedByLoops shedding,
+      AtomicLong sessionPartitions) {}
+
+  private final Mirror broker;
+  private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
+  private final Clients clients;
+  private final MetadataCache metadataCache;
+  private final Leaders leaders;
+  private final Shared shared;
+  private final Shedder shedder;
+  private final ForcedRefresh refresh;
+  private final AccessServices access;
+
+  ClientServices(Mirror broker, Shared shared, Executor loop) {
+    this.shared = shared;
+    this.broker = broker;
+    this.clients =
+        new Clients(
+            broker, shared.sasl().isPresent() ? ConnectionPhase.LOGGING_IN : ConnectionPhase.OPEN);
+    this.metadataCache = new MetadataCache(broker);
+    this.leaders = new Leaders(broker);
+
+    this.shedder = new Shedder(broker, clients, leaders, shared.shedding());
+    this.refresh = new ForcedRefresh(broker, clients, metadataCache, leaders, shared.shedding());
+    addMetadataApis();
+    addDataApis();
+    addAdminApis();
+    addGroupApis();
+    // This comes last, because it guards the APIs that the table has by now.
+    this.access = new AccessServices(broker, apis, clients, metadataCache, shared.sasl(), loop);
+    shedder.start();
+  }
+
+  Acceptor.Handlers handlers() {
+    return new Acceptor.Handlers(broker, apis(), clients);
+  }
+
+  private Map<ApiKeys, Api> apis() {
+    return Collections.unmodifiableMap(apis);
+  }
+
+  Clients clients() {
+    return clients;
+  }
+
+  void addStats(NodeStats.Builder stats) {
+    stats.setConnections(stats.getConnections() + clients.all().size());
+    shedder.addStats(stats);
+  }
+
+  /** Any thread may ask. */
+  Optional<String> whyRefusing() {
+    return access.whyRefusing();
+  }
+
+  @Override
+  public void close() {
+    access.close();
+    shedder.close();
+    leaders.close();
+  }
+
+  private void addMetadataApis() {
+    var versions =
+        new ApiVersionsApi(broker, metadataCache, apis(), shared.shedding().monitors(), refresh);
+    var metadata = new MetadataApi(broker, metadataCache, leaders, refresh);
+    apis.put(ApiKeys.API_VERSIONS, Api.of(0, 5, ApiVersionsRequestData.class, versions::serve));
+    apis.put(ApiKeys.METADATA, Api.of(0, 13, MetadataRequestData.class, metadata::serve));
+    apis.put(
+        ApiKeys.DESCRIBE_CLUSTER,
+        Api.of(0, 2, DescribeClusterRequestData.class, metadata::describeCluster));
+  }
+
+  private void addDataApis() {
+    var redirects = new Redirects(broker, metadataCache, leaders);
+    var produce =
+        new ProduceApi(
+            broker,
+            metadataCache,
+            redirects,
+            new ProducerTraffic(broker, clients, redirects, shared.shedding()),
+            refresh);
+    var ids = new ProducerIdApi(broker);
+    var fetch =
+        new FetchApi(
+            broker,
+            metadataCache,
+            leaders,
+            redirects,
+            refresh,
+            shared.sessionPartitions(),
+            shared.shedding().loops());
+    var offsets = new ListOffsetsApi(broker, metadataCache, redirects);
+    apis.put(
+        ApiKeys.PRODUCE,
+        Api.parsed(3, 13, ProduceMessage.class, ProduceMessage::new, produce::prepare));
+    apis.put(ApiKeys.INIT_PRODUCER_ID, Api.of(0, 5, InitProducerIdRequestData.class, ids::serve));
+    apis.put(
+        ApiKeys.FETCH, Api.parsed(4, 18, FetchMessage.class, FetchMessage::new, fetch::prepare));
+    apis.put(ApiKeys.LIST_OFFSETS, Api.of(1, 11, ListOffsetsRequestData.class, offsets::serve));
+    apis.put(
+        ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+        Api.of(
+            2,
+            4,
+            OffsetForLeaderEpochRequestData.class,
+            new EpochEndApi(broker, metadataCache)::serve));
+  }
+
+  private void addAdminApis() {
+    var topics = new TopicsApi(broker, metadataCache);
+    var records = new DeleteRecordsApi(broker, metadataCache);
+    var configs = new ConfigsApi(broker, metadataCache);
+    apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));
+    apis.put(
+        ApiKeys.CREATE_PARTITIONS, Api.of(0, 3, CreatePartitionsRequestData.class, topics::grow));
+    apis.put(ApiKeys.DELETE_TOPICS, Api.of(1, 6, DeleteTopicsRequestData.class, topics::delete));
+    apis.put(ApiKeys.DELETE_RECORDS, Api.of(0, 2, DeleteRecordsRequestData.class, records::serve));
+    apis.put(
+        ApiKeys.DESCRIBE_CONFIGS,
+        Api.of(1, 4, DescribeConfigsRequestData.class, configs::describe));
+    apis.put(
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+        Api.of(0, 1, IncrementalAlterConfigsRequestData.class, configs::alter));
+    apis.put(
+        ApiKeys.DESCRIBE_LOG_DIRS,
+        Api.of(1, 5, DescribeLogDirsRequestData.class, new LogDirsApi(broker)::serve));
+    apis.put(ApiKeys.ALTER_CONFIGS, Api.of(0, 2, AlterConfigsRequestData.class, configs::replace));
+  }
+
+  private void addGroupApis() {
+    var groups = new GroupTraffic(broker, shared.groups());
+    var transactions = new Transactions();
+    BiConsumer<Exchange, ApiMessage> serve =
+        (exchange, request) -> {
+          if (!transactions.refuse(exchange, request)) {
+            groups.serve(exchange, request);
+          }
+        };
+    GroupApi.supported()
+        .forEach((key, v) -> apis.put(key, Api.of(v.min(), v.max(), ApiMessage.class, serve)));
+  }
+}

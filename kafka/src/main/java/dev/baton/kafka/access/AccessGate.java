@@ -1,0 +1,107 @@
+package dev.baton.kafka.access;
+
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Credential;
+import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.Clients;
+import dev.baton.kafka.wire.ConnectionPhase;
+import dev.baton.kafka.wire.Limits;
+import dev.baton.kafka.wire.RefusalLog;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands before every API of a node that authenticates. A request starts, and its answer leaves,
+ * only while the node holds its {@link Lease} and the connection's {@link Session} is in order.
+ * Both are checked at those moments, so the sweep only makes idle connections close promptly.
+ */
+public final class AccessGate implements AutoCloseable {
+  private static final long SWEEP_MS = 250;
+
+  private final Mirror broker;
+  private final Clients clients;
+  private final MetadataCache metadataCache;
+  private final Lease lease;
+  private final RefusalLog log = new RefusalLog(AccessGate.class);
+  private Scheduler.Timer sweeper = () -> {};
+
+  public AccessGate(Mirror broker, Clients clients, MetadataCache metadataCache, long leaseMs) {
+    this.broker = broker;
+    this.clients = clients;
+    this.metadataCache = metadataCache;
+    this.lease = new Lease(broker.scheduler(), clients, leaseMs);
+  }
+
+  public void start() {
+    lease.keepRenewing();
+    sweep();
+  }
+
+  @Override
+  public void close() {
+    lease.close();
+    sweeper.cancel();
+  }
+
+  public Lease lease() {
+    return lease;
+  }
+
+  /** The same API, behind its {@link Rules rule}. */
+  public Api guard(ApiKeys key, Api api) {
+    if (ConnectionPhase.LOGIN_APIS.contains(key)) {
+      return api;
+    }
+    Rules.Rule rule = Rules.of(key);
+    return api.withHandler(
+        (exchange, request) ->
+            new GuardedRequest(
+                this, rule, exchange, request, api.handler().prepare(exchange, request)));
+  }
+
+  /** Lets in a client that has proved that it knows the credential's password. */
+  public void admit(Client client, String user, Credential credential) {
+    client.loggedIn(new Session(user, credential, client.address()));
+    check(client);
+  }
+
+  /** The client's session, brought up to date. Null, with the client barred, if it has lapsed. */
+  @Nullable Session check(Client client) {
+    String cause;
+    if (client.isBarred()) {
+      return null;
+    } else if (!(client.login() instanceof Session session)) {
+      cause = "it has not logged in within " + Limits.LOGIN_MS + " ms";
+    } else if (!lease.isHeld()) {
+      cause = "this node has not reached the catalog within kafka.sasl.lease.ms";
+    } else if (!session.follow(broker.catalog().access())) {
+      cause = "the password of " + session.user() + ", or a right that it used, was revoked";
+    } else {
+      return session;
+    }
+    log.warn("Closing " + client.describe() + ": " + cause);
+    client.bar();
+    return null;
+  }
+
+  MetadataCache metadataCache() {
+    return metadataCache;
+  }
+
+  RefusalLog log() {
+    return log;
+  }
+
+  private void sweep() {
+    sweeper = broker.scheduler().after(SWEEP_MS, this::sweep);
+    broker.setLeaseLapsed(!lease.isHeld());
+    for (Client client : clients.all()) {
+      if (client.login() != null || client.ageMs() >= Limits.LOGIN_MS) {
+        check(client);
+      }
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.baton.kafka.mirror;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+
+/** Passes a partition's changes from the protocol loop to a client loop's watcher. */
+final class WatchForwarder implements Broker.Watcher {
+  private final Publisher.Subscriber subscriber;
+  private final Broker.Watcher watcher;
+  private Broker.Watch watch = () -> {};
+
+  // What the watcher will know once it has heard all that was posted.
+  private long startOffset = Long.MIN_VALUE;
+  private long endOffset;
+
+  WatchForwarder(Publisher.Subscriber subscriber, Broker.Watcher watcher) {
+    this.subscriber = subscriber;
+    this.watcher = watcher;
+  }
+
+  void start(Broker broker, PartitionId partition) {
+    watch = broker.watch(partition, this);
+    onBounds(broker.startOffset(partition), broker.endOffset(partition));
+  }
+
+  void cancel() {
+    watch.cancel();
+  }
+
+  @Override
+  public void onBatch(Batch batch) {
+    endOffset = batch.getBaseOffset() + batch.getCount();
+    subscriber.post(() -> watcher.onBatch(batch));
+  }
+
+  @Override
+  public void onBounds(long start, long end) {
+    if (start != startOffset || end != endOffset) {
+      startOffset = start;
+      endOffset = end;
+      subscriber.post(() -> watcher.onBounds(start, end));
+    }
+  }
+}

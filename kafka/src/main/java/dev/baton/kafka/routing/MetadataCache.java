@@ -1,0 +1,133 @@
+package dev.baton.kafka.routing;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.TopicIds;
+import dev.baton.kafka.mirror.Mirror;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the realm's topics and brokers by the names and ids that Kafka clients use. */
+public final class MetadataCache {
+  /** The second half of Kafka's cluster id: "baton" in ASCII. Clients keep it, so it is fixed. */
+  private static final long CLUSTER_ID_SUFFIX = 0x6261746F6EL;
+
+  /** Looking at all nodes takes time, so a large realm's list may be a little older. */
+  private static final int NODES_PER_MS_OF_AGE = 16;
+
+  private final Mirror broker;
+  private List<NodeInfo> servingNodes = List.of();
+  private Map<Integer, Endpoint> serving = Map.of();
+  private List<Endpoint> shedding = List.of();
+  private @Nullable Endpoint successor;
+  private long nextLookMs = Long.MIN_VALUE;
+  private long servingVersion;
+
+  public MetadataCache(Mirror broker) {
+    this.broker = broker;
+  }
+
+  public String clusterId() {
+    return new Uuid(broker.catalog().realmId(), CLUSTER_ID_SUFFIX).toString();
+  }
+
+  public Uuid idOf(Topic topic) {
+    return TopicIds.of(broker.catalog(), topic);
+  }
+
+  public @Nullable Topic topic(String name) {
+    return topic(name, Uuid.ZERO_UUID);
+  }
+
+  /** By id where a request gives one, and otherwise by name. */
+  public @Nullable Topic topic(@Nullable String name, Uuid id) {
+    Topic topic =
+        name != null && id.equals(Uuid.ZERO_UUID)
+            ? broker.catalog().topic(name)
+            : TopicIds.find(broker.catalog(), id);
+    return topic == null || topic.getDeleting() ? null : topic;
+  }
+
+  public static boolean has(@Nullable Topic topic, int index) {
+    return topic != null && TopicIds.has(topic, index);
+  }
+
+  public static @Nullable PartitionId partition(@Nullable Topic topic, int index) {
+    return topic != null && has(topic, index) ? new PartitionId(topic.getNumber(), index) : null;
+  }
+
+  /**
+   * The answer for a partition that the catalog does not show. Clients act on "unknown" for good,
+   * so without a confirmed catalog they are only told to look again.
+   */
+  public static Errors missing(boolean catalogConfirmed, @Nullable Topic topic, Uuid askedId) {
+    if (!catalogConfirmed) {
+      return Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+    return topic == null && !askedId.equals(Uuid.ZERO_UUID)
+        ? Errors.UNKNOWN_TOPIC_ID
+        : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+  }
+
+  /** The nodes that serve clients, by id. */
+  public Map<Integer, Endpoint> serving() {
+    lookAtNodesIfDue();
+    return serving;
+  }
+
+  /** Rises whenever {@link #serving} has given something new. */
+  public long servingVersion() {
+    return servingVersion;
+  }
+
+  /** The nodes that were sending their last clients away when {@link #serving} was last asked. */
+  public List<Endpoint> shedding() {
+    return shedding;
+  }
+
+  /** A node that may be down. */
+  public @Nullable Endpoint known(int id) {
+    NodeInfo node = broker.node(id);
+    return node == null ? null : Endpoint.of(node);
+  }
+
+  /** A serving node that will outlast this one, if this one is being vacated or drained. */
+  public @Nullable Endpoint successor() {
+    lookAtNodesIfDue();
+    return successor;
+  }
+
+  /** Where admin clients send their requests. Any node can serve them, so it need only last. */
+  public int controllerId() {
+    Endpoint successor = successor();
+    return successor == null ? broker.self().getId() : successor.id();
+  }
+
+  private void lookAtNodesIfDue() {
+    long nowMs = broker.scheduler().nowMs();
+    if (nowMs < nextLookMs) {
+      return;
+    }
+    List<NodeInfo> nodes = broker.brokers();
+    nextLookMs = nowMs + 1 + nodes.size() / NODES_PER_MS_OF_AGE;
+    if (!nodes.equals(servingNodes)) {
+      var endpoints = new LinkedHashMap<Integer, Endpoint>();
+      nodes.forEach(node -> endpoints.put(node.getId(), Endpoint.of(node)));
+      servingNodes = List.copyOf(nodes);
+      serving = Collections.unmodifiableMap(endpoints);
+      servingVersion++;
+    }
+    shedding = broker.sheddingBrokers().stream().map(Endpoint::of).toList();
+    successor =
+        serving.values().stream()
+            .filter(node -> broker.isSuccessor(node.id()))
+            .findFirst()
+            .orElse(null);
+  }
+}

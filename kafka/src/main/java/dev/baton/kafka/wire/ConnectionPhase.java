@@ -1,0 +1,23 @@
+package dev.baton.kafka.wire;
+
+import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** What a connection may send. Until it is {@code OPEN}, that is one small request at a time. */
+public enum ConnectionPhase {
+  /** Only the {@link #LOGIN_APIS}. Nothing else is even parsed. */
+  LOGGING_IN,
+
+  /** After SaslHandshake v0, a frame is a SASL token, with no Kafka header either way. */
+  BARE_TOKENS,
+
+  /** It has logged in, or need not. */
+  OPEN;
+
+  public static final Set<ApiKeys> LOGIN_APIS =
+      Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
+
+  int requestBytes() {
+    return this == OPEN ? Limits.REQUEST_BYTES : Limits.LOGIN_REQUEST_BYTES;
+  }
+}

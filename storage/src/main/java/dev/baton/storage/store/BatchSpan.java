@@ -1,0 +1,124 @@
+package dev.baton.storage.store;
+
+import dev.baton.core.codec.BatchCursor;
+import java.util.Arrays;
+
+/** Consecutive batches of a partition in one arena, and where each of them lies. */
+final class BatchSpan {
+  private static final long ADDRESS_MASK = (1L << Arena.ADDRESS_BITS) - 1;
+  private static final long MAX_OFFSETS = Long.MAX_VALUE >>> Arena.ADDRESS_BITS;
+
+  enum State {
+    OPEN,
+    WRITING,
+    WRITTEN
+  }
+
+  final BufferedPartition partition;
+  final Arena arena;
+  final long firstOffset;
+  long endOffset;
+  State state = State.OPEN;
+
+  /** For each batch, how far its offset is from the first, and below that its address. */
+  private long[] entries;
+
+  private int count;
+
+  BatchSpan(BufferedPartition partition, Arena arena, long firstOffset, int expectedBatches) {
+    this.partition = partition;
+    this.arena = arena;
+    this.firstOffset = firstOffset;
+    endOffset = firstOffset;
+    entries = new long[expectedBatches + expectedBatches / 8 + 4];
+  }
+
+  int batchCount() {
+    return count;
+  }
+
+  boolean continuesAt(long offset) {
+    return offset == endOffset && state == State.OPEN && offset - firstOffset <= MAX_OFFSETS;
+  }
+
+  /** Makes room for the next batch, and gives its address. */
+  long add(int records, int bytes) {
+    if (count == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * count);
+    }
+    long address = arena.allocate(bytes);
+    entries[count++] = (endOffset - firstOffset) << Arena.ADDRESS_BITS | address;
+    endOffset += records;
+    return address;
+  }
+
+  /** The batches that hold any of a range of its offsets, which is not empty. */
+  BatchCursor batches(long from, long to) {
+    return new Cursor(indexOf(from), to);
+  }
+
+  private long offsetAt(int index) {
+    return firstOffset + (entries[index] >>> Arena.ADDRESS_BITS);
+  }
+
+  private long addressAt(int index) {
+    return entries[index] & ADDRESS_MASK;
+  }
+
+  private int indexOf(long offset) {
+    if (offsetAt(count - 1) <= offset) {
+      return count - 1; // Tail reads are the common case.
+    }
+    // A batch has at least one record, so it is no further from the end than its offset is.
+    int low = (int) Math.max(0, count - (endOffset - offset));
+    int high = count - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (offsetAt(middle) <= offset) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  private final class Cursor extends BatchCursor {
+    private static final int LOOK_AHEAD = 16;
+
+    private int index;
+    private int touchedTo;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private int touched;
+
+    Cursor(int index, long to) {
+      super(
+          partition.id,
+          offsetAt(index),
+          to,
+          arena.slab(addressAt(index)),
+          Arena.position(addressAt(index)));
+      this.index = index;
+    }
+
+    @Override
+    protected void moveOn() {
+      long address = addressAt(++index);
+      if (index >= touchedTo) {
+        touchAhead();
+      }
+      buffer = arena.slab(address);
+      position = Arena.position(address);
+    }
+
+    /** A partition's batches are far apart. Loads that wait on nothing miss the cache together. */
+    private void touchAhead() {
+      touchedTo = Math.min(index + LOOK_AHEAD, count);
+      for (int i = index; i < touchedTo; i++) {
+        long address = addressAt(i);
+        touched += arena.slab(address).get(Arena.position(address));
+      }
+    }
+  }
+}
