@@ -152,9 +152,14 @@ final class ScheduledDelivery {
 
     /** It stops at a payload that no holder could give, which keeps the messages in order. */
     private void deliver() {
-      long nowMs = retention.appendMs();
-      Deliver.Builder deliver = Deliver.newBuilder().setAppendTimeMs(nowMs);
-      long closes = retention.chunkToClose(nowMs);
+      if (!term.takesWrites()) {
+        return;
+      }
+      // What is due goes by this node's clock, even if the records are dated by the others'.
+      long nowMs = host.scheduler().wallClockMs();
+      long appendMs = retention.appendMs();
+      Deliver.Builder deliver = Deliver.newBuilder().setAppendTimeMs(appendMs);
+      long closes = retention.chunkToClose(appendMs);
       if (closes >= 0) {
         deliver.setClosesChunk(closes);
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.sim.check.Timed;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Garbling;
@@ -79,6 +80,23 @@ class ScheduleStoriesTest extends Stories {
   }
 
   @Test
+  void aLeaderWhoseClockIsSetBackWhileItReadsAPayloadWaitsForItsOwnClock() {
+    start(3, 3);
+    scenario.schedule(partition, List.of(3_000L));
+    drop(message -> message.getHistoryRequest().getMaxBytes() > 0);
+    changeLeader(Change.HANDOFF);
+    realm.allBut(List.of(leader())).forEach(machine -> machine.skewWallClock(3_600_000));
+    scenario.runUntil("it asks for the payload", sent(ScheduleStoriesTest::asksForOneBatch));
+
+    leader().skewWallClock(-3_600_000);
+    scenario.runFor(2_000);
+    assertThat(pending()).hasSize(1);
+
+    leader().skewWallClock(3_600_000);
+    scenario.runUntil("the delivery", () -> pending().isEmpty());
+  }
+
+  @Test
   void aPendingPayloadThatIsCopiedWrongIsCopiedAgainBeforeTheSourceIsReleased() {
     start(3, 3);
     scenario.schedule(partition, DISTANT_MS);
@@ -92,6 +110,10 @@ class ScheduleStoriesTest extends Stories {
     assertThat(scenario.readAll(partition))
         .hasSizeGreaterThanOrEqualTo(DISTANT_MS.size())
         .noneMatch(Garbling::isGarbled);
+  }
+
+  private static boolean asksForOneBatch(PeerMessage message) {
+    return message.hasHistoryRequest() && message.getHistoryRequest().getMaxBytes() == 0;
   }
 
   private List<Timed> pending() {

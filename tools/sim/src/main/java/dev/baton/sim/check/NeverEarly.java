@@ -8,6 +8,8 @@ import dev.baton.core.proto.Member;
 import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.Violation;
 import dev.baton.sim.world.Witness;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,10 +22,19 @@ import java.util.Set;
 final class NeverEarly implements Witness {
   private record Term(PartitionId partition, long leg, long term) {}
 
-  private record Firing(Member leader, PartitionId partition, long wallClockMs) {}
+  private record Seat(Member member, PartitionId partition) {}
 
-  private final Map<Term, Member> leaders = new HashMap<>();
-  private final Set<Firing> firings = new HashSet<>();
+  private record Slot(Term term, long index) {}
+
+  /** A leader dates records by its own clock, unless the other members' are this far ahead. */
+  private static final long LEAST_CORRECTION_MS = 120_000;
+
+  private final Map<Seat, Term> terms = new HashMap<>();
+
+  /** A leader makes one Deliver at a time, so they apply in the order of these times. */
+  private final Map<Term, Deque<Long>> firings = new HashMap<>();
+
+  private final Map<Slot, Long> madeAtMs = new HashMap<>();
   private final Map<ByteString, Timed> scheduled = new HashMap<>();
   private final Set<ByteString> fired = new HashSet<>();
 
@@ -40,12 +51,12 @@ final class NeverEarly implements Witness {
 
   @Override
   public void leading(Member leader, PartitionId partition, long leg, long term) {
-    leaders.put(new Term(partition, leg, term), leader);
+    terms.put(new Seat(leader, partition), new Term(partition, leg, term));
   }
 
   @Override
   public void firing(Member leader, PartitionId partition, long wallClockMs) {
-    firings.add(new Firing(leader, partition, wallClockMs));
+    firingsIn(terms.get(new Seat(leader, partition))).add(wallClockMs);
   }
 
   @Override
@@ -53,10 +64,11 @@ final class NeverEarly implements Witness {
     if (!entry.hasDeliver()) {
       return;
     }
-    long atMs = entry.getDeliver().getAppendTimeMs();
-    Member leader = leaders.get(new Term(partition, entry.getLeg(), entry.getTerm()));
+    var term = new Term(partition, entry.getLeg(), entry.getTerm());
+    Long atMs = madeAtMs.computeIfAbsent(new Slot(term, index), _ -> firingsIn(term).poll());
+    long datedMs = entry.getDeliver().getAppendTimeMs();
     Violation.unless(
-        leader != null && firings.contains(new Firing(leader, partition, atMs)),
+        atMs != null && (datedMs == atMs || datedMs > atMs + LEAST_CORRECTION_MS),
         this,
         () -> "%s index %d has a time that its leader's clock did not".formatted(partition, index));
     for (Deliver.Message message : entry.getDeliver().getMessagesList()) {
@@ -68,5 +80,9 @@ final class NeverEarly implements Witness {
           () -> "%s delivered %s at %d".formatted(partition, timed, atMs));
       fired.add(payload);
     }
+  }
+
+  private Deque<Long> firingsIn(Term term) {
+    return firings.computeIfAbsent(term, _ -> new ArrayDeque<>());
   }
 }

@@ -167,6 +167,19 @@ class ChecksTest {
   }
 
   @Test
+  void aMessageThatIsDueOnlyByTheTimeThatItIsDatedWith() {
+    Sent message = send(0);
+    checks.scheduled(new Timed(message, 100));
+    lead(NODE, 0);
+    for (long clockMs : List.of(99L, 100L, 100L)) {
+      checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, clockMs));
+    }
+    assertBreaks("NeverEarly", () -> apply(1, deliver(message, 1_000_000)));
+    assertBreaks("NeverEarly", () -> apply(2, deliver(message, 101)));
+    apply(3, deliver(message, 1_000_000));
+  }
+
+  @Test
   void aMixedBatchAcknowledgedWithoutItsPlainRecords() {
     Sent rest = send(0);
     var timed = List.of(new Timed(send(1), 100));
