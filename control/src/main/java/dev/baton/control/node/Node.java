@@ -382,13 +382,14 @@ public final class Node {
         case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());
         case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
         case HISTORY_COPIED -> earlyCopies.onCopied(from, partition, message.getHistoryCopied());
+        case INTRODUCTION -> host.peers().introduce(message.getIntroduction());
         case PROBE -> probes.onProbe(from, message.getProbe());
         case PROBE_REPLY -> probes.onReply(from, message.getProbeReply());
         case INQUIRY -> inquiries.onInquiry(from, partition, message.getInquiry());
         case FINDING -> inquiries.onFinding(from, message.getFinding());
 
-        // The first three never come this way, and a later version's news can be done without.
-        case APPEND, ACK, INTRODUCTION, KIND_NOT_SET -> {}
+        // The first two never come this way, and what a later version adds can be done without.
+        case APPEND, ACK, KIND_NOT_SET -> {}
       }
     }
 

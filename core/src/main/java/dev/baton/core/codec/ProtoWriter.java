@@ -64,14 +64,6 @@ public final class ProtoWriter {
     number(field, value ? 1 : 0);
   }
 
-  public void fixed32(int field, int value) {
-    reserve(MAX_SCALAR_FIELD_BYTES);
-    varint(field << 3 | WIRETYPE_FIXED32);
-    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
-      bytes[size++] = (byte) (value >>> shift);
-    }
-  }
-
   public void bytes(int field, byte[] source, int offset, int length) {
     openField(field, length);
     System.arraycopy(source, offset, bytes, size, length);

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * partition costs no messages.
  */
 public final class Peers {
-  /** Hears from the links. A reset comes before the messages that follow it. */
+  /** Hears from the links. A reset comes before the messages that follow it. An introduction goes back to {@link Peers#introduce}. */
   public interface Listener extends MessageReader.Receiver {
 
     void onReset(int node);
@@ -81,7 +81,7 @@ public final class Peers {
     this.network = network;
     this.scheduler = scheduler;
     this.listener = listener;
-    this.reader = new MessageReader(new Delivery());
+    this.reader = new MessageReader(listener);
     this.piecesParser = new Reassembler.Parser(reader);
   }
 
@@ -403,27 +403,5 @@ public final class Peers {
 
   private Envelope.Builder header() {
     return Envelope.newBuilder().setFrom(self).setNodeState(directory.nodeState());
-  }
-
-  /** Introductions end at the link. */
-  private final class Delivery implements MessageReader.Receiver {
-    @Override
-    public void onAppend(Member from, AppendMessage append) {
-      listener.onAppend(from, append);
-    }
-
-    @Override
-    public void onAck(Member from, AckMessage ack) {
-      listener.onAck(from, ack);
-    }
-
-    @Override
-    public void onMessage(Member from, PeerMessage message) {
-      if (message.hasIntroduction()) {
-        introduce(message.getIntroduction());
-      } else {
-        listener.onMessage(from, message);
-      }
-    }
   }
 }

@@ -62,6 +62,10 @@ public final class TestNode implements Peers.Listener {
 
   @Override
   public void onMessage(Member from, PeerMessage message) {
+    if (message.hasIntroduction()) {
+      host.peers().introduce(message.getIntroduction());
+      return;
+    }
     received.add(message);
     if (message.hasAnswer()) {
       calls.onAnswer(from, message.getAnswer());
