@@ -43,6 +43,21 @@
 
   <build>
     <plugins>
+      <!-- The disk in memory, which is shared with storage's tests. -->
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-compile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.basedir}/src/main/java</root>
+                <root>${project.basedir}/../../storage/src/simulated/java</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- The class path of scripts/simulate. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -9,7 +9,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.DiskFile;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;

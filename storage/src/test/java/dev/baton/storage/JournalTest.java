@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.baton.core.proto.JournalRecord;
-import dev.baton.storage.disk.MemoryDisk;
-import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.simulated.MemoryDisk;
+import dev.baton.storage.simulated.TestSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -188,7 +188,7 @@ class JournalTest {
   @Example
   void aJournalThatOutgrowsItsCheckpointHoldsBackItsAnswersAndThenTakesNoMore() throws IOException {
     var node = started(1);
-    long limit = 8L * StorageSettings.TINY.journalFileBytes();
+    long limit = 8L * TestSettings.TINY.journalFileBytes();
     var due = new AtomicBoolean();
     node.journal().whenLongerThan(limit / 2, () -> due.set(true));
     while (acknowledged == appended.size()) {

@@ -3,9 +3,9 @@ package dev.baton.storage;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.JournalRecord;
-import dev.baton.storage.disk.MemoryDisk;
 import dev.baton.storage.host.StorageHost;
-import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.simulated.MemoryDisk;
+import dev.baton.storage.simulated.TestSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,7 @@ final class SimulatedNode {
     tasks.clear();
     backgroundTasks.clear();
     failures.clear();
-    storage = NodeStorage.open(disk, 1, "old", format, StorageSettings.TINY, host());
+    storage = NodeStorage.open(disk, 1, "old", format, TestSettings.TINY, host());
   }
 
   List<JournalRecord> start() throws IOException {

@@ -8,8 +8,8 @@ import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.DiskFile;
-import dev.baton.storage.disk.MemoryDisk;
-import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.simulated.MemoryDisk;
+import dev.baton.storage.simulated.TestSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -193,7 +193,7 @@ class StoreTest {
         record -> node.store().add(PARTITION, Samples.batch(record.getPartition(), PAYLOAD_BYTES)));
     restart();
     long unwritten = 1000 - node.store().firstMissing(PARTITION, 0);
-    assertThat(unwritten * PAYLOAD_BYTES).isLessThan(StorageSettings.TINY.unwrittenBytes());
+    assertThat(unwritten * PAYLOAD_BYTES).isLessThan(TestSettings.TINY.unwrittenBytes());
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.baton.core.codec;
 
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED32;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 import static dev.baton.core.model.Invariants.check;

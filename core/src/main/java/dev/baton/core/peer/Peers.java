@@ -3,8 +3,6 @@ package dev.baton.core.peer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.baton.core.codec.AckMessage;
-import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.MessageReader;
 import dev.baton.core.codec.ReplicaMessage;
@@ -31,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * partition costs no messages.
  */
 public final class Peers {
-  /** Hears from the links. A reset comes before the messages that follow it. An introduction goes back to {@link Peers#introduce}. */
+  /**
+   * Hears from the links. A reset comes before the messages that follow it. An introduction goes
+   * back to {@link Peers#introduce}.
+   */
   public interface Listener extends MessageReader.Receiver {
 
     void onReset(int node);

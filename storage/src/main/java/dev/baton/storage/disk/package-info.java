@@ -1,4 +1,4 @@
-/** Files and folders, real or in memory. All of storage's I/O goes through here. */
+/** Files and folders. All of storage's I/O goes through here. */
 @NullMarked
 package dev.baton.storage.disk;
 

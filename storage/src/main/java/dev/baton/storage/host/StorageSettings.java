@@ -24,10 +24,6 @@ public record StorageSettings(
     long runBytes,
     long packBytes,
     long flushGapMs) {
-  /** Small enough that a short simulation rolls, evicts, merges and holds back. */
-  public static final StorageSettings TINY =
-      new StorageSettings(16 << 10, 16 << 10, 4 << 10, 256, 2 << 10, 64 << 10, 20);
-
   public StorageSettings {
     if (journalFileBytes <= 0 || unwrittenBytes <= 0 || blockBytes <= 0) {
       throw new IllegalArgumentException("journal, unwritten and block sizes must be positive");

@@ -13,7 +13,7 @@ import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;

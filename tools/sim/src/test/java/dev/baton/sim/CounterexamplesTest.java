@@ -15,7 +15,7 @@ import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

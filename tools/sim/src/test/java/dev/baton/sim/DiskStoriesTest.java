@@ -13,7 +13,7 @@ import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;

@@ -14,7 +14,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

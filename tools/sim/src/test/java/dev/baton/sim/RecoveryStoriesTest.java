@@ -33,7 +33,7 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires.Mend;
 import dev.baton.sim.world.Witness;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
 import java.util.function.Consumer;
 

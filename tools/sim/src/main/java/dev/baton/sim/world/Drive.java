@@ -2,7 +2,7 @@ package dev.baton.sim.world;
 
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

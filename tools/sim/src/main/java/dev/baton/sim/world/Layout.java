@@ -3,6 +3,7 @@ package dev.baton.sim.world;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.simulated.TestSettings;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -52,7 +53,7 @@ public record Layout(
         1_000,
         300,
         16 << 10,
-        StorageSettings.TINY,
+        TestSettings.TINY,
         USUAL);
   }
 
@@ -68,7 +69,7 @@ public record Layout(
         1_000,
         300,
         128 << 20,
-        StorageSettings.TINY,
+        TestSettings.TINY,
         USUAL);
   }
 
@@ -114,7 +115,7 @@ public record Layout(
             dice.spread(200, 15_000),
             dice.spread(100, 5_000),
             dice.spread(8 << 10, 256 << 10),
-            StorageSettings.TINY,
+            TestSettings.TINY,
             USUAL);
     // Dice of their own, so that these draws shift no others.
     var ways = new Dice(layout.checkpointBytes());

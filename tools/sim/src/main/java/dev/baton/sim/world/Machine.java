@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.storage.disk.MemoryDisk;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

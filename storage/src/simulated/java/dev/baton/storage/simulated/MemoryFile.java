@@ -1,4 +1,4 @@
-package dev.baton.storage.disk;
+package dev.baton.storage.simulated;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

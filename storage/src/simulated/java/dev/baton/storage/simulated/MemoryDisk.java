@@ -1,6 +1,8 @@
-package dev.baton.storage.disk;
+package dev.baton.storage.simulated;
 
 import dev.baton.core.model.DiskSpace;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

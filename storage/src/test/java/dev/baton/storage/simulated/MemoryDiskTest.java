@@ -1,8 +1,10 @@
-package dev.baton.storage.disk;
+package dev.baton.storage.simulated;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.FileKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
