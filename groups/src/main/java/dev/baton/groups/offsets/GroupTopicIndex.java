@@ -26,15 +26,10 @@ public final class GroupTopicIndex {
   public GroupTopicIndex(GroupShard shard, ShardLog log) {
     this.shard = shard;
     this.log = log;
-    shard
-        .state()
-        .forEach(
-            (key, value) -> {
-              if (key.startsWith(ShardLog.TOPIC_INDEX_PREFIX)) {
-                String group = key.substring(ShardLog.TOPIC_INDEX_PREFIX.size()).toStringUtf8();
-                entries.put(group, ShardLog.parse(GroupTopics.parser(), value));
-              }
-            });
+    ShardLog.forEachUnder(
+        shard,
+        ShardLog.TOPIC_INDEX_PREFIX,
+        (group, value) -> entries.put(group, ShardLog.parse(GroupTopics.parser(), value)));
   }
 
   public Set<String> groups() {

@@ -30,16 +30,14 @@ final class Departures {
   private final Map<String, LeaveGroupRequestData> byGroup = new LinkedHashMap<>();
 
   Departures(GroupShard shard) {
-    shard
-        .state()
-        .forEach(
-            (key, value) -> {
-              if (key.startsWith(ShardLog.DEPARTURES_PREFIX)) {
-                var request = ClientCall.parse(ApiKeys.LEAVE_GROUP, VERSION, value);
-                var leave = (LeaveGroupRequestData) request.data();
-                byGroup.put(leave.groupId(), leave);
-              }
-            });
+    ShardLog.forEachUnder(
+        shard,
+        ShardLog.DEPARTURES_PREFIX,
+        (_, value) -> {
+          var request = ClientCall.parse(ApiKeys.LEAVE_GROUP, VERSION, value);
+          var leave = (LeaveGroupRequestData) request.data();
+          byGroup.put(leave.groupId(), leave);
+        });
   }
 
   List<LeaveGroupRequestData> all() {

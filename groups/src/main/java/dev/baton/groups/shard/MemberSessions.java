@@ -71,17 +71,14 @@ final class MemberSessions {
     loadedMs = scheduler.nowMs();
     ByteString served = shard.state().get(ShardLog.SERVED_KEY);
     servedBeforeMs = served == null ? 0 : ShardLog.parse(ServedTime.parser(), served).getMs();
-    shard
-        .state()
-        .forEach(
-            (key, value) -> {
-              if (key.startsWith(ShardLog.SESSIONS_PREFIX)) {
-                String session = key.substring(ShardLog.SESSIONS_PREFIX.size()).toStringUtf8();
-                long heardMs = ShardLog.parse(ServedTime.parser(), value).getMs();
-                marks.put(session, new Mark(heardMs, servedBeforeMs));
-                tasks.hasten(session, servedBeforeMs - heardMs, GRACE_MS);
-              }
-            });
+    ShardLog.forEachUnder(
+        shard,
+        ShardLog.SESSIONS_PREFIX,
+        (session, value) -> {
+          long heardMs = ShardLog.parse(ServedTime.parser(), value).getMs();
+          marks.put(session, new Mark(heardMs, servedBeforeMs));
+          tasks.hasten(session, servedBeforeMs - heardMs, GRACE_MS);
+        });
     tasks.onStart(this::onHeard);
     if (!marks.isEmpty() || tasks.size() > 0) {
       sweepLater();

@@ -10,6 +10,7 @@ import dev.baton.groups.proto.CatalogMark;
 import dev.baton.groups.request.PendingRequest;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -49,6 +50,19 @@ public final class ShardLog {
 
   static boolean isKafkaKey(ByteString key) {
     return key.byteAt(0) >= 0;
+  }
+
+  /** Visits the shard's pairs under a prefix, each by the text that follows it in the key. */
+  public static void forEachUnder(
+      GroupShard shard, ByteString prefix, BiConsumer<String, ByteString> visitor) {
+    shard
+        .state()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(prefix)) {
+                visitor.accept(key.substring(prefix.size()).toStringUtf8(), value);
+              }
+            });
   }
 
   public static <T> T parse(Parser<T> parser, ByteString value) {
