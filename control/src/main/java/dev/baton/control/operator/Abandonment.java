@@ -183,10 +183,10 @@ final class Abandonment {
   private void salvage(Survey.Item item, Route route, List<Copy> copies) {
     Inquiry.Salvage.Builder order =
         Inquiry.Salvage.newBuilder().setRound(round).setLost(route).setIndex(-1);
-    int keeper;
+    int chosen;
     if (copies.isEmpty()) {
       List<Integer> nodes = nodesOf(heirs.getFirst()).toList();
-      keeper = nodes.get(Math.floorMod(item.id().topic() + item.id().index(), nodes.size()));
+      chosen = nodes.get(Math.floorMod(item.id().topic() + item.id().index(), nodes.size()));
       note(
           item,
           Kind.EVERYTHING,
@@ -195,34 +195,34 @@ final class Abandonment {
               : "its groups and their committed offsets are forgotten");
     } else {
       Copy best = copies.getFirst();
-      keeper = best.getNode();
+      chosen = best.getNode();
       order.setIndex(best.getIndex()).addAllSpans(best.getSpansList());
       note(
           item,
           Kind.LATEST_WRITES,
           "goes on from the copy on node "
-              + keeper
+              + chosen
               + (item.id().isData()
                   ? ", at offset " + best.getSpansList().getLast().getEnd()
                   : ""));
     }
     if (acts) {
       List<Integer> holders = copies.stream().map(Copy::getNode).toList();
-      order.setNext(legFrom(keeper, holders, item));
+      order.setNext(legFrom(chosen, holders, item));
       var others = new TreeSet<>(holders);
       others.addAll(Routes.nodes(order.getNext()));
       if (!copies.isEmpty() && departures.getOrDefault(item.id(), 0L) > order.getIndex()) {
         // The best copy is stale, and files may still hold what was deleted of later ones.
         heirs.stream().flatMap(this::nodesOf).forEach(others::add);
       }
-      others.remove(keeper);
-      carryOut(item.id(), order, List.copyOf(others), keeper);
+      others.remove(chosen);
+      carryOut(item.id(), order, List.copyOf(others), chosen);
     }
   }
 
   /** No offset is used again until all the others have erased what they had there. */
   private void carryOut(
-      PartitionId partition, Inquiry.Salvage.Builder order, List<Integer> others, int keeper) {
+      PartitionId partition, Inquiry.Salvage.Builder order, List<Integer> others, int chosen) {
     orders.partStarted();
     Inquiry.Builder inquiry = Inquiry.newBuilder().setSalvage(order);
     inquiries.poll(
@@ -234,7 +234,7 @@ final class Abandonment {
           boolean erased =
               findings.values().stream().filter(Finding::getComplied).count() == others.size();
           inquiries.poll(
-              erased ? List.of(keeper) : List.of(),
+              erased ? List.of(chosen) : List.of(),
               partition,
               inquiry,
               HoldingsPoll.PATIENCE_MS,
@@ -242,13 +242,13 @@ final class Abandonment {
         });
   }
 
-  private Leg legFrom(int keeper, List<Integer> holders, Survey.Item item) {
+  private Leg legFrom(int chosen, List<Integer> holders, Survey.Item item) {
     String cluster =
-        heirs.stream().filter(it -> nodesOf(it).anyMatch(n -> n == keeper)).findAny().orElseThrow();
+        heirs.stream().filter(it -> nodesOf(it).anyMatch(n -> n == chosen)).findAny().orElseThrow();
     Placer placer = placers.computeIfAbsent(cluster, name -> new Placer(name, host.directory()));
     int count = placer.replicas(item.id(), item.topic().getReplicas());
-    List<Integer> nodes = placer.choose(count, List.of(keeper), holders, _ -> true);
-    return Placer.firstLeg(placer.seat(nodes, keeper), host.directory()::incarnation);
+    List<Integer> nodes = placer.choose(count, List.of(chosen), holders, _ -> true);
+    return Placer.firstLeg(placer.seat(nodes, chosen), host.directory()::incarnation);
   }
 
   /** A leg that lives has its own writes, though copies described at different moments may not. */

@@ -81,7 +81,7 @@ final class Feeds {
   void retarget(Map<Integer, List<Integer>> replicationTargets) {
     for (Feed feed : feeds) {
       if (!replicationTargets.containsKey(feed.node)) {
-        discharge(feed);
+        withdrawAssignment(feed);
       }
     }
     feeds.removeIf(feed -> !replicationTargets.containsKey(feed.node));
@@ -103,9 +103,9 @@ final class Feeds {
   /** Forgets a node's progress, which may be that of an earlier incarnation. */
   void forget(int node) {
     Feed feed = to(node);
-    // A relay may have been charged again since it reset its own end of the link.
+    // A relay may have been given an assignment since it reset its own end of the link.
     if (feed != null && replica.participant(node) != null) {
-      discharge(feed);
+      withdrawAssignment(feed);
     }
     feeds.remove(feed);
   }
@@ -253,7 +253,7 @@ final class Feeds {
     feed.relayTo = relayTo;
   }
 
-  private void discharge(Feed feed) {
+  private void withdrawAssignment(Feed feed) {
     if (!feed.relayTo.isEmpty()) {
       feed.relayTo = List.of();
       AppendMessage last = append(feed, persistent.commitIndex());

@@ -376,7 +376,7 @@ public final class NodeDirectory {
     }
     if (before.getSuspectsCount() + after.getSuspectsCount() > 0
         && !before.getSuspectsList().equals(after.getSuspectsList())) {
-      starvation.onCharges(nodeState, before, after);
+      starvation.onAccusations(nodeState, before, after);
       recountSoon();
     }
   }

@@ -21,7 +21,7 @@ public final class Starvation {
   private static final int DIRE_CPU_PERCENT = 10;
 
   /** Long enough for its peers to depose it, and for its clients to hear of that. */
-  private static final long AFTER_A_CHARGE_MS = 3_000;
+  private static final long AFTER_ACCUSATION_MS = 3_000;
 
   private final int self;
   private final Scheduler scheduler;
@@ -64,7 +64,7 @@ public final class Starvation {
     return isShortOfCpu(own) && own.getLagMs() > 2 * peer.getLagMs();
   }
 
-  void onCharges(NodeState own, NodeState before, NodeState after) {
+  void onAccusations(NodeState own, NodeState before, NodeState after) {
     if (isFarShorterOfCpu(own, after) && names(after) && !names(before)) {
       begin();
     }
@@ -72,7 +72,7 @@ public final class Starvation {
 
   void begin() {
     boolean wasOn = isOn();
-    untilMs = scheduler.nowMs() + AFTER_A_CHARGE_MS;
+    untilMs = scheduler.nowMs() + AFTER_ACCUSATION_MS;
     tellUnless(wasOn);
   }
 

@@ -44,26 +44,27 @@ import org.apache.kafka.common.protocol.Errors;
 final class AdminRules {
   private AdminRules() {}
 
-  static int clusterOperations(Authorization s) {
-    return mayOnCluster(s, DESCRIBE) ? s.operations(CLUSTER, Authorization.CLUSTER_NAME) : 0;
+  static int clusterOperations(Authorization auth) {
+    return mayOnCluster(auth, DESCRIBE) ? auth.operations(CLUSTER, Authorization.CLUSTER_NAME) : 0;
   }
 
-  static void describeCluster(Authorization s, DescribeClusterRequestData request) {
+  static void describeCluster(Authorization auth, DescribeClusterRequestData request) {
     if (request.includeClusterAuthorizedOperations()
         && request.endpointType() == EndpointType.BROKER.id()) {
-      s.amend(
+      auth.amend(
           DescribeClusterResponseData.class,
-          response -> response.setClusterAuthorizedOperations(clusterOperations(s)));
+          response -> response.setClusterAuthorizedOperations(clusterOperations(auth)));
     }
   }
 
-  static void createTopics(Authorization s, CreateTopicsRequestData request) {
-    s.amend(
+  static void createTopics(Authorization auth, CreateTopicsRequestData request) {
+    auth.amend(
         CreateTopicsResponseData.class,
-        response -> response.topics().forEach(result -> hideConfigs(s, result)));
-    s.strip(
+        response -> response.topics().forEach(result -> hideConfigs(auth, result)));
+    auth.strip(
         request.topics(),
-        topic -> mayOnCluster(s, CREATE) ? s.cluster(CREATE) : s.topic(CREATE, topic.name()),
+        topic ->
+            mayOnCluster(auth, CREATE) ? auth.cluster(CREATE) : auth.topic(CREATE, topic.name()),
         CreateTopicsResponseData.class,
         (response, topic, code) ->
             response
@@ -75,9 +76,9 @@ final class AdminRules {
                         .setErrorMessage(messageOf(code))));
   }
 
-  private static void hideConfigs(Authorization s, CreatableTopicResult result) {
+  private static void hideConfigs(Authorization auth, CreatableTopicResult result) {
     if (result.errorCode() == Errors.NONE.code()
-        && !s.may(DESCRIBE_CONFIGS, TOPIC, result.name())) {
+        && !auth.may(DESCRIBE_CONFIGS, TOPIC, result.name())) {
       result
           .setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code())
           .setNumPartitions(-1)
@@ -86,10 +87,10 @@ final class AdminRules {
     }
   }
 
-  static void createPartitions(Authorization s, CreatePartitionsRequestData request) {
-    s.strip(
+  static void createPartitions(Authorization auth, CreatePartitionsRequestData request) {
+    auth.strip(
         request.topics(),
-        topic -> s.topic(ALTER, topic.name()),
+        topic -> auth.topic(ALTER, topic.name()),
         CreatePartitionsResponseData.class,
         (response, topic, code) ->
             response
@@ -97,20 +98,20 @@ final class AdminRules {
                 .add(new CreatePartitionsTopicResult().setName(topic.name()).setErrorCode(code)));
   }
 
-  static void deleteTopics(Authorization s, DeleteTopicsRequestData request) {
-    if (mayOnCluster(s, DELETE)) {
-      s.require(s.cluster(DELETE));
+  static void deleteTopics(Authorization auth, DeleteTopicsRequestData request) {
+    if (mayOnCluster(auth, DELETE)) {
+      auth.require(auth.cluster(DELETE));
       return;
     }
-    s.strip(
+    auth.strip(
         request.topicNames(),
-        name -> s.topic(DELETE, name),
+        name -> auth.topic(DELETE, name),
         DeleteTopicsResponseData.class,
         (response, name, code) ->
             response.responses().add(new DeletableTopicResult().setName(name).setErrorCode(code)));
-    s.strip(
+    auth.strip(
         request.topics(),
-        topic -> s.topic(DELETE, topic.name(), topic.topicId(), Errors.REQUEST_TIMED_OUT),
+        topic -> auth.topic(DELETE, topic.name(), topic.topicId(), Errors.REQUEST_TIMED_OUT),
         DeleteTopicsResponseData.class,
         (response, topic, code) ->
             response
@@ -122,10 +123,10 @@ final class AdminRules {
                         .setErrorCode(code)));
   }
 
-  static void deleteRecords(Authorization s, DeleteRecordsRequestData request) {
-    s.strip(
+  static void deleteRecords(Authorization auth, DeleteRecordsRequestData request) {
+    auth.strip(
         request.topics(),
-        topic -> s.topic(DELETE, topic.name()),
+        topic -> auth.topic(DELETE, topic.name()),
         DeleteRecordsResponseData.class,
         (response, topic, code) -> {
           var refusal = new DeleteRecordsTopicResult().setName(topic.name());
@@ -142,10 +143,10 @@ final class AdminRules {
         });
   }
 
-  static void describeConfigs(Authorization s, DescribeConfigsRequestData request) {
-    s.strip(
+  static void describeConfigs(Authorization auth, DescribeConfigsRequestData request) {
+    auth.strip(
         request.resources(),
-        asked -> onConfigs(s, DESCRIBE_CONFIGS, asked.resourceType(), asked.resourceName()),
+        asked -> onConfigs(auth, DESCRIBE_CONFIGS, asked.resourceType(), asked.resourceName()),
         DescribeConfigsResponseData.class,
         (response, asked, code) ->
             response
@@ -158,10 +159,10 @@ final class AdminRules {
                         .setErrorMessage(messageOf(code))));
   }
 
-  static void alterConfigs(Authorization s, IncrementalAlterConfigsRequestData request) {
-    s.strip(
+  static void alterConfigs(Authorization auth, IncrementalAlterConfigsRequestData request) {
+    auth.strip(
         request.resources(),
-        asked -> onConfigs(s, ALTER_CONFIGS, asked.resourceType(), asked.resourceName()),
+        asked -> onConfigs(auth, ALTER_CONFIGS, asked.resourceType(), asked.resourceName()),
         IncrementalAlterConfigsResponseData.class,
         (response, asked, code) ->
             response
@@ -174,10 +175,10 @@ final class AdminRules {
                         .setErrorMessage(messageOf(code))));
   }
 
-  static void replaceConfigs(Authorization s, AlterConfigsRequestData request) {
-    s.strip(
+  static void replaceConfigs(Authorization auth, AlterConfigsRequestData request) {
+    auth.strip(
         request.resources(),
-        asked -> onConfigs(s, ALTER_CONFIGS, asked.resourceType(), asked.resourceName()),
+        asked -> onConfigs(auth, ALTER_CONFIGS, asked.resourceType(), asked.resourceName()),
         AlterConfigsResponseData.class,
         (response, asked, code) ->
             response
@@ -191,10 +192,10 @@ final class AdminRules {
   }
 
   /** Kafka's own refusal cannot be built for a request that asks for all users. */
-  static void describeUsers(Authorization s, DescribeUserScramCredentialsRequestData request) {
-    Errors verdict = s.cluster(DESCRIBE);
+  static void describeUsers(Authorization auth, DescribeUserScramCredentialsRequestData request) {
+    Errors verdict = auth.cluster(DESCRIBE);
     if (verdict != Errors.NONE) {
-      s.answer(
+      auth.answer(
           new DescribeUserScramCredentialsResponseData()
               .setErrorCode(verdict.code())
               .setErrorMessage(verdict.message()));
@@ -202,16 +203,16 @@ final class AdminRules {
   }
 
   private static Errors onConfigs(
-      Authorization s, Acl.Operation operation, byte type, String name) {
+      Authorization auth, Acl.Operation operation, byte type, String name) {
     return switch (ConfigResource.Type.forId(type)) {
-      case TOPIC -> s.topic(operation, name);
-      case GROUP -> s.group(operation, name);
-      default -> s.cluster(operation);
+      case TOPIC -> auth.topic(operation, name);
+      case GROUP -> auth.group(operation, name);
+      default -> auth.cluster(operation);
     };
   }
 
-  private static boolean mayOnCluster(Authorization s, Acl.Operation operation) {
-    return s.may(operation, CLUSTER, Authorization.CLUSTER_NAME);
+  private static boolean mayOnCluster(Authorization auth, Acl.Operation operation) {
+    return auth.may(operation, CLUSTER, Authorization.CLUSTER_NAME);
   }
 
   private static String messageOf(short code) {

@@ -26,18 +26,18 @@ final class DataRules {
 
   private DataRules() {}
 
-  static void initProducerId(Authorization s, InitProducerIdRequestData request) {
+  static void initProducerId(Authorization auth, InitProducerIdRequestData request) {
     if (request.transactionalId() != null) {
-      s.require(s.check(WRITE, TRANSACTIONAL_ID, request.transactionalId()));
-    } else if (!s.session().mayWriteSomeTopic()) {
-      s.require(s.cluster(IDEMPOTENT_WRITE));
+      auth.require(auth.check(WRITE, TRANSACTIONAL_ID, request.transactionalId()));
+    } else if (!auth.session().mayWriteSomeTopic()) {
+      auth.require(auth.cluster(IDEMPOTENT_WRITE));
     }
   }
 
-  static void listOffsets(Authorization s, ListOffsetsRequestData request) {
-    s.strip(
+  static void listOffsets(Authorization auth, ListOffsetsRequestData request) {
+    auth.strip(
         request.topics(),
-        topic -> s.topic(DESCRIBE, topic.name()),
+        topic -> auth.topic(DESCRIBE, topic.name()),
         ListOffsetsResponseData.class,
         (response, topic, code) -> {
           var refusal = new ListOffsetsTopicResponse().setName(topic.name());
@@ -53,10 +53,10 @@ final class DataRules {
         });
   }
 
-  static void epochEnds(Authorization s, OffsetForLeaderEpochRequestData request) {
-    s.strip(
+  static void epochEnds(Authorization auth, OffsetForLeaderEpochRequestData request) {
+    auth.strip(
         request.topics(),
-        topic -> s.topic(DESCRIBE, topic.topic()),
+        topic -> auth.topic(DESCRIBE, topic.topic()),
         OffsetForLeaderEpochResponseData.class,
         (response, topic, code) -> {
           var refusal = new OffsetForLeaderTopicResult().setTopic(topic.topic());
@@ -69,41 +69,41 @@ final class DataRules {
         });
   }
 
-  static void metadata(Authorization s, MetadataRequestData request) {
-    if (MetadataApi.usesIdsTooEarly(request, s.version())) {
+  static void metadata(Authorization auth, MetadataRequestData request) {
+    if (MetadataApi.usesIdsTooEarly(request, auth.version())) {
       return;
     }
     boolean namesTopics = request.topics() != null && !request.topics().isEmpty();
-    s.amend(
+    auth.amend(
         MetadataResponseData.class,
         response -> {
           // In v0, a request from which every topic was taken reads as one for all topics.
           if (namesTopics && request.topics().isEmpty()) {
             response.topics().clear();
           } else if (!namesTopics) {
-            response.topics().removeIf(topic -> !s.may(DESCRIBE, TOPIC, topic.name()));
+            response.topics().removeIf(topic -> !auth.may(DESCRIBE, TOPIC, topic.name()));
           }
-          addOperations(s, request, response);
+          addOperations(auth, request, response);
         });
     if (namesTopics) {
 
-      s.strip(
+      auth.strip(
           request.topics(),
-          topic -> s.topic(DESCRIBE, topic.name(), topic.topicId(), Errors.LEADER_NOT_AVAILABLE),
+          topic -> auth.topic(DESCRIBE, topic.name(), topic.topicId(), Errors.LEADER_NOT_AVAILABLE),
           MetadataResponseData.class,
           (response, topic, code) -> response.topics().add(MetadataApi.refusal(topic, code)));
     }
   }
 
   private static void addOperations(
-      Authorization s, MetadataRequestData request, MetadataResponseData response) {
+      Authorization auth, MetadataRequestData request, MetadataResponseData response) {
     if (request.includeClusterAuthorizedOperations()) {
-      response.setClusterAuthorizedOperations(AdminRules.clusterOperations(s));
+      response.setClusterAuthorizedOperations(AdminRules.clusterOperations(auth));
     }
     if (request.includeTopicAuthorizedOperations()) {
       for (MetadataResponseTopic topic : response.topics()) {
         if (topic.name() != null) {
-          topic.setTopicAuthorizedOperations(s.operations(TOPIC, topic.name()));
+          topic.setTopicAuthorizedOperations(auth.operations(TOPIC, topic.name()));
         }
       }
     }

@@ -31,17 +31,17 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 final class GroupRules {
   private GroupRules() {}
 
-  static void findCoordinator(Authorization s, FindCoordinatorRequestData request) {
-    if (s.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
-      s.require(mayFind(s, request.keyType(), request.key()));
+  static void findCoordinator(Authorization auth, FindCoordinatorRequestData request) {
+    if (auth.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+      auth.require(mayFind(auth, request.keyType(), request.key()));
       return;
     }
-    s.amend(
+    auth.amend(
         FindCoordinatorResponseData.class,
         response -> response.setCoordinators(new ArrayList<>(response.coordinators())));
-    s.strip(
+    auth.strip(
         request.coordinatorKeys(),
-        key -> mayFind(s, request.keyType(), key),
+        key -> mayFind(auth, request.keyType(), key),
         FindCoordinatorResponseData.class,
         (response, key, code) ->
             response
@@ -49,29 +49,30 @@ final class GroupRules {
                 .add(new Coordinator().setKey(key).setErrorCode(code).setNodeId(-1).setPort(-1)));
   }
 
-  private static Errors mayFind(Authorization s, byte keyType, String key) {
+  private static Errors mayFind(Authorization auth, byte keyType, String key) {
     if (keyType == CoordinatorType.GROUP.id()) {
-      return s.group(DESCRIBE, key);
+      return auth.group(DESCRIBE, key);
     }
     // Every transaction is refused alike, and a missing right would hide why.
-    return keyType == CoordinatorType.TRANSACTION.id() ? Errors.NONE : s.cluster(CLUSTER_ACTION);
+    return keyType == CoordinatorType.TRANSACTION.id() ? Errors.NONE : auth.cluster(CLUSTER_ACTION);
   }
 
   /** The topics that a regular expression finds are screened by the coordinator that runs it. */
-  static void heartbeat(Authorization s, ConsumerGroupHeartbeatRequestData request) {
-    if (s.require(s.group(READ, request.groupId())) && request.subscribedTopicNames() != null) {
+  static void heartbeat(Authorization auth, ConsumerGroupHeartbeatRequestData request) {
+    if (auth.require(auth.group(READ, request.groupId()))
+        && request.subscribedTopicNames() != null) {
       request.subscribedTopicNames().stream()
-          .map(topic -> s.topic(DESCRIBE, topic))
+          .map(topic -> auth.topic(DESCRIBE, topic))
           .filter(verdict -> verdict != Errors.NONE)
           .findFirst()
-          .ifPresent(s::require);
+          .ifPresent(auth::require);
     }
   }
 
-  static void describeGroups(Authorization s, DescribeGroupsRequestData request) {
-    s.strip(
+  static void describeGroups(Authorization auth, DescribeGroupsRequestData request) {
+    auth.strip(
         request.groups(),
-        group -> s.group(DESCRIBE, group),
+        group -> auth.group(DESCRIBE, group),
         DescribeGroupsResponseData.class,
         (response, group, code) ->
             response
@@ -81,41 +82,43 @@ final class GroupRules {
                         .setGroupId(group)
                         .setErrorCode(code)));
     if (request.includeAuthorizedOperations()) {
-      s.amend(
+      auth.amend(
           DescribeGroupsResponseData.class,
           response ->
               response.groups().stream()
                   .filter(group -> group.errorCode() == Errors.NONE.code())
-                  .forEach(g -> g.setAuthorizedOperations(s.operations(GROUP, g.groupId()))));
+                  .forEach(g -> g.setAuthorizedOperations(auth.operations(GROUP, g.groupId()))));
     }
   }
 
-  static void describeConsumerGroups(Authorization s, ConsumerGroupDescribeRequestData request) {
-    s.strip(
+  static void describeConsumerGroups(Authorization auth, ConsumerGroupDescribeRequestData request) {
+    auth.strip(
         request.groupIds(),
-        group -> s.group(DESCRIBE, group),
+        group -> auth.group(DESCRIBE, group),
         ConsumerGroupDescribeResponseData.class,
         (response, group, code) -> response.groups().add(refusal(group, code)));
-    s.amend(
+    auth.amend(
         ConsumerGroupDescribeResponseData.class,
         response ->
             response
                 .groups()
-                .replaceAll(group -> shown(s, group, request.includeAuthorizedOperations())));
+                .replaceAll(group -> shown(auth, group, request.includeAuthorizedOperations())));
   }
 
   private static ConsumerGroupDescribeResponseData.DescribedGroup shown(
-      Authorization s, ConsumerGroupDescribeResponseData.DescribedGroup group, boolean operations) {
+      Authorization auth,
+      ConsumerGroupDescribeResponseData.DescribedGroup group,
+      boolean operations) {
     boolean namesHiddenTopic =
         group.members().stream()
             .flatMap(member -> Stream.of(member.assignment(), member.targetAssignment()))
             .flatMap(assignment -> assignment.topicPartitions().stream())
-            .anyMatch(topic -> !s.may(DESCRIBE, TOPIC, topic.topicName()));
+            .anyMatch(topic -> !auth.may(DESCRIBE, TOPIC, topic.topicName()));
     if (namesHiddenTopic) {
       return refusal(group.groupId(), Errors.TOPIC_AUTHORIZATION_FAILED.code());
     }
     return operations && group.errorCode() == Errors.NONE.code()
-        ? group.setAuthorizedOperations(s.operations(GROUP, group.groupId()))
+        ? group.setAuthorizedOperations(auth.operations(GROUP, group.groupId()))
         : group;
   }
 
@@ -123,20 +126,20 @@ final class GroupRules {
     return new ConsumerGroupDescribeResponseData.DescribedGroup().setGroupId(id).setErrorCode(code);
   }
 
-  static void listGroups(Authorization s, ListGroupsRequestData request) {
-    s.amend(
+  static void listGroups(Authorization auth, ListGroupsRequestData request) {
+    auth.amend(
         ListGroupsResponseData.class,
         response -> {
-          if (!s.may(DESCRIBE, CLUSTER, Authorization.CLUSTER_NAME)) {
-            response.groups().removeIf(group -> !s.may(DESCRIBE, GROUP, group.groupId()));
+          if (!auth.may(DESCRIBE, CLUSTER, Authorization.CLUSTER_NAME)) {
+            response.groups().removeIf(group -> !auth.may(DESCRIBE, GROUP, group.groupId()));
           }
         });
   }
 
-  static void deleteGroups(Authorization s, DeleteGroupsRequestData request) {
-    s.strip(
+  static void deleteGroups(Authorization auth, DeleteGroupsRequestData request) {
+    auth.strip(
         request.groupsNames(),
-        group -> s.group(DELETE, group),
+        group -> auth.group(DELETE, group),
         DeleteGroupsResponseData.class,
         (response, group, code) ->
             response

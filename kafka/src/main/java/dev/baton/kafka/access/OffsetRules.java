@@ -31,14 +31,14 @@ final class OffsetRules {
 
   private OffsetRules() {}
 
-  static void commit(Authorization s, OffsetCommitRequestData request) {
-    if (!s.require(s.group(READ, request.groupId()))) {
+  static void commit(Authorization auth, OffsetCommitRequestData request) {
+    if (!auth.require(auth.group(READ, request.groupId()))) {
       return;
     }
     int refused =
-        s.strip(
+        auth.strip(
             request.topics(),
-            topic -> s.topic(READ, topic.name(), topic.topicId(), UNSURE),
+            topic -> auth.topic(READ, topic.name(), topic.topicId(), UNSURE),
             OffsetCommitResponseData.class,
             (response, topic, code) -> {
               var refusal =
@@ -55,17 +55,17 @@ final class OffsetRules {
             });
     // Even an empty commit would create the group.
     if (refused > 0 && refused == request.topics().size()) {
-      s.answer(new OffsetCommitResponseData());
+      auth.answer(new OffsetCommitResponseData());
     }
   }
 
-  static void delete(Authorization s, OffsetDeleteRequestData request) {
-    if (!s.require(s.group(DELETE, request.groupId()))) {
+  static void delete(Authorization auth, OffsetDeleteRequestData request) {
+    if (!auth.require(auth.group(DELETE, request.groupId()))) {
       return;
     }
-    s.strip(
+    auth.strip(
         request.topics(),
-        topic -> s.topic(READ, topic.name()),
+        topic -> auth.topic(READ, topic.name()),
         OffsetDeleteResponseData.class,
         (response, topic, code) -> {
           var refusal = new OffsetDeleteResponseTopic().setName(topic.name());
@@ -82,21 +82,23 @@ final class OffsetRules {
   }
 
   /** A request that lists no topics asks for all, and its answer leaves out the hidden ones. */
-  static void fetch(Authorization s, OffsetFetchRequestData request) {
-    if (s.version() < OffsetFetchRequest.BATCH_MIN_VERSION) {
-      fetchOneGroup(s, request);
+  static void fetch(Authorization auth, OffsetFetchRequestData request) {
+    if (auth.version() < OffsetFetchRequest.BATCH_MIN_VERSION) {
+      fetchOneGroup(auth, request);
       return;
     }
-    s.amend(
+    auth.amend(
         OffsetFetchResponseData.class,
         response -> {
           for (OffsetFetchResponseGroup group : response.groups()) {
-            group.topics().removeIf(t -> !s.may(DESCRIBE, TOPIC, s.nameOf(t.name(), t.topicId())));
+            group
+                .topics()
+                .removeIf(t -> !auth.may(DESCRIBE, TOPIC, auth.nameOf(t.name(), t.topicId())));
           }
         });
-    s.strip(
+    auth.strip(
         request.groups(),
-        group -> s.group(DESCRIBE, group.groupId()),
+        group -> auth.group(DESCRIBE, group.groupId()),
         OffsetFetchResponseData.class,
         (response, group, code) ->
             response
@@ -105,17 +107,17 @@ final class OffsetRules {
                     new OffsetFetchResponseGroup().setGroupId(group.groupId()).setErrorCode(code)));
     for (OffsetFetchRequestGroup group : request.groups()) {
       if (group.topics() != null) {
-        stripTopics(s, group);
+        stripTopics(auth, group);
       }
     }
   }
 
-  private static void stripTopics(Authorization s, OffsetFetchRequestGroup group) {
+  private static void stripTopics(Authorization auth, OffsetFetchRequestGroup group) {
     var answered = new ArrayList<OffsetFetchResponseTopics>();
     int refused =
-        s.strip(
+        auth.strip(
             group.topics(),
-            topic -> s.topic(DESCRIBE, topic.name(), topic.topicId(), UNSURE),
+            topic -> auth.topic(DESCRIBE, topic.name(), topic.topicId(), UNSURE),
             OffsetFetchResponseData.class,
             (_, topic, code) -> {
               var refusal =
@@ -132,7 +134,7 @@ final class OffsetRules {
               answered.add(refusal);
             });
     if (refused > 0) {
-      s.amend(
+      auth.amend(
           OffsetFetchResponseData.class,
           response ->
               response.groups().stream()
@@ -143,19 +145,20 @@ final class OffsetRules {
     }
   }
 
-  private static void fetchOneGroup(Authorization s, OffsetFetchRequestData request) {
-    if (!s.require(s.group(DESCRIBE, request.groupId()))) {
+  private static void fetchOneGroup(Authorization auth, OffsetFetchRequestData request) {
+    if (!auth.require(auth.group(DESCRIBE, request.groupId()))) {
       return;
     }
     if (request.topics() == null) {
-      s.amend(
+      auth.amend(
           OffsetFetchResponseData.class,
-          response -> response.topics().removeIf(topic -> !s.may(DESCRIBE, TOPIC, topic.name())));
+          response ->
+              response.topics().removeIf(topic -> !auth.may(DESCRIBE, TOPIC, topic.name())));
       return;
     }
-    s.strip(
+    auth.strip(
         request.topics(),
-        topic -> s.topic(DESCRIBE, topic.name()),
+        topic -> auth.topic(DESCRIBE, topic.name()),
         OffsetFetchResponseData.class,
         (response, topic, code) -> {
           var refusal = new OffsetFetchResponseTopic().setName(topic.name());

@@ -49,15 +49,16 @@ public final class Rules {
 
   /** So an API that is added without a rule is closed, not open. */
   private static final Rule SUPER_USERS_ONLY =
-      (s, _) ->
-          s.require(s.session().useSuperUser() ? Errors.NONE : Errors.CLUSTER_AUTHORIZATION_FAILED);
+      (auth, _) ->
+          auth.require(
+              auth.session().useSuperUser() ? Errors.NONE : Errors.CLUSTER_AUTHORIZATION_FAILED);
 
   private static final Map<ApiKeys, Rule> RULES = new EnumMap<>(ApiKeys.class);
 
   static {
-    RULES.put(ApiKeys.PRODUCE, (s, _) -> s.screenTopics(WRITE));
+    RULES.put(ApiKeys.PRODUCE, (auth, _) -> auth.screenTopics(WRITE));
     add(new InitProducerIdRequestData(), DataRules::initProducerId);
-    RULES.put(ApiKeys.FETCH, (s, _) -> s.screenTopics(READ));
+    RULES.put(ApiKeys.FETCH, (auth, _) -> auth.screenTopics(READ));
     add(new ListOffsetsRequestData(), DataRules::listOffsets);
     add(new OffsetForLeaderEpochRequestData(), DataRules::epochEnds);
     add(new MetadataRequestData(), DataRules::metadata);
@@ -106,14 +107,14 @@ public final class Rules {
   /** The sample gives both the API's key and the type of its requests. */
   @SuppressWarnings("unchecked")
   private static <R extends ApiMessage> void add(R sample, BiConsumer<Authorization, R> rule) {
-    RULES.put(ApiKeys.forId(sample.apiKey()), (s, request) -> rule.accept(s, (R) request));
+    RULES.put(ApiKeys.forId(sample.apiKey()), (auth, request) -> rule.accept(auth, (R) request));
   }
 
   private static <R extends ApiMessage> void asMember(R sample, Function<R, String> group) {
-    add(sample, (s, request) -> s.require(s.group(READ, group.apply(request))));
+    add(sample, (auth, request) -> auth.require(auth.group(READ, group.apply(request))));
   }
 
   private static void onCluster(ApiKeys key, Acl.Operation operation) {
-    RULES.put(key, (s, _) -> s.require(s.cluster(operation)));
+    RULES.put(key, (auth, _) -> auth.require(auth.cluster(operation)));
   }
 }

@@ -78,7 +78,7 @@ final class Connection implements ClientSocket.Owner {
   private long requestsStarted;
   private boolean resting;
 
-  /** The size of the next request, once the allowance has granted it. */
+  /** The size of the next request, once the budget has granted it. */
   private int reservedBytes;
 
   Connection(int fd, InetAddress address, ClientLoop loop) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cells see {@link PartitionSummary}
  * @param bucketsMs the upper bounds of the histograms' buckets, without the last, which has none
+ * @param vitals each node's stats, under the name that the JSON has always had
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Overview(

@@ -228,7 +228,7 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
-  void aStarvedNodeDropsItsClientsAtTheFirstChargeAndTakesThemAgainLater() {
+  void aStarvedNodeDropsItsClientsAtTheFirstAccusationAndTakesThemAgainLater() {
     startBusy(3, 0, PARTITIONS);
     Broker starved = leader().process().broker();
     var told = new AtomicBoolean();
