@@ -197,6 +197,27 @@ class ConsumerStoriesTest extends Stories {
   }
 
   @Test
+  void aConnectionsFirstCommitIsAsOldAsTheConnectionHoweverLateItIsRead() {
+    start(3, 3);
+    Committer committer = committerWhoseCoordinatorDoesNotLead();
+    Machine coordinator = scenario.leader(committer.shard());
+    Connection abandoned = scenario.clients().connectTo(coordinator.process());
+    abandoned.stall(20_000);
+    committer.commit(abandoned, _ -> {});
+    scenario.runFor(6_000);
+
+    long newer = scenario.insist("commit", committer::commit, Committer.Result::isOk).offset();
+    scenario.startMove(OLD, NEW);
+    scenario.runUntil(
+        "the shard moves",
+        () -> scenario.route(committer.shard()).getLeg().getCluster().equals(NEW));
+    scenario.runFor(20_000);
+
+    assertThat(scenario.insist("fetch", committer::fetch, Committer.Result::isOk).offset())
+        .isEqualTo(newer);
+  }
+
+  @Test
   void aFullNodeRefusesNewGroupsWhereThereAreMostAndServesTheOthers() {
     start(Layout.of(3, 0), 20, it -> it.limitHeap(400_000));
     PartitionId other = scenario.createTopic("other", 1);
