@@ -29,7 +29,9 @@ public final class Probes {
   /** A shorter wait harms nobody, and a collector's pause may last that long. */
   private static final long MIN_LATE_MS = 80;
 
-  private static final long SLOW_DISK_MS = 150;
+  /** A sync is timed from the next probe on, so one of 200 ms may show as no more than this. */
+  private static final long SLOW_DISK_MS = 200 - INTERVAL_MS;
+
   private static final int TIMES_THE_USUAL = 4;
   private static final long ACTIVE_FOR_MS = 3_000;
   private static final int LAG_OF_A_STARVED_LOOP_MS = 20;

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that run, but make others wait. Times are simulated. */
 class SlowNodeStoriesTest extends MaintenanceStories {
@@ -208,6 +209,23 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     scenario.runFor(30_000);
 
     assertThat(count(Event.RENEWED) + count(Event.DEPOSED)).isEqualTo(handoffs);
+  }
+
+  /** A node times its disk at its own ticks, which may come well into a sync. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25, 50, 75})
+  void norWhenOneOfTheirSlowDisksStallsWheneverTheWritesCome(int phaseMs) {
+    start(3, 0);
+    scenario.runFor(20_000 + phaseMs);
+    realm.machines().forEach(machine -> afflict(machine, Ailment.DISK));
+    Machine stalled = follower(0);
+    var producer = new Producer(scenario.clients(), partition);
+
+    for (int write = 0; write < 10; write++) {
+      stalled.drive().slowDownEvenly(write < 4 ? 200 : 3_000);
+      producer.produce(1);
+      assertThat(realm.timeline().runUntil(this::isAnySlow, 1_000)).isFalse();
+    }
   }
 
   @Test
