@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.WriteOff;
 import dev.baton.sim.world.Violation;
 import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
@@ -32,7 +34,11 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** Only a recovery skips this many legs. */
   private static final int LEAP = 500;
 
-  private record Place(PartitionId partition, long offset) {}
+  private record Place(PartitionId partition, long offset) {
+    boolean isIn(Chunk chunk) {
+      return chunk.getFirstOffset() <= offset && offset < chunk.getEndOffset();
+    }
+  }
 
   private record Stored(Place place, ByteString payload) {}
 
@@ -52,16 +58,21 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
   /** What each node has stored, and no flush has covered yet. A crash may take nothing else. */
   private final Map<Integer, Set<Stored>> unflushed = new HashMap<>();
 
-  /** What the nodes had stored when a recovered leg began. Only more lost disks excuse its loss. */
+  /** What the nodes had stored when a recovered leg began. Only a lost disk excuses its loss. */
   private final Set<Stored> recovered = new LinkedHashSet<>();
 
   /** A deposed leader may have journaled a delivery of the message that its successor delivered. */
   private final Set<Entry> committed = new HashSet<>();
 
+  /** A node that has yet to apply one may still copy its records from a disk that has turned up. */
+  private final Set<WriteOff> writeOffs = new HashSet<>();
+
   @Override
   public void applied(Member by, PartitionId partition, long index, Entry entry) {
     if (entry.hasRecords() || entry.hasDeliver()) {
       committed.add(entry);
+    } else if (entry.hasWriteOff()) {
+      writeOffs.add(entry.getWriteOff());
     }
   }
 
@@ -82,8 +93,9 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
 
   @Override
   public void stored(Member by, PartitionId key, Batch batch, boolean isNew) {
-    if (key.equals(key.owner()) && !onOldDisks.contains(by.getNode())) {
-      var stored = new Stored(new Place(key, batch.getBaseOffset()), batch.getPayload());
+    var place = new Place(key, batch.getBaseOffset());
+    if (key.equals(key.owner()) && !onOldDisks.contains(by.getNode()) && !isFromOldDisk(place)) {
+      var stored = new Stored(place, batch.getPayload());
       if (of(by.getNode(), byNode).add(stored)) {
         of(by.getNode(), unflushed).add(stored);
       }
@@ -141,15 +153,20 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
         earlier == null, this, () -> "%s gave out offset %d twice".formatted(partition, offset));
   }
 
+  /** It excuses only what that disk had. Other disks that have the same still answer for it. */
   public void diskLost(int node) {
+    Set<Stored> gone = of(node, byNode);
+    gone.removeAll(of(node, handedOver));
     byNode.remove(node);
+    handedOver.remove(node);
     handedOver.forEach(
         (giver, batches) -> {
-          of(giver, letGo).addAll(batches);
-          of(giver, byNode).removeAll(batches);
+          Set<Stored> excused = batches.stream().filter(gone::contains).collect(toSet());
+          of(giver, letGo).addAll(excused);
+          of(giver, byNode).removeAll(excused);
+          batches.removeAll(excused);
         });
-    handedOver.clear();
-    recovered.clear();
+    recovered.removeAll(gone);
     recoveredSinceLoss.clear();
   }
 
@@ -194,6 +211,16 @@ public final class RecoveryKeepsWhatIsLeft implements Witness {
                       >= LEAP
                   && !recovered.contains(it);
             });
+  }
+
+  private boolean isFromOldDisk(Place place) {
+    return !onOldDisks.isEmpty()
+        && writeOffs.stream()
+            .anyMatch(
+                it ->
+                    it.getKey() == place.partition().packed()
+                        && place.isIn(it.getChunk())
+                        && it.getKeptList().stream().noneMatch(place::isIn));
   }
 
   /** Those that it gives offsets. Clients give a scheduled message a payload of its own. */
