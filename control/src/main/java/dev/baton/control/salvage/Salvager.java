@@ -55,14 +55,22 @@ public final class Salvager {
 
   /** It waits for any state that an earlier round has left on its way to the disk. */
   public void holdings(Inquiry.Round round, Consumer<Finding.Builder> done) {
-    host.journal()
-        .whenDurable(
-            () ->
-                done.accept(
-                    round.getId() == 0 || claim.equals(round)
-                        ? Finding.newBuilder()
-                            .setHoldings(new HoldingsCollector(host, replicas).take())
-                        : complied(false)));
+    host.journal().whenDurable(() -> list(round, done));
+  }
+
+  /** A round that acts counts on the records that are listed, so no crash may take them. */
+  private void list(Inquiry.Round round, Consumer<Finding.Builder> done) {
+    boolean acts = round.getId() != 0;
+    if (acts && !claim.equals(round)) {
+      done.accept(complied(false));
+      return;
+    }
+    var finding = Finding.newBuilder().setHoldings(new HoldingsCollector(host, replicas).take());
+    if (acts) {
+      host.store().flush(() -> done.accept(finding));
+    } else {
+      done.accept(finding);
+    }
   }
 
   /**
