@@ -87,11 +87,22 @@ public final class Faults implements Callable<Integer> {
               paramLabel = "N",
               defaultValue = "10",
               description = "The life of each realm.")
-          int roundMinutes)
+          int roundMinutes,
+      @Option(
+              names = "--retention-minutes",
+              paramLabel = "N",
+              defaultValue = "0",
+              description = "Delete older records. No group then lags, and nothing is read back.")
+          int retentionMinutes)
       throws IOException, InterruptedException {
     require(minutes > 0 && roundMinutes > 0, "Minutes must be 1 or more.");
     var session = new Session();
-    RandomFaults.run(session, Duration.ofMinutes(minutes), Duration.ofMinutes(roundMinutes), seed);
+    Setup setup =
+        retentionMinutes > 0
+            ? Setup.SMALL.withRetention(Duration.ofMinutes(retentionMinutes))
+            : Setup.SMALL;
+    RandomFaults.run(
+        session, setup.load(), Duration.ofMinutes(minutes), Duration.ofMinutes(roundMinutes), seed);
     return session.finish();
   }
 

@@ -1,6 +1,6 @@
 package dev.baton.faults.suite;
 
-import dev.baton.bench.load.Preset;
+import dev.baton.bench.load.Load;
 import dev.baton.faults.rig.Realm;
 import dev.baton.faults.trial.Aim;
 import dev.baton.faults.trial.Fault;
@@ -53,7 +53,7 @@ public final class RandomFaults {
   }
 
   /** Round N of a seed is round 1 of that seed plus N - 1. */
-  public static void run(Session session, Duration total, Duration round, long firstSeed)
+  public static void run(Session session, Load load, Duration total, Duration round, long firstSeed)
       throws IOException, InterruptedException {
     long rounds = Math.ceilDiv(total.toMillis(), round.toMillis());
     Duration each = total.dividedBy(rounds);
@@ -66,7 +66,7 @@ public final class RandomFaults {
               dice.nextInt(3, 5),
               dice.nextInt(3, 6),
               dice.nextInt(3, 5),
-              Preset.SMALL.load().withSeed(seed),
+              load.withSeed(seed),
               storage);
       session.run("seed-" + seed, setup, seed, trial -> new RandomFaults(trial).play(each));
     }

@@ -1,7 +1,11 @@
 package dev.baton.faults.trial;
 
+import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
+
 import dev.baton.bench.load.Load;
 import dev.baton.bench.load.Preset;
+import java.time.Duration;
+import java.util.Map;
 
 /** The realm and the load of a trial. */
 public record Setup(int oldNodes, int newNodes, int zones, Load load, Storage storage) {
@@ -24,6 +28,27 @@ public record Setup(int oldNodes, int newNodes, int zones, Load load, Storage st
 
   public Setup with(Load load) {
     return new Setup(oldNodes, newNodes, zones, load, storage);
+  }
+
+  /** Leaves out the lagging groups, which retention would overtake. */
+  public Setup withRetention(Duration retention) {
+    Load.Topics topics = load.topics();
+    Load.Groups groups = load.groups();
+    var configs = Map.of(RETENTION_MS_CONFIG, String.valueOf(retention.toMillis()));
+    return with(
+        load.with(new Load.Topics(topics.count(), topics.partitions(), topics.replicas(), configs))
+            .with(
+                new Load.Groups(
+                    groups.count(),
+                    groups.members(),
+                    /* lagging= */ 0,
+                    groups.protocol(),
+                    groups.commitStyle(),
+                    groups.commitIntervalMs())));
+  }
+
+  boolean keepsAllRecords() {
+    return !load.topics().configs().containsKey(RETENTION_MS_CONFIG);
   }
 
   public Setup withNodes(int oldNodes, int newNodes) {

@@ -84,7 +84,8 @@ public final class Trial {
       heal();
       settle();
       log.note("status is clean (" + watch.phases() + "); reading back");
-      judge(load.readBack(Realm.bootstrap(realm.nodes())));
+      judge(
+          setup.keepsAllRecords() ? load.readBack(Realm.bootstrap(realm.nodes())) : load.finish());
       realm.requireNoCrash();
     } catch (Exception e) {
       failures.add(e instanceof Broken ? String.valueOf(e.getMessage()) : e.toString());
