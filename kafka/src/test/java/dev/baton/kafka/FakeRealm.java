@@ -44,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -118,6 +119,27 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
             })
         .syncUninterruptibly();
     clientLoops.forEach(each -> each.submit(() -> {}).syncUninterruptibly());
+  }
+
+  /** Runs the action while no client loop takes a turn. */
+  void runWhileClientLoopsStall(Runnable action) {
+    var stalled = new Phaser(1);
+    var over = new CompletableFuture<Void>();
+    for (var each : clientLoops) {
+      stalled.register();
+      each.execute(
+          () -> {
+            stalled.arrive();
+            over.join();
+          });
+    }
+    stalled.arriveAndAwaitAdvance();
+    try {
+      loop.submit(action).syncUninterruptibly();
+    } finally {
+      over.complete(null);
+    }
+    run(() -> {});
   }
 
   <T> T get(Callable<T> query) {
@@ -271,7 +293,7 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
     return records.hasProducerId() && records.getFirstSequence() < next;
   }
 
-  private static boolean append(Log log, Records records) {
+  static boolean append(Log log, Records records) {
     if (records.hasProducerId()) {
       int expected = log.nextSequences.getOrDefault(records.getProducerId(), 0);
       if (records.getFirstSequence() != expected) {

@@ -10,10 +10,12 @@ import static dev.baton.kafka.Samples.records;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.proto.Records;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -157,6 +159,25 @@ class FetchTest extends OnFakeRealm {
     assertThat(partitions(incremental)).hasSize(1);
     assertThat(records(incremental)).containsExactly("777@0");
     assertThat(realm.get(() -> realm.old.reads)).isZero();
+  }
+
+  @Test
+  void batchesDoNotPileUpForAClientLoopThatStalls() throws IOException {
+    write(producer, 0, batch(10_000));
+    ask(fetch(1).setMaxWaitMs(0));
+    FakeRealm.Log log = realm.get(() -> realm.log(TOPIC, 0));
+    Records records =
+        Records.newBuilder().setCount(1).setPayload(log.batches.getFirst().getPayload()).build();
+
+    realm.runWhileClientLoopsStall(
+        () -> IntStream.range(0, 2_000).forEach(_ -> FakeRealm.append(log, records)));
+
+    realm.run(() -> realm.old.reads = 0);
+    assertThat(records(ask(fetch(2_000)))).containsExactly("0@2000");
+    assertThat(realm.get(() -> realm.old.reads)).as("it was told only of the end").isOne();
+    write(producer, 0, batch(10_000));
+    assertThat(records(ask(fetch(2_001)))).containsExactly("0@2001");
+    assertThat(realm.get(() -> realm.old.reads)).as("it is shown batches again").isOne();
   }
 
   @Test

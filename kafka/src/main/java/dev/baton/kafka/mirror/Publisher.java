@@ -35,11 +35,18 @@ public final class Publisher implements AutoCloseable {
   /** How long a node is watched for silence after a client loop has asked. */
   static final long SUSPICION_MS = 1_000;
 
+  /** Replication does not wait for a client loop that stalls, so its batches must not pile up. */
+  private static final long MAX_UNTAKEN_BATCH_BYTES = 8 << 20;
+
+  private static final int OVERHEAD_BYTES_PER_BATCH = 128;
+
   /** One client loop, as the protocol loop sees it. */
   final class Subscriber {
     private final Queue<Update> updates = new ConcurrentLinkedQueue<>();
     private final Runnable wake;
     private List<Runnable> events = new ArrayList<>();
+    private long postedBatchBytes;
+    private volatile long takenBatchBytes;
     private int dependentClients;
     private boolean leaseLapsed;
 
@@ -53,10 +60,23 @@ public final class Publisher implements AutoCloseable {
       publishSoon();
     }
 
+    /** Counts a batch that is about to be posted, unless the client loop is too far behind. */
+    boolean takesBatch(int payloadBytes) {
+      if (postedBatchBytes - takenBatchBytes >= MAX_UNTAKEN_BATCH_BYTES) {
+        return false;
+      }
+      postedBatchBytes += payloadBytes + OVERHEAD_BYTES_PER_BATCH;
+      return true;
+    }
+
     /** For the client loop. */
     @Nullable Update poll() {
       Update next = updates.peek();
-      return next != null && next.number() <= published ? updates.poll() : null;
+      if (next == null || next.number() > published) {
+        return null;
+      }
+      takenBatchBytes = next.postedBatchBytes();
+      return updates.poll();
     }
 
     /** For the client loop. */
@@ -80,7 +100,7 @@ public final class Publisher implements AutoCloseable {
     }
 
     private void queue(long number, List<Route> changedRoutes) {
-      updates.add(new Update(number, catalog, nodes, changedRoutes, events));
+      updates.add(new Update(number, catalog, nodes, changedRoutes, events, postedBatchBytes));
       events = new ArrayList<>(events.size() + events.size() / 2);
     }
   }
@@ -122,7 +142,7 @@ public final class Publisher implements AutoCloseable {
         broker,
         scheduler,
         toProtocol,
-        new Update(published, catalog, nodes, List.copyOf(broker.routes()), List.of()),
+        new Update(published, catalog, nodes, List.copyOf(broker.routes()), List.of(), 0),
         catchUp -> subscribe(() -> TaskQueue.offer(loop, catchUp)));
   }
 

@@ -9,10 +9,12 @@ import java.util.List;
  * @param number the same for all client loops
  * @param routes those that have changed
  * @param events replies and changes of watched partitions, in the order in which they happened
+ * @param postedBatchBytes the size of all batches for this client loop, in this update and before
  */
 record Update(
     long number,
     CatalogSnapshot catalog,
     NodesSnapshot nodes,
     List<Route> routes,
-    List<Runnable> events) {}
+    List<Runnable> events,
+    long postedBatchBytes) {}

@@ -30,8 +30,11 @@ final class WatchForwarder implements Broker.Watcher {
 
   @Override
   public void onBatch(Batch batch) {
-    endOffset = batch.getBaseOffset() + batch.getCount();
-    subscriber.post(() -> watcher.onBatch(batch));
+    // One that is left out shows in the bounds that follow, and is read from the store.
+    if (subscriber.takesBatch(batch.getPayload().size())) {
+      endOffset = batch.getBaseOffset() + batch.getCount();
+      subscriber.post(() -> watcher.onBatch(batch));
+    }
   }
 
   @Override
