@@ -3,6 +3,7 @@ package dev.baton.kafka;
 import dev.baton.core.api.Broker;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -16,6 +17,14 @@ import org.slf4j.LoggerFactory;
 final class Port {
   private static final long CHECK_MS = 250;
   private static final Logger LOG = LoggerFactory.getLogger(Port.class);
+
+  /** A failed attempt may have had no socket, and closing its stand-in would throw. */
+  private static final ChannelFutureListener CLOSE_IF_BOUND =
+      attempt -> {
+        if (attempt.isSuccess()) {
+          var _ = attempt.channel().close();
+        }
+      };
 
   private final Broker broker;
   private final ServerBootstrap server;
@@ -42,7 +51,7 @@ final class Port {
 
   /** For the protocol loop. The port listens again once the node is no longer starved. */
   synchronized void pause() {
-    var _ = listening.channel().close();
+    var _ = listening.addListener(CLOSE_IF_BOUND);
     active = false;
     if (!paused) {
       paused = true;
@@ -57,7 +66,9 @@ final class Port {
       closed = true;
       last = listening;
     }
-    last.awaitUninterruptibly().channel().close().awaitUninterruptibly();
+    if (last.awaitUninterruptibly().isSuccess()) {
+      last.channel().close().awaitUninterruptibly();
+    }
   }
 
   private synchronized void resumeIfWell() {

@@ -1,0 +1,65 @@
+package dev.baton.kafka;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class PortTest extends OnFakeRealm {
+  private final AtomicInteger refusals = new AtomicInteger();
+  private volatile boolean outOfFiles;
+
+  @Test
+  void aNodeThatStarvesAgainWhileItIsOutOfFilesListensInTheEnd() throws Exception {
+    var loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    try {
+      var server =
+          new ServerBootstrap()
+              .group(loops)
+              .channelFactory((ChannelFactory<ServerChannel>) this::newSocket)
+              .childHandler(new ChannelInboundHandlerAdapter());
+      var port =
+          new Port(realm.old, server, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      outOfFiles = true;
+      realm.run(port::pause);
+      realm.await(() -> refusals.get() > 0);
+
+      realm.run(port::pause);
+
+      outOfFiles = false;
+      realm.await(() -> isListening(port));
+      port.close();
+    } finally {
+      loops.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+    }
+  }
+
+  private ServerChannel newSocket() {
+    if (outOfFiles) {
+      refusals.incrementAndGet();
+      throw new ChannelException("Too many open files");
+    }
+    return new EpollServerSocketChannel();
+  }
+
+  private static boolean isListening(Port port) {
+    try (var socket = new Socket()) {
+      socket.connect(port.address());
+      return true;
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+}
