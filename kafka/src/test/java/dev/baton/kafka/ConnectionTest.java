@@ -177,6 +177,16 @@ class ConnectionTest extends OnFakeRealm {
     assertThat(endOffset(0)).isOne();
   }
 
+  /** {@link FakeRealm#run} would tell the client loops, as a real node does only of urgent news. */
+  @Test
+  void clientLoopsFindOutByThemselvesThatTheNodeIsCutOff() throws IOException {
+    client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+
+    realm.get(() -> realm.old.cutOff = true);
+
+    assertThat(client.isEndedByBroker()).isTrue();
+  }
+
   private boolean isListening() {
     try (var _ = new RawClient(realm.old)) {
       return true;

@@ -40,7 +40,9 @@ class PlacerTest {
               .filter(node -> zones.get(node - 1) == zone)
               .map(placer::seats)
               .summaryStatistics();
-      assertThat(seats.getMax() - seats.getMin()).isLessThanOrEqualTo(3);
+      // Only among even zones does it give up some balance, for a choice of peers.
+      assertThat(seats.getMax() - seats.getMin())
+          .isLessThanOrEqualTo(placer.spread().areZonesEven() ? 3 : 1);
     }
   }
 

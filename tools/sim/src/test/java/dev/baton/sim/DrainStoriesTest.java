@@ -78,6 +78,9 @@ class DrainStoriesTest extends MaintenanceStories {
     long before = count(Event.RENEWED);
 
     drain(zone.toArray(Machine[]::new));
+    scenario.runUntil("the handoffs begin", () -> count(Event.RENEWED) > before);
+    scenario.runFor(400);
+    assertThat(count(Event.RENEWED) - before).as("shards go slowly").isBetween(6L, 21L);
     scenario.runUntil("the shards have gone", () -> count(Event.RENEWED) > before + 30);
     long renewed = count(Event.RENEWED);
     scenario.runFor(400);

@@ -433,13 +433,14 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     assertThat(spellsMs.getLast()).isGreaterThan(10_000);
   }
 
-  @Test
-  void aMoveWaitsAndSaysWhyWhileWritesPassTheOperatorsLimit() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 67})
+  void aMoveWaitsAndSaysWhyWhileWritesPassTheOperatorsLimit(int staggerMs) {
     startBusy(3, 3, PARTITIONS);
-    // They run at different times, or a write would find them all awake.
+    // The starved nodes run all at once, or at different times.
     for (Machine machine : realm.cluster(OLD)) {
       afflict(machine, Ailment.CPU);
-      scenario.runFor(67);
+      scenario.runFor(staggerMs);
     }
     scenario.runFor(3_000);
     var request =

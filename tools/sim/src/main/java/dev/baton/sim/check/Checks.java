@@ -84,17 +84,25 @@ public final class Checks {
     switch (reading.status()) {
       case OK -> {
         order.dense(partition, offset, reading.batches());
-        for (Batch batch : reading.batches()) {
-          placed(order.identify(partition, batch), batch.getBaseOffset());
-          epochs.read(partition, batch);
-        }
-        startsAt(partition, reading.startOffset());
-        ends.shown(partition, reading.endOffset());
+        reading.batches().forEach(batch -> shown(partition, batch));
+        bounds(partition, reading.startOffset(), reading.endOffset());
       }
       // Readers never ask beyond an end that they were shown, so only a trim can make this true.
       case OFFSET_OUT_OF_RANGE -> startsAt(partition, offset + 1);
       default -> errors.refused(partition, reading.status(), "a read from " + offset);
     }
+  }
+
+  /** A consumer was given a batch. */
+  public void shown(PartitionId partition, Batch batch) {
+    placed(order.identify(partition, batch), batch.getBaseOffset());
+    epochs.read(partition, batch);
+  }
+
+  /** A consumer was told where a partition starts and ends. */
+  public void bounds(PartitionId partition, long startOffset, long endOffset) {
+    startsAt(partition, startOffset);
+    ends.shown(partition, endOffset);
   }
 
   public void lookedUp(PartitionId partition, long timestamp, long endWhenAsked, Reading reading) {

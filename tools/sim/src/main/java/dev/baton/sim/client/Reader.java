@@ -77,7 +77,7 @@ final class Reader {
   }
 
   /** The server's side of a fetch that waits. It fails if records arrive without a wake-up. */
-  private final class Wait {
+  private final class Wait implements Broker.Watcher {
     private final Broker broker;
     private final Consumer<Boolean> done;
     private Broker.@Nullable Watch watch;
@@ -90,7 +90,7 @@ final class Reader {
     void begin() {
       long endBefore = broker.endOffset(partition);
       Scheduler scheduler = broker.scheduler();
-      watch = broker.watch(partition, (_, _) -> scheduler.soon(() -> finish(true)));
+      watch = broker.watch(partition, this);
       scheduler.after(
           MAX_WAIT_MS,
           () -> {
@@ -100,6 +100,22 @@ final class Reader {
               finish(false);
             }
           });
+    }
+
+    /** Consumers that keep up are served these, and never read the store. */
+    @Override
+    public void onBatch(Batch batch) {
+      clients.realm().trace().count("client: batches shown to a watcher");
+      // As on a client loop, it is seen only after the entry that brought it has been applied.
+      broker.scheduler().soon(() -> clients.checks().shown(partition, batch));
+    }
+
+    @Override
+    public void onBounds(long startOffset, long endOffset) {
+      if (endOffset >= 0) {
+        clients.checks().bounds(partition, startOffset, endOffset);
+      }
+      broker.scheduler().soon(() -> finish(true));
     }
 
     private void demandWoken() {
