@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -56,7 +57,7 @@ final class NeverEarly implements Witness {
 
   @Override
   public void firing(Member leader, PartitionId partition, long wallClockMs) {
-    firingsIn(terms.get(new Seat(leader, partition))).add(wallClockMs);
+    firingsIn(Objects.requireNonNull(terms.get(new Seat(leader, partition)))).add(wallClockMs);
   }
 
   @Override
