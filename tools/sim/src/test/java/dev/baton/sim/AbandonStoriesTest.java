@@ -12,11 +12,13 @@ import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
@@ -25,8 +27,10 @@ import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -119,15 +123,7 @@ class AbandonStoriesTest extends Stories {
     start(3, 3);
     scenario.write(partition, 300);
     List<Batch> written = scenario.readAll(partition);
-    wires.drop(
-        (_, _, message) ->
-            isOurs(message)
-                && message.getHistoryRequest().getOffset() > 0
-                && message.getHistoryRequest().getMaxBytes() < 1 << 20);
-    var slowly = new MoveRequest(OLD, NEW, List.of("orders"), 0, 10_000);
-    scenario.order("start move", (operator, done) -> operator.startMove(slowly, done));
-    awaitOpenOn(NEW);
-    scenario.runUntil("some is copied", () -> count(Event.HISTORY_COPIED) > 0);
+    moveWithTheStartOfTheHistory(List.of("orders"));
     scenario.write(partition, 5);
 
     List<Losses.Loss> losses = loseAndAbandon(OLD, NEW);
@@ -147,6 +143,40 @@ class AbandonStoriesTest extends Stories {
             (sealOffset - written.get(copied).getBaseOffset())
                 + " records and 0 scheduled messages were lost with old");
     new Recovery(scenario).demandThatAllVerifies();
+  }
+
+  @Test
+  void whatIsKeptOutlivesAPowerLossRightAfterTheRestIsGivenUp() {
+    start(Layout.roomy(1, 1), 1);
+    scenario.write(partition, 300);
+    Batch first = scenario.readAll(partition).getFirst();
+    // Anything that was left to salvage would have the store flushed.
+    moveWithTheStartOfTheHistory(List.of());
+    scenario.runFor(3_000);
+    Machine heir = leader();
+    var givenUp = new AtomicBoolean();
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void applied(Member by, PartitionId id, long index, Entry entry) {
+            givenUp.compareAndSet(false, entry.hasWriteOff());
+          }
+        });
+    realm.cluster(OLD).forEach(Machine::powerOff);
+    scenario.runFor(11_000);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    for (int round = 0; round < 100 && !givenUp.get(); round++) {
+      abandonOnce(heir, OLD, _ -> {});
+      realm.timeline().runUntil(givenUp::get, 200);
+    }
+    assertThat(givenUp).isTrue();
+
+    heir.powerOff();
+    heir.start();
+    scenario.runFor(5_000);
+
+    assertThat(new UncheckedClients(scenario, new Dice(1)).readFrom(partition, 0))
+        .startsWith(first);
   }
 
   @Test
@@ -262,6 +292,18 @@ class AbandonStoriesTest extends Stories {
           return rounds.stream().anyMatch(Losses::abandoned) ? null : rounds;
         });
     scenario.write(partition, 1);
+  }
+
+  private void moveWithTheStartOfTheHistory(List<String> topics) {
+    wires.drop(
+        (_, _, message) ->
+            isOurs(message)
+                && message.getHistoryRequest().getOffset() > 0
+                && message.getHistoryRequest().getMaxBytes() < 1 << 20);
+    var slowly = new MoveRequest(OLD, NEW, topics, 0, 10_000);
+    scenario.order("start move", (operator, done) -> operator.startMove(slowly, done));
+    awaitOpenOn(NEW);
+    scenario.runUntil("some is copied", () -> count(Event.HISTORY_COPIED) > 0);
   }
 
   private static void abandonOnce(Machine via, String lost, Consumer<Losses> done) {
