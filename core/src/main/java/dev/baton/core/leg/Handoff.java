@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Handoff {
   private static final long SHORT_LAP_MS = 100;
 
+  /** A member that only its relay finds late is not judged slow, yet is fed as if it were. */
+  private static final long MINORITY_WAIT_MS = 3_000;
+
   private final Replica replica;
   private final Host host;
   private @Nullable Leg next;
@@ -94,13 +97,18 @@ final class Handoff {
     for (int i = 0; i < leg.getMembersCount(); i++) {
       Member member = leg.getMembers(i);
       if (replica.participant(member.getNode()) != null && !hasRunLap(member)) {
-        if (i == 0 || !host.directory().isSlow(member.getNode())) {
+        if (i == 0 || !isSlow(member)) {
           return false;
         }
         skipsSlow = true;
       }
     }
     return !skipsSlow || Quorum.isReached(leg, this::finisher);
+  }
+
+  private boolean isSlow(Member laggard) {
+    return host.directory().isSlow(laggard.getNode())
+        || host.scheduler().nowMs() - firstLapStartMs > MINORITY_WAIT_MS;
   }
 
   private @Nullable Member finisher(int node) {

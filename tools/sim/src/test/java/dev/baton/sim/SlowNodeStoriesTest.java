@@ -196,6 +196,20 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     awaitRelease();
   }
 
+  @Test
+  void norDoesOneThatLagsOnlyBehindItsRelay() {
+    startBusy(3, 3, PARTITIONS);
+    keepBehind(List.of(realm.cluster(NEW).getFirst()), realm.cluster(NEW).getLast());
+    long startMs = realm.timeline().nowMs();
+
+    scenario.startMove(OLD, NEW);
+    scenario.runUntil(
+        "all have moved", () -> realm.cluster(OLD).stream().allMatch(old -> leads(old) == 0));
+
+    assertThat(isAnySlow()).isFalse();
+    assertThat(realm.timeline().nowMs() - startMs).isLessThan(6_000);
+  }
+
   @ParameterizedTest
   @EnumSource
   void nothingIsShuffledWhenAllAreSlow(Ailment ailment) {
