@@ -69,6 +69,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The Kafka layer on the client loops](the-mirror.md): the mirror, a leaner log, and the collapse under overload.
 - [Figures of the first release](figures-of-the-first-release.md): moves, failures and Kafka, as measured at 0.1.0.
 - [Large runs of the first release](large-runs-of-the-first-release.md): 150 and 1,000 nodes on real machines.
+- [Wide realms, simulated](wide-realms-simulated.md): traffic and times with 1,000 nodes or 100,000 partitions, at 0.1.0.
+- [Northwind's counts, at four rates](northwind.md): why 150 nodes carried less than ten times what 15 did.
 - [Big batches](big-batches.md): written twice, copied less.
 - [Training and memory](training-and-memory.md): starting a JVM warm, and what a node's heap holds.
 - [Figures of single parts](figures-of-single-parts.md): the runs behind the sizing advice, and timings of storage, admin jobs and clients.

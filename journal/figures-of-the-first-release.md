@@ -3,7 +3,7 @@
 This was the page on performance at 0.1.0, with the targets of that time. [Performance](../docs/performance.md) has the current figures.
 
 Baton fsyncs on a quorum before each acknowledgement. Kafka 4.4.0 ran without fsync, except [where it says so](#kafka-with-fsync).
-[The bench](../docs/testing.md#the-bench) checks every answer. [Measuring](../docs/testing.md#experiments) describes the jobs and Kafka's settings, and [scale](../docs/scale.md) has larger realms.
+[The bench](../docs/testing.md#the-bench) checks every answer. [Measuring](../docs/testing.md#experiments) describes the jobs and Kafka's settings, and [large runs](large-runs-of-the-first-release.md) has larger realms.
 
 The **worst wait** of a partition is its longest time from a message's intended send to its acknowledgement, or to its delivery to
 a caught-up group if that is longer. The tables give its p99 and maximum over partitions. The **send delay** is how late the load itself
