@@ -82,7 +82,9 @@ final class Follower {
       acknowledge(from, append, asMember(from, append, continues));
       return;
     }
+    // Facts that were asked for have no round, and say nothing of the history.
     if ((replica.route().getCopyFirst() || replica.route().hasStandbys())
+        && append.round != 0
         && !replica.mayTakePart()) {
       learnOfHistory(append);
     }

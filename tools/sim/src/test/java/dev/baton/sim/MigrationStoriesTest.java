@@ -15,6 +15,7 @@ import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Append;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
@@ -120,6 +121,34 @@ class MigrationStoriesTest extends OperatorStories {
     scenario.recover();
     assertThat(isOn(NEW)).isTrue();
     assertThat(count(Event.HISTORY_COPIED)).isPositive().isEqualTo(copies);
+  }
+
+  @Test
+  void factsThatComeLateDoNotStopACopyThatGoesFirst() {
+    start(3, 3);
+    scenario.write(partition, 20);
+    PeerMessage facts =
+        PeerMessage.newBuilder()
+            .setPartition(partition.packed())
+            .setAppend(Append.newBuilder().setQuiet(true))
+            .build();
+    // They follow whatever one target tells another.
+    for (Machine from : realm.cluster(NEW)) {
+      realm.cluster(NEW).stream()
+          .filter(to -> to != from)
+          .forEach(to -> wires.slipIn(from, to, facts));
+    }
+    wires.drop(
+        (from, to, message) -> {
+          if (message.equals(facts)) {
+            wires.slipIn(realm.machine(from), realm.machine(to), facts);
+          }
+          return false;
+        });
+
+    start(request(0, true));
+
+    awaitOpenOn(NEW);
   }
 
   @Test
