@@ -1,6 +1,7 @@
 package dev.baton.server.net;
 
 import static io.netty.channel.ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -22,8 +23,10 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -31,6 +34,8 @@ import java.util.function.Consumer;
 
 /** Event loops, ports and outgoing connections, on Netty's epoll transport. */
 public final class Sockets {
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_CONGESTION = 13;
   private static final int KEEPALIVE_SECONDS = 5;
   private static final int ACCEPTS_PER_TURN = 1_000;
 
@@ -113,6 +118,18 @@ public final class Sockets {
         .channel(EpollSocketChannel.class)
         .option(EpollChannelOption.TCP_USER_TIMEOUT, unacknowledgedMs)
         .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
+  }
+
+  /**
+   * Makes a connection keep its share of a network that is full. BBR sizes its window by the
+   * shortest round trip that it has seen, so once thousands of clients' connections fill a queue,
+   * the few that replicate would starve. Reno is the one algorithm that Linux lets any user choose.
+   */
+  public static void yieldOnlyToLoss(Channel connection) {
+    byte[] name = "reno".getBytes(US_ASCII);
+    connection.config().setOption(
+        new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, name.length),
+        ByteBuffer.wrap(name));
   }
 
   /** Cancelling the result keeps the connection open. */

@@ -75,6 +75,7 @@ final class Dialer {
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(MAX_BACKLOG_BYTES, MAX_BACKLOG_BYTES));
+    
     Handshake.warmUp(secret);
   }
 
@@ -105,7 +106,8 @@ final class Dialer {
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
-            encryption.dialled(channel, name);
+            if (purpose == Purpose.LINK) { Sockets.yieldOnlyToLoss(channel); }
+encryption.dialled(channel, name);
             var handshake = new Handshake(Role.DIALER, purpose, secret, Versions.CURRENT);
             channel.pipeline().addLast(handshake, new Outgoing(ready));
           }
