@@ -9,6 +9,7 @@ import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
 import dev.baton.kafka.shedding.SharedByLoops;
+import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.ClientKinds;
@@ -26,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /**
@@ -38,13 +40,16 @@ public final class KafkaListener implements AutoCloseable {
   private final Map<EventLoop, ClientServices> services;
   private final Acceptor acceptor;
   private final Port port;
+  private final Stalls stalls;
 
   private KafkaListener(
       EventLoop protocolLoop,
       Publisher publisher,
       Map<EventLoop, ClientServices> services,
       Acceptor acceptor,
-      Port port) {
+      Port port,
+      Stalls stalls) {
+    this.stalls = stalls;
     this.protocolLoop = protocolLoop;
     this.publisher = publisher;
     this.services = services;
@@ -86,14 +91,16 @@ public final class KafkaListener implements AutoCloseable {
       services.put(loop, own);
       handlers.put(loop, own.handlers());
     }
-    var acceptor = new Acceptor(handlers, protocolLoop, broker.scheduler()::nowMs, tls);
+    var stalls = new Stalls(Stream.concat(loops.stream(), Stream.of(protocolLoop)).toList());
+    var acceptor = new Acceptor(handlers, protocolLoop, broker.scheduler()::nowMs, stalls, tls);
     // Netty insists on a handler for the accepted channels, though the acceptor passes none on.
     server.handler(acceptor).childHandler(new ChannelInboundHandlerAdapter());
     try {
       var port = new Port(broker, server, bind);
       protocolLoop.execute(() -> publisher.onStarved(port::pause));
-      return new KafkaListener(protocolLoop, publisher, services, acceptor, port);
+      return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
     } catch (UncheckedIOException e) {
+      stalls.close();
       closeServices(protocolLoop, publisher, services);
       throw e;
     }
@@ -124,6 +131,7 @@ public final class KafkaListener implements AutoCloseable {
   @Override
   public void close() {
     port.close();
+    stalls.close();
     acceptor.closeSockets();
     closeServices(protocolLoop, publisher, services);
   }

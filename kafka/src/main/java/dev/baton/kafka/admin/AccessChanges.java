@@ -30,8 +30,9 @@ record AccessChanges(Mirror broker, boolean enforced) {
     if (!enforced) {
       return new ApiError(Errors.SECURITY_DISABLED, "kafka.sasl is not set on this node");
     }
-    if (!exchange.isCatalogConfirmed()) {
-      return new ApiError(Errors.REQUEST_TIMED_OUT, "This node cannot reach the catalog");
+    ApiError obstacle = Outcomes.obstacleTo(exchange);
+    if (obstacle.isFailure()) {
+      return obstacle;
     }
     try {
       check.run();

@@ -49,7 +49,7 @@ public final class AclsApi {
   }
 
   public void create(Exchange exchange, CreateAclsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     var change = AccessChange.newBuilder();
@@ -74,7 +74,7 @@ public final class AclsApi {
   }
 
   public void delete(Exchange exchange, DeleteAclsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     List<AclBinding> all = bindings();

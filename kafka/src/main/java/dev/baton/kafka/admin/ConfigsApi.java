@@ -82,7 +82,7 @@ public final class ConfigsApi {
   }
 
   public void alter(Exchange exchange, IncrementalAlterConfigsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     var response = new IncrementalAlterConfigsResponseData();
@@ -111,7 +111,7 @@ public final class ConfigsApi {
 
   /** The older request, which kafkajs and kafka-python use. What it leaves out is reset. */
   public void replace(Exchange exchange, AlterConfigsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     var response = new AlterConfigsResponseData();

@@ -1,11 +1,11 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.kafka.mirror.Mirror;
@@ -32,7 +32,7 @@ public final class DeleteRecordsApi {
   }
 
   public void serve(Exchange exchange, DeleteRecordsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     var response = new DeleteRecordsResponseData();
@@ -53,7 +53,7 @@ public final class DeleteRecordsApi {
               if (partition == null) {
                 throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
               }
-              trim(partition, asked.offset(), noteStart.andThen(done));
+              trim(exchange, partition, asked.offset(), noteStart.andThen(done));
             },
             error -> {
               if (error.isFailure()) {
@@ -67,25 +67,21 @@ public final class DeleteRecordsApi {
     outcomes.answerWhenDone();
   }
 
-  /**
-   * Only at the leader, as in Kafka. A deposed one may have read the request long after its client
-   * gave up, and would delete what has been written since.
-   */
-  private void trimAll(PartitionId partition, long endOffset, Consumer<Reply> done) {
-    Route route = broker.route(partition);
-    if (route != null && route.getLeader() == broker.self().getId()) {
-      trim(partition, endOffset, done);
+  /** If the client has given up by now, the end may lie past what it has written since. */
+  private void trimAll(Sender sender, PartitionId partition, long endOffset, Consumer<Reply> done) {
+    if (sender.isWaiting()) {
+      trim(sender, partition, endOffset, done);
     } else {
       done.accept(Replies.of(Status.NO_LEADER));
     }
   }
 
-  private void trim(PartitionId partition, long beforeOffset, Consumer<Reply> done) {
+  private void trim(Sender sender, PartitionId partition, long beforeOffset, Consumer<Reply> done) {
     if (beforeOffset == DeleteRecordsRequest.HIGH_WATERMARK) {
       broker.call(
           partition,
           Requests.BARRIER,
-          Replies.then(reply -> trimAll(partition, reply.getOffset(), done), done));
+          Replies.then(reply -> trimAll(sender, partition, reply.getOffset(), done), done));
     } else if (beforeOffset < 0) {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     } else {

@@ -1,5 +1,6 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Gather;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
@@ -13,7 +14,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
@@ -29,15 +29,15 @@ final class Outcomes {
   /** A cause may quote the request, and must still fit in a Kafka string. */
   private static final int CAUSE_CHARS = 1_000;
 
-  private final Exchange exchange;
   private final MetadataCache metadataCache;
   private final Runnable answer;
   private final Gather gather = new Gather();
   private final Map<Object, Long> mentions;
+  private final ApiError obstacle;
 
   /** {@code subjects} are what the items are about. Kafka refuses those that appear twice. */
   Outcomes(Exchange exchange, MetadataCache metadataCache, ApiMessage response, List<?> subjects) {
-    this.exchange = exchange;
+    this.obstacle = obstacleTo(exchange);
     this.metadataCache = metadataCache;
     this.answer = () -> exchange.answer(response);
     this.mentions =
@@ -45,8 +45,23 @@ final class Outcomes {
             .collect(Collectors.groupingBy(Function.<Object>identity(), Collectors.counting()));
   }
 
+  /** Why none of the request can be judged by the catalog as this loop now has it, if so. */
+  static ApiError obstacleTo(Exchange exchange) {
+    if (!exchange.isCatalogConfirmed()) {
+      Errors error = exchange.isChange() ? Errors.NOT_CONTROLLER : Errors.REQUEST_TIMED_OUT;
+      return new ApiError(error, "This node cannot reach the catalog");
+    }
+    return exchange.isChange() && !exchange.isWaiting()
+        ? new ApiError(Errors.NOT_CONTROLLER, Sender.GAVE_UP)
+        : ApiError.NONE;
+  }
+
   void attempt(Object subject, Item item, Consumer<ApiError> outcome) {
     Consumer<ApiError> done = gather.part(outcome);
+    if (obstacle.isFailure()) {
+      done.accept(obstacle);
+      return;
+    }
     try {
       if (mentions.getOrDefault(subject, 0L) > 1) {
         throw new InvalidRequestException("The request names this topic more than once");
@@ -64,14 +79,11 @@ final class Outcomes {
     gather.then(answer);
   }
 
-  /** The topic, or else the refusal that the catalog's state justifies. */
+  /** The topic, or else a refusal. */
   Topic existing(@Nullable String name, Uuid id) {
     Topic topic = metadataCache.topic(name, id);
     if (topic != null) {
       return topic;
-    }
-    if (!exchange.isCatalogConfirmed()) {
-      throw new TimeoutException("This node cannot reach the catalog of topics");
     }
     throw MetadataCache.missing(true, null, id).exception("No topic " + (name == null ? id : name));
   }

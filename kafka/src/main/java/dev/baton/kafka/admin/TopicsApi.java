@@ -53,7 +53,7 @@ public final class TopicsApi {
   }
 
   public void create(Exchange exchange, CreateTopicsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     var response = new CreateTopicsResponseData();
@@ -82,7 +82,7 @@ public final class TopicsApi {
   }
 
   public void grow(Exchange exchange, CreatePartitionsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     var response = new CreatePartitionsResponseData();
@@ -111,7 +111,7 @@ public final class TopicsApi {
   }
 
   public void delete(Exchange exchange, DeleteTopicsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     var response = new DeleteTopicsResponseData();

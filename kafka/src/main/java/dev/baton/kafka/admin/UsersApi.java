@@ -91,7 +91,7 @@ public final class UsersApi {
   }
 
   public void alter(Exchange exchange, AlterUserScramCredentialsRequestData request) {
-    if (exchange.awaitCatalog()) {
+    if (exchange.awaitCatalogToChange()) {
       return;
     }
     Map<String, Alteration> byUser = new LinkedHashMap<>();

@@ -56,6 +56,8 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
   private static final int WRITABLE_BACKLOG_BYTES = 64 << 10;
   private static final int HANDSHAKE_MS = 10_000;
   private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
+  private static final int TCP_ESTABLISHED = 1;
   private static final int TCP_THIN_LINEAR_TIMEOUTS = 16;
 
   private final SocketLoop loop;
@@ -105,6 +107,25 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     reading = on;
     if (on && readable) {
       readLater();
+    }
+  }
+
+  /** Whether the kernel may hold bytes that have been announced, and not read. */
+  public boolean hasUnread() {
+    return readable;
+  }
+
+  /**
+   * Whether neither end has closed it. This asks the kernel, which knows before the loop does. Any
+   * thread may ask.
+   */
+  public boolean isEstablished() {
+    try {
+      // The state is the first byte. If the socket is open afterwards, the number was still its
+      // own.
+      return (getIntOpt(IPPROTO_TCP, TCP_INFO) & 0xff) == TCP_ESTABLISHED && isOpen();
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import dev.baton.groups.request.Moment;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,6 +29,7 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
 
   private final Optional<TlsPort> tls;
   private final AcceptTime acceptTime;
+  private final Stalls stalls;
   private final List<ClientLoop> loops = new ArrayList<>();
   private final NodeRoom room = new NodeRoom();
   private final RefusalLog log = new RefusalLog(Acceptor.class);
@@ -37,8 +39,10 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       Map<EventLoop, Handlers> handlers,
       EventLoop protocolLoop,
       LongSupplier nowMs,
+      Stalls stalls,
       Optional<TlsPort> tls) {
     this.tls = tls;
+    this.stalls = stalls;
     this.acceptTime = new AcceptTime(nowMs);
     int shares = Math.min(handlers.size(), Limits.WORK_SHARES);
     handlers.forEach(
@@ -74,9 +78,12 @@ public final class Acceptor extends ChannelInboundHandlerAdapter {
       return;
     }
     Moment accepted = acceptTime.next();
+    var arrivals = new Arrivals(stalls);
     int fd = channel.fd().intValue();
     turn = (turn + 1) % loops.size();
     ClientLoop loop = loops.get(turn);
-    loop.events().execute(() -> new Connection(fd, address, loop).open(accepted, tls.orElse(null)));
+    loop.events()
+        .execute(
+            () -> new Connection(fd, address, loop, arrivals).open(accepted, tls.orElse(null)));
   }
 }

@@ -1,5 +1,7 @@
 package dev.baton.kafka.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.mirror.TaskQueue;
@@ -223,21 +225,37 @@ public final class Client {
     start(exchange);
   }
 
-  void finished() {
+  boolean awaits(Exchange exchange) {
+    return connection.isAwaited(exchange);
+  }
+
+  void finished(Exchange exchange) {
+    if (exchange.isChange()) {
+      clients.soon(this::startHeld);
+    }
     requestsInFlight--;
     lastBusyMs = clients.nowMs();
     toSocket.execute(writeAnswers);
   }
 
   void holdForCatalog(Exchange exchange) {
-    List<Exchange> waiting = new ArrayList<>(List.of(exchange));
-    held = waiting;
+    held = new ArrayList<>(List.of(exchange));
     clients.confirmCatalog(
         confirmed -> {
           exchange.catalogChecked(confirmed);
-          held = null;
-          waiting.forEach(this::start);
+          startHeld();
         });
+  }
+
+  /** A change may be sent to the catalog more than once, and the next must not overtake it. */
+  void holdBehindChange() {
+    held = new ArrayList<>();
+  }
+
+  private void startHeld() {
+    List<Exchange> waiting = requireNonNull(held);
+    held = null;
+    waiting.forEach(this::start);
   }
 
   private void start(Exchange exchange) {

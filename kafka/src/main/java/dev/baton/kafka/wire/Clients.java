@@ -77,6 +77,10 @@ public final class Clients {
     client.closed();
   }
 
+  void soon(Runnable action) {
+    scheduler.soon(action);
+  }
+
   public long nowMs() {
     return scheduler.nowMs();
   }

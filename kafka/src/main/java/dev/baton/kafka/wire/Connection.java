@@ -61,6 +61,7 @@ final class Connection implements ClientSocket.Owner {
   private final Runnable resume = this::startRequests;
   private final Admission.Flow flow = new Admission.Flow(resume);
   private final Client client;
+  private final Arrivals arrivals;
   private State state = State.OPEN;
 
   /** The ends of the list of requests in flight. */
@@ -81,7 +82,8 @@ final class Connection implements ClientSocket.Owner {
   /** The size of the next request, once the budget has granted it. */
   private int reservedBytes;
 
-  Connection(int fd, InetAddress address, ClientLoop loop) {
+  Connection(int fd, InetAddress address, ClientLoop loop, Arrivals arrivals) {
+    this.arrivals = arrivals;
     this.socket = new ClientSocket(fd, loop.sockets(), this);
     this.loop = loop;
     this.apis = loop.apis();
@@ -106,6 +108,7 @@ final class Connection implements ClientSocket.Owner {
     if (state == State.GONE) {
       return;
     }
+    arrivals.received(/* behindOthers= */ unread != null, socket.hasUnread());
     while (unread != null && bytes.hasRemaining()) {
       // A large request is completed by itself, so that its buffer need not grow for the next.
       int missing = reservedBytes > 0 ? Math.max(missingBytes(), 0) : 0;
@@ -172,6 +175,11 @@ final class Connection implements ClientSocket.Owner {
       shutOutput();
     }
     startRequests();
+  }
+
+  /** See {@link Exchange#isWaiting}. */
+  boolean isAwaited(Exchange exchange) {
+    return socket.isEstablished() && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
   }
 
   void closeIfQuiet(long requestsSeen) {
@@ -358,6 +366,7 @@ final class Connection implements ClientSocket.Owner {
         return;
       }
       exchange = new Exchange(client, request.header(), size, room);
+      exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
       work = Admission.workOf(exchange.requestBytes, request.fields());
       int restMs = budget.restMsAfter(size, request.fields(), exchange.expandedBytes);

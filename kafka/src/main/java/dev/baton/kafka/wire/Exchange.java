@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Invariants;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.function.Consumer;
@@ -8,7 +9,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** A request on its way to an answer. */
-public final class Exchange {
+public final class Exchange implements Sender {
   /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
   public interface ResponseFilter {
     boolean passes(Object response);
@@ -27,6 +28,7 @@ public final class Exchange {
   long expandedBytes;
   int gatheredBytes;
   int writingWork;
+  long arrivedAfterMs;
   Runnable work = () -> {};
 
   /** The connection's next request, while both are in flight. */
@@ -40,6 +42,7 @@ public final class Exchange {
 
   private @Nullable Supplier<Response> layout;
 
+  private boolean change;
   private boolean finished;
 
   Exchange(Client client, Header header, int requestBytes, NodeRoom room) {
@@ -113,7 +116,7 @@ public final class Exchange {
   public void finish() {
     Invariants.check(!finished, "a request is answered once", header);
     finished = true;
-    client.finished();
+    client.finished(this);
   }
 
   /**
@@ -126,6 +129,32 @@ public final class Exchange {
     }
     client.holdForCatalog(this);
     return true;
+  }
+
+  /**
+   * The same for a request that changes something. The client's later requests then wait until it
+   * is answered.
+   */
+  public boolean awaitCatalogToChange() {
+    if (awaitCatalog()) {
+      return true;
+    }
+    change = true;
+    client.holdBehindChange();
+    return false;
+  }
+
+  public boolean isChange() {
+    return change;
+  }
+
+  /**
+   * False once the client has hung up, or if the request may have lain through a stall of this
+   * node. It costs a system call. Ask after reading the state that a change rests on.
+   */
+  @Override
+  public boolean isWaiting() {
+    return client.awaits(this);
   }
 
   /** Whether a topic's absence from the catalog is a fact that this client may be told. */

@@ -1,0 +1,16 @@
+package dev.baton.core.api;
+
+/**
+ * Whoever has asked for a change. One that has given up may have made later changes through another
+ * node, which its old request must not undo.
+ */
+public interface Sender {
+  /** The node itself, whose changes follow from the state. */
+  Sender SELF = () -> true;
+
+  /** Why a change was not made, if its sender {@link #isWaiting may not be waiting}. */
+  String GAVE_UP = "nothing was done, as the request may have lain through a stall; send it again";
+
+  /** False if it may have given up by this instant. Any thread may ask. */
+  boolean isWaiting();
+}

@@ -1,0 +1,91 @@
+package dev.baton.kafka.socket;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * Notices when one of the loops that a request passes has stood still, as in a paused process. A
+ * request that lay through that may have outlasted its sender's patience. Any thread may ask.
+ */
+public final class Stalls implements AutoCloseable {
+  public static final long STALL_MS = 2_000;
+
+  private static final long BEAT_MS = 100;
+
+  /** Within so many beats a loop has surely looked at all of its sockets. */
+  private static final int BEATS_TO_POLL = 4;
+
+  private final long originNanos = System.nanoTime();
+  private final List<Pulse> pulses;
+  private volatile long polledAtMs;
+  private volatile boolean closed;
+
+  public Stalls(Collection<? extends ScheduledExecutorService> loops) {
+    pulses = loops.stream().distinct().map(Pulse::new).toList();
+    pulses.forEach(Pulse::beatLater);
+  }
+
+  /** What a loop now finds on a socket that was empty, or on the port, arrived after this time. */
+  public long polledAtMs() {
+    return polledAtMs;
+  }
+
+  /** Whether a loop has stood still since that time, even one that has yet to run again. */
+  public boolean anySince(long timeMs) {
+    long nowMs = nowMs();
+    return pulses.stream()
+        .anyMatch(pulse -> nowMs - pulse.beatAtMs > STALL_MS || pulse.wokeAtMs > timeMs);
+  }
+
+  public long nowMs() {
+    return (System.nanoTime() - originNanos) / 1_000_000;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private final class Pulse {
+    private final ScheduledExecutorService loop;
+    private final Deque<Long> latestBeats = new ArrayDeque<>();
+    volatile long beatAtMs;
+    volatile long earlierBeatAtMs;
+    volatile long wokeAtMs = Long.MIN_VALUE;
+
+    Pulse(ScheduledExecutorService loop) {
+      this.loop = loop;
+    }
+
+    void beatLater() {
+      try {
+        var _ = loop.schedule(this::beat, BEAT_MS, MILLISECONDS);
+      } catch (RejectedExecutionException stopping) {
+        // A loop that has shut down counts as stalled.
+      }
+    }
+
+    private void beat() {
+      long nowMs = nowMs();
+      // Before the beat is shown, so that there is no instant at which neither tells of the stall.
+      if (nowMs - beatAtMs > STALL_MS) {
+        wokeAtMs = nowMs;
+      }
+      beatAtMs = nowMs;
+      latestBeats.add(nowMs);
+      if (latestBeats.size() == BEATS_TO_POLL) {
+        earlierBeatAtMs = latestBeats.remove();
+      }
+      polledAtMs = pulses.stream().mapToLong(pulse -> pulse.earlierBeatAtMs).min().orElseThrow();
+      if (!closed) {
+        beatLater();
+      }
+    }
+  }
+}

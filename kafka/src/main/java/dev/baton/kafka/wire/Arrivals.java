@@ -1,0 +1,36 @@
+package dev.baton.kafka.wire;
+
+import dev.baton.kafka.socket.Stalls;
+
+/** The earliest time at which a connection's next request can have reached this machine. */
+final class Arrivals {
+  private final Stalls stalls;
+  private final long acceptedAtMs;
+  private long afterMs;
+  private boolean kernelHasMore;
+
+  /** Make it as the port accepts the socket, which may have waited there with a request. */
+  Arrivals(Stalls stalls) {
+    this.stalls = stalls;
+    this.afterMs = stalls.polledAtMs();
+    this.acceptedAtMs = stalls.nowMs();
+  }
+
+  /** Bytes that join others, here or in the kernel, count as being as old as those. */
+  void received(boolean behindOthers, boolean moreToRead) {
+    long polledAtMs = stalls.polledAtMs();
+    if (!behindOthers && !kernelHasMore && polledAtMs > acceptedAtMs) {
+      afterMs = polledAtMs;
+    }
+    kernelHasMore = moreToRead;
+  }
+
+  long afterMs() {
+    return afterMs;
+  }
+
+  /** Any thread may ask. */
+  boolean hasStalledSince(long timeMs) {
+    return stalls.anySince(timeMs);
+  }
+}
