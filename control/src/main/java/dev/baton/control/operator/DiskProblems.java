@@ -7,7 +7,7 @@ import dev.baton.core.proto.NodeState;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What status says of the nodes that are running out of disk. */
+/** What status says of the nodes that are running out of disk, or may. */
 final class DiskProblems {
   private static final String REMEDY = "shorten retention, delete a topic, or enlarge the disk";
 
@@ -30,6 +30,13 @@ final class DiskProblems {
           && (nodeState.getDiskFilling() || nodeState.getDiskLow())
           && nodeState.getDiskFull() == full) {
         problems.add(new Problem("node " + node.getId(), cause(nodeState), REMEDY));
+      }
+      if (nodeState != null && nodeState.getRetentionWaits() && !full) {
+        problems.add(
+            new Problem(
+                "node " + node.getId(),
+                "it keeps expired records, as it cannot confirm their topics' retention",
+                "mend that node's links to the catalog's members, or start them"));
       }
     }
     return problems;

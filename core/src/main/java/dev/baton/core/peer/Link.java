@@ -29,6 +29,7 @@ final class Link {
 
   final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
   final Throttle throttle = new Throttle();
+  final PeerClock clock = new PeerClock();
 
   /** Whether it stopped being heard because its connection closed. */
   boolean closed;

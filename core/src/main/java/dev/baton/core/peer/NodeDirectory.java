@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,7 +81,8 @@ public final class NodeDirectory {
 
   public void setNodeState(NodeState.Builder changed) {
     NodeState before = nodeState;
-    nodeState = changed.setWallClockMinutes((int) (scheduler.wallClockMs() / 60_000)).build();
+    nodeState =
+        changed.setWallClockMinutes((int) (scheduler.wallClockMs() / PeerClock.MINUTE_MS)).build();
     compare(before, nodeState);
   }
 
@@ -180,6 +182,17 @@ public final class NodeDirectory {
     }
     Link link = links.get(node);
     return link != null && link.up ? link.nodeState : null;
+  }
+
+  /** How far at least the node's wall clock is ahead of this one's, if the node is up. */
+  public OptionalLong clockAheadMs(int node) {
+    if (node == self.getNode()) {
+      return OptionalLong.of(0);
+    }
+    Link link = links.get(node);
+    return link != null && link.up
+        ? OptionalLong.of(link.clock.aheadMs(scheduler))
+        : OptionalLong.empty();
   }
 
   /** A member that is up and whose disk is full, or zero. */

@@ -189,6 +189,7 @@ public final class Peers {
     link.receivedSequence = envelope.getSequence();
     link.peerResets = envelope.getResets();
     link.hearsUs = envelope.getHearsYou();
+    link.clock.onEnvelope(envelope, scheduler.nowMs());
     directory.setNodeState(link, envelope.getNodeState());
     update(link, lost, resetByPeer);
     link.outbox.confirm(envelope.getConfirmsSequence());
@@ -389,6 +390,7 @@ public final class Peers {
             .setToIncarnation(link.peer == null ? 0 : link.peer.getIncarnation())
             .setSequence(++link.sentSequence)
             .setResets(link.resets)
+            .setWallClockMs(scheduler.wallClockMs())
             .setConfirmsSequence(link.receivedSequence)
             .setHearsYou(link.isHeard() && !aside)
             .setWantsIntroductions(introductions.areWantedFrom(link));

@@ -31,6 +31,7 @@ final class DataService implements Service {
   private final Replica replica;
   private final Leadership term;
   private final LogService log;
+  private final MemberClocks clocks;
   private final Retention retention;
   private final OutOfOrderBatches outOfOrder;
   private final ScheduledDelivery scheduledDelivery;
@@ -44,6 +45,7 @@ final class DataService implements Service {
       Host host,
       Replica replica,
       Leadership term,
+      MemberClocks clocks,
       Retention retention,
       ScheduledDelivery scheduledDelivery,
       ScheduleBudget scheduleBudget,
@@ -57,6 +59,7 @@ final class DataService implements Service {
     this.minInSync = new MinInSync(replica, term);
     this.replica = replica;
     this.term = term;
+    this.clocks = clocks;
     this.retention = retention;
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
@@ -147,7 +150,7 @@ final class DataService implements Service {
   private Stamp stamp(Records records) {
     int level = host.directory().nodeState().getFeatureLevel();
     boolean ages = records.hasProducerId() && level >= FeatureLevel.STEADY_AGES;
-    long nowMs = retention.appendMs();
+    long nowMs = clocks.appendMs();
     return new Stamp(
         ages ? Math.min(level, FeatureLevel.FENCES) : 0,
         nowMs,

@@ -25,6 +25,7 @@ public final class LeaderServices {
   private final ScheduleBudget scheduleBudget;
   private final ProducerBudget producerBudget;
   private final GroupBudget groupBudget;
+  private final RetentionChecks retentionChecks;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -48,6 +49,7 @@ public final class LeaderServices {
     this.scheduleBudget = new ScheduleBudget(host, replicas);
     this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
+    this.retentionChecks = new RetentionChecks(host, catalog);
     this.calls = calls;
     this.catalog = catalog;
     this.broker = broker;
@@ -57,8 +59,9 @@ public final class LeaderServices {
   public void onLeading(Replica replica, Leadership term) {
     PartitionId partition = replica.id();
     if (partition.isData()) {
-      var retention = new Retention(host, replica, term);
-      var scheduledDelivery = new ScheduledDelivery(host, replica, term, reader, retention);
+      var clocks = new MemberClocks(host, replica);
+      var retention = new Retention(host, replica, term, clocks, retentionChecks);
+      var scheduledDelivery = new ScheduledDelivery(host, replica, term, reader, clocks, retention);
       var parts =
           new Led(
               retention,
@@ -66,6 +69,7 @@ public final class LeaderServices {
                   host,
                   replica,
                   term,
+                  clocks,
                   retention,
                   scheduledDelivery,
                   scheduleBudget,
@@ -85,15 +89,11 @@ public final class LeaderServices {
     }
   }
 
-  /**
-   * An old copy of the catalog could expire records by an old config, or hide a topic from its
-   * groups. So retention and coordinators wait until the node has checked its copy.
-   */
+  /** An old copy of the catalog could hide a topic from its groups, so coordinators wait. */
   public void onCatalogCurrent() {
     catalogIsCurrent = true;
     awaitingCatalog.forEach(Runnable::run);
     awaitingCatalog.clear();
-    onCatalogChanged();
   }
 
   public void onCatalogChanged() {
@@ -106,9 +106,7 @@ public final class LeaderServices {
       return;
     }
     parts.service().configure(topic);
-    if (catalogIsCurrent) {
-      parts.retention().configure(topic);
-    }
+    parts.retention().configure(topic);
   }
 
   private void openShard(Replica replica, Leadership term) {

@@ -4,6 +4,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.TopicSetting;
+import dev.baton.core.peer.Peers;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ChunkOrBuilder;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A leader's care of its topic's retention. Only a committed Trim expires records, so replicas
  * never disagree on what is kept, and the only timer is for the moment when the oldest chunk
- * expires.
+ * expires. What seems to have expired goes only once the topic's config has been confirmed.
  */
 final class Retention {
   private static final long MAX_CHUNK_BYTES = 16 << 20;
@@ -25,21 +26,37 @@ final class Retention {
   /** Whole chunks expire, so a partition keeps up to about this share more than it must. */
   private static final int CHUNKS_PER_RETENTION = 8;
 
+  /** Long waits are taken in steps, in case a clock is set meanwhile. */
+  private static final long MAX_WAIT_MS = 3_600_000;
+
+  /** When records were found to have expired: by the members' clocks, and by monotonic time. */
+  private record Moment(long wallMs, long steadyMs) {}
+
+  /** The records before an offset were there at a monotonic time, whatever their dates say. */
+  private record Sighting(long endOffset, long steadyMs) {}
+
   private final Host host;
   private final Replica replica;
   private final Leadership term;
-  private final RetentionClock clock;
+  private final MemberClocks clocks;
+  private final RetentionChecks checks;
   private long keepMs = Long.MAX_VALUE;
   private long keepBytes = Long.MAX_VALUE;
   private Scheduler.@Nullable Timer expiry;
-  private boolean trimming;
+  private long waitInDoubtMs = Peers.HEARTBEAT_MS;
+  private @Nullable Sighting misdated;
 
-  Retention(Host host, Replica replica, Leadership term) {
+  /** It is set from the question to the catalog until the Trim has committed. */
+  private @Nullable Runnable trimming;
+
+  Retention(
+      Host host, Replica replica, Leadership term, MemberClocks clocks, RetentionChecks checks) {
     this.host = host;
     this.replica = replica;
     this.term = term;
-    clock = new RetentionClock(host, replica);
-    term.whenEnded(this::cancelExpiry);
+    this.clocks = clocks;
+    this.checks = checks;
+    term.whenEnded(this::stop);
     // The last records of an idle partition may be among the inherited entries.
     term.whenOpen(this::onAppended);
   }
@@ -55,16 +72,13 @@ final class Retention {
     }
   }
 
-  /** The time to give a batch that is appended now. */
-  long appendMs() {
-    return clock.appendMs();
-  }
-
   /** The first offset of the open chunk if it has grown large or old enough, or else -1. */
   long chunkToClose(long nowMs) {
     long maxBytes = Math.clamp(keepBytes / CHUNKS_PER_RETENTION, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    long maxMs = Math.max(keepMs / CHUNKS_PER_RETENTION, 1_000);
-    return records().openChunkIfPast(maxBytes, nowMs - maxMs);
+    Chunk open = misdated == null ? null : records().open();
+    return open != null && misdated != null && open.getFirstOffset() < misdated.endOffset()
+        ? open.getFirstOffset()
+        : records().openChunkIfPast(maxBytes, nowMs - chunkMs());
   }
 
   void onAppended() {
@@ -77,33 +91,83 @@ final class Retention {
 
   private void enforce() {
     cancelExpiry();
-    if (trimming || !term.takesWrites()) {
+    if (trimming != null || !term.takesWrites()) {
       return;
     }
-    long nowMs = clock.expiryMs();
+    var now = new Moment(clocks.passedMs(), host.scheduler().nowMs());
+    long expired = expiredBefore(now);
+    Chunk oldest = records().first();
+    if (expired > 0) {
+      trimming = () -> trim(Math.min(expired, expiredBefore(now)));
+      checks.whenConfirmed(trimming);
+    } else if (oldest != null && keepMs != Long.MAX_VALUE) {
+      awaitExpiry(oldest, now);
+    }
+  }
+
+  /**
+   * The confirmed config judges the records as of the question. The node may have been paused since
+   * the answer, and what has aged meanwhile may be under a retention that was raised meanwhile.
+   */
+  private void trim(long beforeOffset) {
+    Runnable next =
+        () -> {
+          trimming = null;
+          enforce();
+        };
+    if (beforeOffset > 0) {
+      term.propose(
+          Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(beforeOffset)),
+          _ -> next.run());
+    } else {
+      next.run();
+    }
+  }
+
+  /** The end of the chunks that had expired at that moment, or zero. */
+  private long expiredBefore(Moment moment) {
+    long outlived =
+        misdated != null && moment.steadyMs() - misdated.steadyMs() >= keepMs
+            ? misdated.endOffset()
+            : 0;
     long bytes = records().bytes();
-    long trimBefore = 0;
+    long end = 0;
     for (Chunk chunk : records().chunks()) {
-      long ageMs = Math.max(nowMs - chunk.getLastAppendMs(), 0);
-      if (ageMs < keepMs && !isSurplus(chunk, bytes)) {
-        if (trimBefore == 0 && keepMs != Long.MAX_VALUE) {
-          expiry =
-              host.scheduler().after(Math.min(keepMs - ageMs, clock.nextLookMs()), this::enforce);
-        }
+      if (ageMs(chunk, moment) < keepMs
+          && chunk.getEndOffset() > outlived
+          && !isSurplus(chunk, bytes)) {
         break;
       }
       bytes -= chunk.getBytes();
-      trimBefore = chunk.getEndOffset();
+      end = chunk.getEndOffset();
     }
-    if (trimBefore > 0) {
-      trimming = true;
-      term.propose(
-          Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(trimBefore)),
-          _ -> {
-            trimming = false;
-            enforce();
-          });
+    return end;
+  }
+
+  /** A chunk that is dated in the future would hold up all behind it, so it ages from now on. */
+  private void awaitExpiry(Chunk oldest, Moment now) {
+    if (misdated != null && oldest.getEndOffset() > misdated.endOffset()) {
+      misdated = null;
     }
+    if (misdated == null && oldest.getLastAppendMs() - now.wallMs() > chunkMs()) {
+      misdated = new Sighting(records().endOffset(), now.steadyMs());
+    }
+    long seenForMs = misdated == null ? 0 : now.steadyMs() - misdated.steadyMs();
+    long waitMs = keepMs - Math.max(ageMs(oldest, now), seenForMs);
+    // Where clocks differ, some may be about to be set.
+    boolean agree = host.scheduler().wallClockMs() - now.wallMs() < chunkMs();
+    waitInDoubtMs = agree ? Peers.HEARTBEAT_MS : Math.min(2 * waitInDoubtMs, MAX_WAIT_MS);
+    expiry =
+        host.scheduler()
+            .after(Math.min(waitMs, agree ? MAX_WAIT_MS : waitInDoubtMs), this::enforce);
+  }
+
+  private static long ageMs(Chunk chunk, Moment moment) {
+    return Math.max(moment.wallMs() - chunk.getLastAppendMs(), 0);
+  }
+
+  private long chunkMs() {
+    return Math.max(keepMs / CHUNKS_PER_RETENTION, 1_000);
   }
 
   private boolean isSurplus(ChunkOrBuilder oldest, long totalBytes) {
@@ -112,6 +176,13 @@ final class Retention {
 
   private History records() {
     return replica.state().data().records();
+  }
+
+  private void stop() {
+    cancelExpiry();
+    if (trimming != null) {
+      checks.cancel(trimming);
+    }
   }
 
   private void cancelExpiry() {

@@ -38,6 +38,7 @@ final class ScheduledDelivery {
   private final Replica replica;
   private final Leadership term;
   private final Reader reader;
+  private final MemberClocks clocks;
   private final Retention retention;
   private Scheduler.@Nullable Timer timer;
   private long timerDueMs = Long.MAX_VALUE;
@@ -46,11 +47,17 @@ final class ScheduledDelivery {
   private boolean busy = true;
 
   ScheduledDelivery(
-      Host host, Replica replica, Leadership term, Reader reader, Retention retention) {
+      Host host,
+      Replica replica,
+      Leadership term,
+      Reader reader,
+      MemberClocks clocks,
+      Retention retention) {
     this.host = host;
     this.replica = replica;
     this.term = term;
     this.reader = reader;
+    this.clocks = clocks;
     this.retention = retention;
     term.whenEnded(this::cancelTimer);
     term.whenOpen(this::resume);
@@ -73,18 +80,21 @@ final class ScheduledDelivery {
     cancelTimer();
     if (dueMs != Long.MAX_VALUE && term.takesWrites()) {
       timerDueMs = dueMs;
-      long waitMs = Math.clamp(dueMs - host.scheduler().wallClockMs(), 0, MAX_WAIT_MS);
+      long passedMs = clocks.passedMs();
+      // Where clocks differ, some may be about to be set.
+      boolean agree = host.scheduler().wallClockMs() - passedMs < RETRY_MS;
+      long waitMs = Math.clamp(dueMs - passedMs, 0, agree ? MAX_WAIT_MS : RETRY_MS);
       timer = host.scheduler().after(waitMs, this::collect);
     }
   }
 
   private void collect() {
     List<Schedule.Ticket> due =
-        replica.state().data().schedule().due(host.scheduler().wallClockMs(), MAX_MESSAGES);
+        replica.state().data().schedule().due(clocks.passedMs(), MAX_MESSAGES);
     if (due.isEmpty()) {
       resume();
     } else if (host.directory().memberWithFullDisk(replica.route().getLeg()) != 0) {
-      wakeAt(host.scheduler().wallClockMs() + FULL_DISK_RETRY_MS);
+      wakeAt(clocks.passedMs() + FULL_DISK_RETRY_MS);
     } else {
       busy = true;
       new Round(due).start();
@@ -155,9 +165,8 @@ final class ScheduledDelivery {
       if (!term.takesWrites()) {
         return;
       }
-      // What is due goes by this node's clock, even if the records are dated by the others'.
-      long nowMs = host.scheduler().wallClockMs();
-      long appendMs = retention.appendMs();
+      long nowMs = clocks.passedMs();
+      long appendMs = clocks.appendMs();
       Deliver.Builder deliver = Deliver.newBuilder().setAppendTimeMs(appendMs);
       long closes = retention.chunkToClose(appendMs);
       if (closes >= 0) {

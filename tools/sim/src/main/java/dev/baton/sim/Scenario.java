@@ -63,6 +63,9 @@ public final class Scenario {
     realm = new Realm(layout, dice.fork(), log);
     checks = new Checks(realm.timeline()::nowMs);
     checks.witnesses().forEach(realm::addWitness);
+    if (layout.oldNodes() == 1 || layout.newNodes() == 1) {
+      checks.clocks.tolerateNone();
+    }
     clients = new Clients(realm, checks, dice.fork());
     errands = new Errands(clients);
   }

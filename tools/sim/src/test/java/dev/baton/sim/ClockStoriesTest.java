@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.sim.world.Machine;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wall clocks that are wrong by more than a topic's retention. */
 class ClockStoriesTest extends Stories {
@@ -33,6 +36,69 @@ class ClockStoriesTest extends Stories {
     scenario.runFor(1_000);
 
     assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @Test
+  void norThatOfOneWhoseClockWasBehindWhileAMemberWasDown() {
+    start(3, 0);
+    Machine absent = follower(0);
+    absent.kill();
+    leader().skewWallClock(-30 * DAY_MS);
+    scenario.runFor(1_000);
+    scenario.write(partition, 5);
+
+    leader().skewWallClock(0);
+    absent.start();
+    scenario.runFor(5_000);
+    depose(Machine::kill);
+    scenario.runFor(1_000);
+
+    assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, 60_000})
+  void aClockThatIsOnlyALittleWrongExpiresNothingEarlyEither(long skewMs) {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 30_000);
+    leader().skewWallClock(Math.min(skewMs, 0));
+    scenario.write(partition, 5);
+
+    leader().skewWallClock(Math.max(skewMs, 0));
+    limitRetention(TopicSetting.RETENTION_MS, 29_000);
+    scenario.runFor(1_000);
+
+    assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @Test
+  void aBatchThatIsDatedAYearAheadStillExpires() {
+    start(3, 0);
+    limitRetention(TopicSetting.RETENTION_MS, 5_000);
+    follower(0).kill();
+    leader().skewWallClock(365 * DAY_MS);
+    scenario.runFor(1_000);
+    scenario.write(partition, 1);
+    leader().skewWallClock(0);
+
+    for (int i = 0; i < 20; i++) {
+      scenario.runFor(1_000);
+      scenario.write(partition, 1);
+    }
+
+    assertThat(scenario.readAll(partition)).hasSizeBetween(4, 8);
+  }
+
+  @Test
+  void aLeaderWhoseClockIsAheadDeliversNothingEarly() {
+    start(3, 0);
+    leader().skewWallClock(5_000);
+    scenario.schedule(partition, List.of(6_000L));
+
+    scenario.runFor(5_500);
+    assertThat(scenario.readAll(partition)).isEmpty();
+    scenario.runFor(1_000);
+    assertThat(scenario.readAll(partition)).hasSize(1);
   }
 
   @Test

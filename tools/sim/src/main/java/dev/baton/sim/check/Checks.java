@@ -23,21 +23,22 @@ public final class Checks {
   public final AcknowledgedAppears schedule = new AcknowledgedAppears();
   public final AuditIsKept audit = new AuditIsKept();
   public final RevocationsHold revocations = new RevocationsHold();
+  public final WrongClocks clocks = new WrongClocks();
   public final RetentionIsKept retention;
 
   private final OneDenseOrder order = new OneDenseOrder();
   private final SequenceOrder sequences = new SequenceOrder();
   private final RefusedMeansAbsent refusals = new RefusedMeansAbsent();
   private final LookupsFindTheFirst lookups = new LookupsFindTheFirst(order);
-  private final NeverEarly timers = new NeverEarly();
+  private final NeverEarly timers = new NeverEarly(clocks);
   private final List<Witness> ofLogs =
       List.of(
           new OneEntryAtEachIndex(), new OneLeaderForEachTerm(), new NothingAfterTheSeal(), errors);
   private final List<Witness> ofRecords;
 
   public Checks(LongSupplier nowMs) {
-    retention = new RetentionIsKept(order, nowMs);
-    ofRecords = List.of(new ReleasedHistoryIsRight(), new Stores(), timers, retention);
+    retention = new RetentionIsKept(order, clocks, nowMs);
+    ofRecords = List.of(new ReleasedHistoryIsRight(), new Stores(), timers, clocks);
   }
 
   /** The checks that listen to nodes, where the others listen to clients. */

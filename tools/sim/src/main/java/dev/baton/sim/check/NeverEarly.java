@@ -18,7 +18,7 @@ import java.util.Set;
 
 /**
  * A scheduled message appears only through a Deliver, which its leader made when its own wall clock
- * had reached the time that the client asked for.
+ * had reached the time that the client asked for. That time had come, unless two clocks were ahead.
  */
 final class NeverEarly implements Witness {
   private record Term(PartitionId partition, long leg, long term) {}
@@ -27,17 +27,21 @@ final class NeverEarly implements Witness {
 
   private record Slot(Term term, long index) {}
 
-  /** A leader dates records by its own clock, unless the other members' are this far ahead. */
-  private static final long LEAST_CORRECTION_MS = 120_000;
+  private record Firing(long leaderClockMs, long trueMs) {}
 
+  private final WrongClocks clocks;
   private final Map<Seat, Term> terms = new HashMap<>();
 
   /** A leader makes one Deliver at a time, so they apply in the order of these times. */
-  private final Map<Term, Deque<Long>> firings = new HashMap<>();
+  private final Map<Term, Deque<Firing>> firings = new HashMap<>();
 
-  private final Map<Slot, Long> madeAtMs = new HashMap<>();
+  private final Map<Slot, Firing> made = new HashMap<>();
   private final Map<ByteString, Timed> scheduled = new HashMap<>();
   private final Set<ByteString> fired = new HashSet<>();
+
+  NeverEarly(WrongClocks clocks) {
+    this.clocks = clocks;
+  }
 
   void scheduled(Timed timed) {
     scheduled.put(timed.message().payload(), timed);
@@ -56,8 +60,9 @@ final class NeverEarly implements Witness {
   }
 
   @Override
-  public void firing(Member leader, PartitionId partition, long wallClockMs) {
-    firingsIn(Objects.requireNonNull(terms.get(new Seat(leader, partition)))).add(wallClockMs);
+  public void firing(Member leader, PartitionId partition, long wallClockMs, long trueMs) {
+    firingsIn(Objects.requireNonNull(terms.get(new Seat(leader, partition))))
+        .add(new Firing(wallClockMs, trueMs));
   }
 
   @Override
@@ -66,24 +71,25 @@ final class NeverEarly implements Witness {
       return;
     }
     var term = new Term(partition, entry.getLeg(), entry.getTerm());
-    Long atMs = madeAtMs.computeIfAbsent(new Slot(term, index), _ -> firingsIn(term).poll());
+    Firing at = made.computeIfAbsent(new Slot(term, index), _ -> firingsIn(term).poll());
     long datedMs = entry.getDeliver().getAppendTimeMs();
     Violation.unless(
-        atMs != null && (datedMs == atMs || datedMs > atMs + LEAST_CORRECTION_MS),
+        at != null && datedMs >= at.trueMs() - clocks.backdatedMs(),
         this,
-        () -> "%s index %d has a time that its leader's clock did not".formatted(partition, index));
+        () -> "%s index %d is dated before it was made".formatted(partition, index));
     for (Deliver.Message message : entry.getDeliver().getMessagesList()) {
       ByteString payload = Garbling.original(message.getBatch());
       Timed timed = scheduled.get(payload);
       Violation.unless(
-          timed != null && timed.dueMs() <= atMs,
+          timed != null
+              && timed.dueMs() <= Math.min(at.leaderClockMs(), at.trueMs() + clocks.earlyMs()),
           this,
-          () -> "%s delivered %s at %d".formatted(partition, timed, atMs));
+          () -> "%s delivered %s at %s".formatted(partition, timed, at));
       fired.add(payload);
     }
   }
 
-  private Deque<Long> firingsIn(Term term) {
+  private Deque<Firing> firingsIn(Term term) {
     return firings.computeIfAbsent(term, _ -> new ArrayDeque<>());
   }
 }

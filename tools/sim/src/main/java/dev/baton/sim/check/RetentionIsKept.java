@@ -3,26 +3,39 @@ package dev.baton.sim.check;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.sim.world.Violation;
-import dev.baton.sim.world.Witness;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * A batch goes only if somebody trimmed it, if some pair of wall clocks could call it too old, or
- * if enough bytes follow it. Each limit is the lowest that anybody has asked for.
+ * A batch goes only if somebody trimmed it, or if it was too old, or had enough bytes after it,
+ * under a limit that was in force then. It takes two wrong clocks to excuse a young one.
  */
-public final class RetentionIsKept implements Witness {
+public final class RetentionIsKept {
+  /** A limit may be in force until a request that was sent after its answer has been answered. */
+  private static final class Limit {
+    final TopicSetting setting;
+    final long value;
+    boolean answered;
+    long replacedAtMs = Long.MAX_VALUE;
+
+    Limit(TopicSetting setting, long value) {
+      this.setting = setting;
+      this.value = value < 0 ? Long.MAX_VALUE : value;
+    }
+  }
+
   private final OneDenseOrder order;
   private final LongSupplier nowMs;
   private final Map<Sent, Long> sentAtMs = new HashMap<>();
-  private final Map<Integer, Long> keepMs = new HashMap<>();
-  private final Map<Integer, Long> keepBytes = new HashMap<>();
+  private final Map<Integer, List<Limit>> limits = new HashMap<>();
   private final Map<PartitionId, Long> mayStartAt = new HashMap<>();
-  private long leastSkewMs;
-  private long greatestSkewMs;
+  private final WrongClocks clocks;
 
-  RetentionIsKept(OneDenseOrder order, LongSupplier nowMs) {
+  RetentionIsKept(OneDenseOrder order, WrongClocks clocks, LongSupplier nowMs) {
+    this.clocks = clocks;
     this.order = order;
     this.nowMs = nowMs;
   }
@@ -31,14 +44,16 @@ public final class RetentionIsKept implements Witness {
     mayStartAt.merge(partition, beforeOffset, Math::max);
   }
 
-  public void limitAsked(int topic, TopicSetting setting, long limit) {
-    (setting == TopicSetting.RETENTION_MS ? keepMs : keepBytes).merge(topic, limit, Math::min);
-  }
-
-  @Override
-  public void clockSet(long skewMs) {
-    leastSkewMs = Math.min(leastSkewMs, skewMs);
-    greatestSkewMs = Math.max(greatestSkewMs, skewMs);
+  /** Returns what to run if the request is acknowledged. */
+  public Runnable limitAsked(int topic, TopicSetting setting, long value) {
+    List<Limit> earlier =
+        limitsOf(topic).stream().filter(it -> it.setting == setting && it.answered).toList();
+    var limit = new Limit(setting, value);
+    limitsOf(topic).add(limit);
+    return () -> {
+      limit.answered = true;
+      earlier.forEach(it -> it.replacedAtMs = Math.min(it.replacedAtMs, nowMs.getAsLong()));
+    };
   }
 
   void sent(Sent batch) {
@@ -72,10 +87,28 @@ public final class RetentionIsKept implements Witness {
   }
 
   private boolean mayExpire(Sent batch, long bytesAfter) {
-    int topic = batch.partition().topic();
-    long ageMs = nowMs.getAsLong() - sentAtMs.getOrDefault(batch, 0L);
-    return ageMs + greatestSkewMs - leastSkewMs
-            >= keepMs.getOrDefault(topic, TopicSetting.RETENTION_MS.defaultValue)
-        || bytesAfter >= keepBytes.getOrDefault(topic, Long.MAX_VALUE);
+    long sentMs = sentAtMs.getOrDefault(batch, 0L);
+    for (Limit limit : limitsOf(batch.partition().topic())) {
+      long ageMs = Math.min(nowMs.getAsLong(), limit.replacedAtMs) - sentMs;
+      long measure =
+          limit.setting == TopicSetting.RETENTION_MS
+              ? ageMs + clocks.earlyMs() + clocks.backdatedMs()
+              : bytesAfter;
+      if (ageMs >= 0 && measure >= limit.value) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Limit> limitsOf(int topic) {
+    return limits.computeIfAbsent(
+        topic,
+        _ -> {
+          var initial =
+              new Limit(TopicSetting.RETENTION_MS, TopicSetting.RETENTION_MS.defaultValue);
+          initial.answered = true;
+          return new ArrayList<>(List.of(initial));
+        });
   }
 }

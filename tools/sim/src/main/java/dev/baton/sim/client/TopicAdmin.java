@@ -89,13 +89,16 @@ public final class TopicAdmin {
       TopicSetting setting,
       long limit,
       Consumer<Optional<Reply>> next) {
-    checks.retention.limitAsked(topic.getNumber(), setting, limit);
+    Runnable acknowledged = checks.retention.limitAsked(topic.getNumber(), setting, limit);
     Map<String, String> set = Map.of(setting.key, Long.toString(limit));
     ask(
         through,
         "configure " + topic.getName() + " with " + set,
         (server, done) -> server.broker().topics().configure(topic, set, List.of(), done),
-        next);
+        reply -> {
+          reply.filter(Replies::isOk).ifPresent(_ -> acknowledged.run());
+          next.accept(reply);
+        });
   }
 
   private void ask(

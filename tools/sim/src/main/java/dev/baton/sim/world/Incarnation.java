@@ -289,7 +289,10 @@ public final class Incarnation {
       trace.note(id(), partition, event::name);
       realm.witnesses().forEach(witness -> witness.on(member, event, partition));
       if (event == Event.DELIVERED) {
-        realm.witnesses().forEach(it -> it.firing(member, partition, machine.wallClockMs()));
+        realm
+            .witnesses()
+            .forEach(
+                it -> it.firing(member, partition, machine.wallClockMs(), realm.wallClockMs()));
       }
     }
 

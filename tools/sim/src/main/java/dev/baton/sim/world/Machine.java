@@ -169,7 +169,7 @@ public final class Machine {
   public void skewWallClock(long skewMs) {
     realm.trace().headline("set the wall clock of " + this + " off by " + skewMs + " ms");
     clockSkewMs = skewMs;
-    realm.witnesses().forEach(witness -> witness.clockSet(skewMs));
+    realm.witnesses().forEach(witness -> witness.clockSet(id(), skewMs));
   }
 
   @Override

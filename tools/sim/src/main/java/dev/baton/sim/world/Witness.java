@@ -18,7 +18,7 @@ public interface Witness {
   default void leading(Member leader, PartitionId partition, long leg, long term) {}
 
   /** A leader is about to deliver scheduled messages. */
-  default void firing(Member leader, PartitionId partition, long wallClockMs) {}
+  default void firing(Member leader, PartitionId partition, long wallClockMs, long trueMs) {}
 
   /** The core has given its store a batch of a partition or a lane, which it may have had. */
   default void stored(Member by, PartitionId key, Batch batch, boolean isNew) {}
@@ -33,7 +33,7 @@ public interface Witness {
   /** A node has started, and has found this on its disk. */
   default void reopened(int node, RecordStore store, List<JournalRecord> journal) {}
 
-  default void clockSet(long skewMs) {}
+  default void clockSet(int node, long skewMs) {}
 
   default void sent(Envelope envelope) {}
 

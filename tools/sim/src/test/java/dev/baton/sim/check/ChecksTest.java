@@ -137,6 +137,16 @@ class ChecksTest {
   }
 
   @Test
+  void aBatchThatExpiresByALimitThatWasRaisedInTime() {
+    checks.retention.limitAsked(PARTITION.topic(), TopicSetting.RETENTION_MS, 100).run();
+    checks.placed(send(0), 0);
+    nowMs += 99;
+    checks.retention.limitAsked(PARTITION.topic(), TopicSetting.RETENTION_MS, -1).run();
+    nowMs += 1_000;
+    assertBreaks("RetentionIsKept", () -> checks.startsAt(PARTITION, 2));
+  }
+
+  @Test
   void aTrimThatLeavesTooFewBytes() {
     checks.retention.limitAsked(PARTITION.topic(), TopicSetting.RETENTION_BYTES, 1);
     checks.placed(send(0), 0);
@@ -159,10 +169,10 @@ class ChecksTest {
     checks.scheduled(new Timed(message, 100));
     assertBreaks("NeverEarly", () -> read(0, stored(message, 0, 0)));
     lead(NODE, 0);
-    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 99));
+    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 99, 99));
     assertBreaks("NeverEarly", () -> apply(1, deliver(message, 99)));
     assertBreaks("NeverEarly", () -> apply(2, deliver(message, 100)));
-    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 100));
+    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 100, 100));
     apply(3, deliver(message, 100));
   }
 
@@ -171,12 +181,23 @@ class ChecksTest {
     Sent message = send(0);
     checks.scheduled(new Timed(message, 100));
     lead(NODE, 0);
-    for (long clockMs : List.of(99L, 100L, 100L)) {
-      checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, clockMs));
-    }
+    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 99, 100));
     assertBreaks("NeverEarly", () -> apply(1, deliver(message, 1_000_000)));
-    assertBreaks("NeverEarly", () -> apply(2, deliver(message, 101)));
-    apply(3, deliver(message, 1_000_000));
+    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 100, 100));
+    assertBreaks("NeverEarly", () -> apply(2, deliver(message, 99)));
+  }
+
+  @Test
+  void aMessageThatIsDueOnlyByOneWrongClock() {
+    Sent message = send(0);
+    checks.scheduled(new Timed(message, 100));
+    lead(NODE, 0);
+    checks.witnesses().forEach(witness -> witness.clockSet(1, 1));
+    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 100, 99));
+    assertBreaks("NeverEarly", () -> apply(1, deliver(message, 100)));
+    checks.witnesses().forEach(witness -> witness.clockSet(2, 1));
+    checks.witnesses().forEach(witness -> witness.firing(NODE, PARTITION, 100, 99));
+    apply(2, deliver(message, 100));
   }
 
   @Test
