@@ -23,6 +23,7 @@ import dev.baton.server.peer.TransferServer;
 import dev.baton.server.security.TlsFiles.Port;
 import dev.baton.storage.NodeStorage;
 import dev.baton.storage.StoreFormat;
+import dev.baton.storage.disk.DiskFailedException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -187,6 +188,9 @@ final class RunningNode implements AutoCloseable {
       storage.onJournalSync(meters::journalSynced);
       core = recover(new Recovery(config, storage, loop, peers, transfers, log));
     } catch (IOException e) {
+      if (e instanceof DiskFailedException) {
+        loop.fail(e);
+      }
       throw new StartupException("cannot use data.dir " + config.dataDir(), e);
     }
     Node node = core;

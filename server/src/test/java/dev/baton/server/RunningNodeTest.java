@@ -79,6 +79,17 @@ class RunningNodeTest {
   }
 
   @Test
+  void aWriteThatFailsDuringAStartIsFatalAsAnyOther() throws IOException {
+    Path data = Files.createDirectory(dir.resolve("data"));
+    Files.createSymbolicLink(data.resolve("identity.tmp"), Path.of("/dev/full"));
+
+    assertThatThrownBy(this::start).hasMessageContaining("identity.tmp");
+
+    assertThat(failures).singleElement().asString().contains("cannot write");
+    failures.clear();
+  }
+
+  @Test
   void servesClientsOnlyAfterInitAndKeepsTheirRecordsAcrossARestart() throws Exception {
     try (var node = start()) {
       serveInBackground(node);

@@ -147,7 +147,8 @@ public final class NodeStorage implements AutoCloseable {
    * Tells the listener of the disk's room, at once and whenever it changes. Call it on the loop.
    */
   public void watchSpace(Consumer<DiskSpace> listener) throws IOException {
-    var watch = new SpaceWatch(disk, workers, store::unwrittenBytes, listener);
+    var watch =
+        new SpaceWatch(disk, workers, store::unwrittenBytes, listener.andThen(this::tidyIfLow));
     store.onWritten(watch::measure);
     watch.start();
   }
@@ -184,6 +185,12 @@ public final class NodeStorage implements AutoCloseable {
       journal.close();
     } catch (IOException failure) {
       LOG.warn("Could not close {}", disk, failure);
+    }
+  }
+
+  private void tidyIfLow(DiskSpace space) {
+    if (space.isLow()) {
+      store.tidy();
     }
   }
 

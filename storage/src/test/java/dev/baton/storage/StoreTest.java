@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreTest {
   static final PartitionId PARTITION = new PartitionId(16, 0);
@@ -47,6 +48,74 @@ class StoreTest {
       start(format, seed);
       damageRepairAndCutThePower();
     }
+  }
+
+  @Test
+  void whatAFailedSyncLeftInThePageCacheIsNotTakenForStored() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    addAndFlush(0, 2);
+    batches(2, 5).forEach(batch -> node.store().add(PARTITION, batch));
+    node.disk.failNextSync();
+    assertThat(flush()).isFalse();
+
+    restart();
+    addAndFlush(2, 5); // As the journal's replay does, before a checkpoint lets go of them.
+    node.disk.crash();
+    restart();
+
+    assertThat(digest(0, 5)).isEqualTo(Samples.digest(batches(0, 5)));
+  }
+
+  @Test
+  void aSegmentThatIsDeletedBeforeItsSyncIsReportedBeforeTheFlushEnds() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    node.store().add(PARTITION, Samples.batch(0, PAYLOAD_BYTES));
+    node.store().add(new PartitionId(17, 0), Samples.batch(0, 10 << 10));
+    node.settle();
+    folder.delete(recordFiles().getFirst());
+
+    var damagedAtFlush = new ArrayList<PartitionId>();
+    node.store().flush(() -> damagedAtFlush.addAll(damaged));
+    node.settle();
+
+    assertThat(node.failures).isEmpty();
+    assertThat(damagedAtFlush).containsExactly(PARTITION);
+    assertThat(node.store().firstMissing(PARTITION, 0)).isZero();
+  }
+
+  @Test
+  void aSegmentThatIsDeletedWhileItGrowsCostsOnlyWhatItHeld() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    addAndFlush(0, 2);
+    folder.delete(recordFiles().getFirst());
+
+    addAndFlush(2, 4);
+
+    assertThat(damaged).containsExactly(PARTITION);
+    restart();
+    assertThat(node.store().firstHeld(PARTITION, 0)).isEqualTo(2);
+    assertThat(digest(2, 4)).isEqualTo(Samples.digest(batches(2, 4)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPackThatNoStartCouldOpenIsRewrittenByACheck(boolean inHeader) throws IOException {
+    start(StoreFormat.PACKS);
+    addAndFlush(0, 12);
+    try (DiskFile file = folder.open(recordFiles().getFirst())) {
+      file.write(inHeader ? 20 : file.size() - 20, ByteBuffer.allocate(8).putLong(0, 0x5A5A5A5A));
+      file.sync();
+    }
+
+    var checked = new ArrayList<Boolean>();
+    node.store().checkLayout(() -> checked.add(true));
+    while (checked.isEmpty()) {
+      assertThat(node.run(1)).as("out of work").isFalse();
+    }
+    node.disk.crash();
+    restart();
+
+    assertThat(digest(0, 12)).isEqualTo(Samples.digest(batches(0, 12)));
   }
 
   private void damageRepairAndCutThePower() throws IOException {

@@ -9,6 +9,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.Peers;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Cluster;
@@ -34,6 +35,9 @@ import java.util.function.Consumer;
  * come back with empty disks cannot found a second realm by accident.
  */
 public final class ClusterBootstrap {
+  /** A running realm greets a node that it has lost several times meanwhile. */
+  private static final int BEATS_TO_LISTEN = 14;
+
   private final Host host;
   private final Replicas replicas;
   private final Calls calls;
@@ -51,8 +55,7 @@ public final class ClusterBootstrap {
   }
 
   public void init(Consumer<Reply> done) {
-    List<NodeInfo> nodes = host.directory().nodesOf(host.cluster());
-    if (nodes.stream().anyMatch(node -> realmOf(node) != 0)) {
+    if (isStarted()) {
       done.accept(Replies.OK);
       return;
     }
@@ -66,7 +69,7 @@ public final class ClusterBootstrap {
       return;
     }
     Set<String> absent = new TreeSet<>(seeds);
-    nodes.stream()
+    host.directory().nodesOf(host.cluster()).stream()
         .filter(node -> host.directory().isUp(node.getId()))
         .forEach(node -> absent.remove(node.getPeerAddress()));
     if (!absent.isEmpty() || inProgress) {
@@ -85,8 +88,33 @@ public final class ClusterBootstrap {
     if (linked) {
       joinRealm(finish);
     } else {
-      foundRealm(finish);
+      foundRealmAfterSilence(BEATS_TO_LISTEN, finish);
     }
+  }
+
+  /**
+   * The seeds may all have new disks, while the realm lives on in nodes that they do not know. It
+   * counts beats, not time, so that a pause is not taken for silence.
+   */
+  private void foundRealmAfterSilence(int beats, Consumer<Reply> done) {
+    NodeInfo witness =
+        host.directory().nodes().stream().filter(it -> realmOf(it) != 0).findFirst().orElse(null);
+    if (isStarted()) {
+      done.accept(Replies.OK);
+    } else if (witness != null) {
+      done.accept(
+          Replies.refused(
+              "node %d of cluster %s takes this cluster for a part of its running realm"
+                  .formatted(witness.getId(), witness.getCluster())));
+    } else if (beats > 0) {
+      host.scheduler().after(Peers.HEARTBEAT_MS, () -> foundRealmAfterSilence(beats - 1, done));
+    } else {
+      foundRealm(done);
+    }
+  }
+
+  private boolean isStarted() {
+    return host.directory().nodesOf(host.cluster()).stream().anyMatch(node -> realmOf(node) != 0);
   }
 
   /** The catalog must be durable first: once control exists anywhere, this never runs again. */

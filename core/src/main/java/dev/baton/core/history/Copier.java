@@ -15,8 +15,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -36,13 +38,19 @@ final class Copier {
   private static final long RETRY_MS = 500;
 
   /** One pass over a replica's holes. {@code passedOver} marks those that no holder could fill. */
-  private record Job(Replica replica, int skip, Map<PartitionId, Long> passedOver, Runnable done) {}
+  private record Job(
+      Replica replica,
+      int skip,
+      Map<PartitionId, Long> passedOver,
+      Set<PartitionId> copiedTo,
+      Runnable done) {}
 
   private final Host host;
   private final HistoryPeers peers;
   private final Verifier verifier;
   private final Pace pace;
   private final Shortfalls shortfalls;
+  private final Runnable onNoRoom;
   private final Meter copied = new Meter();
 
   /** History that has too few copies goes first, and is not throttled. */
@@ -52,8 +60,15 @@ final class Copier {
   private final Int2IntCounterMap readsBySource = new Int2IntCounterMap(0);
   private int reading;
   private boolean awaitingRoom;
+  private boolean wasLow;
 
-  Copier(Host host, HistoryPeers peers, Verifier verifier, LongSupplier pacedBytesPerSecond) {
+  Copier(
+      Host host,
+      HistoryPeers peers,
+      Verifier verifier,
+      LongSupplier pacedBytesPerSecond,
+      Runnable onNoRoom) {
+    this.onNoRoom = onNoRoom;
     this.host = host;
     this.peers = peers;
     this.verifier = verifier;
@@ -67,7 +82,7 @@ final class Copier {
 
   /** Runs {@code done} when the holes are filled, or after a pause if no holder could help. */
   void copy(Replica replica, int skip, Runnable done) {
-    enqueue(new Job(replica, skip, new HashMap<>(0), done), false);
+    enqueue(new Job(replica, skip, new HashMap<>(0), new HashSet<>(0), done), false);
     next();
   }
 
@@ -104,6 +119,10 @@ final class Copier {
       Verifier.Hole hole = nextHole(job);
       if (hole == null) {
         job.passedOver().forEach((key, end) -> shortfalls.onFailedTry(job.replica(), key, end));
+        if (!job.passedOver().isEmpty() && !job.copiedTo().isEmpty()) {
+          // The flush that follows the last hole may never come.
+          host.store().flush(List.copyOf(job.copiedTo()), () -> {});
+        }
         host.scheduler().after(job.passedOver().isEmpty() ? 0 : RETRY_MS, job.done());
       } else {
         read(job, hole);
@@ -114,6 +133,10 @@ final class Copier {
   /** Even urgent history waits, as a full disk would stop all of the node's partitions. */
   private boolean hasRoom() {
     boolean low = host.directory().nodeState().getDiskLow();
+    if (low && !wasLow) {
+      host.scheduler().soon(onNoRoom);
+    }
+    wasLow = low;
     if (low && !awaitingRoom) {
       awaitingRoom = true;
       host.scheduler()
@@ -170,6 +193,7 @@ final class Copier {
       job.passedOver().put(history.key(), chunkEnd);
     } else {
       shortfalls.onCopied(history.key());
+      job.copiedTo().add(history.key());
       host.observer().on(Observer.Event.HISTORY_COPIED, job.replica().id());
     }
     if (!job.replica().isDropped()) {

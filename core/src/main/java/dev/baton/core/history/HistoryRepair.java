@@ -15,8 +15,11 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.state.History;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -25,7 +28,8 @@ import java.util.stream.Stream;
  * and tells the leader when it does. It does one thing at a time for each partition.
  *
  * <pre>
- * a hole in the store       copy: a leader from anyone, a follower once its leader has it all
+ * a hole in the store       copy: a leader from anyone, a follower once its leader has all it can get
+ * the holes are filled      flush, and check the digests of what was copied
  * no hole, not yet a member report to a plan that copies first
  * no hole, leg unreleased   flush, check the digests if others are to let go, and report
  * a digest differs          remove that chunk, which leaves a hole
@@ -47,6 +51,10 @@ public final class HistoryRepair {
     /** The leg in which a copy has last fetched all that any holder would give. */
     long copiedInLeg;
 
+    /** The chunks that copies have gone into, and that nothing else is going to check. */
+    final SequencedSet<Piece> unchecked = new LinkedHashSet<>(0);
+
+    boolean unflushed;
     int failures;
   }
 
@@ -67,7 +75,7 @@ public final class HistoryRepair {
     this.replicas = replicas;
     this.releases = releases;
     this.verifier = new Verifier(host, peers);
-    this.copier = new Copier(host, peers, verifier, moveBytesPerSecond);
+    this.copier = new Copier(host, peers, verifier, moveBytesPerSecond, this::onNoRoom);
     host.store().onDamage(this::onDamage);
   }
 
@@ -92,7 +100,8 @@ public final class HistoryRepair {
     Progress state = progressOf(replica);
     boolean holed = verifier.firstHole(replica, Map.of()) != null;
     long leg = replica.route().getLeg().getNumber();
-    replica.setHistoryWhole(!holed || state.copiedInLeg == leg);
+    replica.setHistoryWhole(
+        !holed || state.copiedInLeg == leg || host.directory().nodeState().getDiskLow());
     if (state.busy) {
       return;
     }
@@ -105,6 +114,7 @@ public final class HistoryRepair {
       }
       if (replica.leadership() != null || replica.leaderHasHistory()) {
         Runnable resume = occupy(replica, state);
+        noteHoles(replica, state);
         copier.copy(
             replica,
             state.failures,
@@ -113,6 +123,8 @@ public final class HistoryRepair {
               resume.run();
             });
       }
+    } else if (!state.unchecked.isEmpty()) {
+      checkCopies(replica, state, occupy(replica, state));
     } else if (!replica.mayTakePart()) {
       if (EarlyCopies.isDue(host, replica)) {
         EarlyCopies.report(host, replica);
@@ -124,6 +136,10 @@ public final class HistoryRepair {
         confirm(replica, state, occupy(replica, state));
       }
     }
+  }
+
+  void checkLayout() {
+    host.store().checkLayout(() -> {});
   }
 
   /** Checks one chunk, unless the partition has more urgent work. */
@@ -170,6 +186,51 @@ public final class HistoryRepair {
     };
   }
 
+  private void noteHoles(Replica replica, Progress state) {
+    state.unflushed = true;
+    // An open chunk is another piece with each batch that joins it.
+    state.unchecked.removeIf(piece -> !verifier.isHeld(piece));
+    pieces(replica)
+        .filter(piece -> !verifier.isHeld(piece) && !isCheckedForRelease(replica, piece))
+        .forEach(state.unchecked::add);
+  }
+
+  /** No journal has what was copied, so a crash would undo the repair until it is flushed. */
+  private void checkCopies(Replica replica, Progress state, Runnable done) {
+    Piece piece = state.unchecked.removeFirst();
+    Consumer<Boolean> checked =
+        good -> {
+          state.failures += good ? 0 : 1;
+          done.run();
+        };
+    Runnable check =
+        () -> {
+          if (verifier.isHeld(piece)) {
+            verifier.verify(replica, piece.key(), piece.chunk(), checked);
+          } else {
+            done.run();
+          }
+        };
+    if (state.unflushed) {
+      state.unflushed = false;
+      host.store().flush(keys(replica), check);
+    } else {
+      host.scheduler().soon(check);
+    }
+  }
+
+  private static boolean isCheckedForRelease(Replica replica, Piece piece) {
+    Route route = replica.route();
+    return replica.mayTakePart()
+        && route.getUnreleased()
+        && route.getFormerCount() > 0
+        && piece.chunk().getClosed();
+  }
+
+  static List<PartitionId> keys(Replica replica) {
+    return replica.state().content().histories().stream().map(History::key).toList();
+  }
+
   /** A report lets others delete their copies, so it speaks only of what a crash would keep. */
   private void confirm(Replica replica, Progress state, Runnable done) {
     long leg = replica.route().getLeg().getNumber();
@@ -184,14 +245,14 @@ public final class HistoryRepair {
     }
     List<Piece> unverified =
         pieces(replica)
-            .filter(piece -> piece.chunk().getClosed() && replica.route().getFormerCount() > 0)
+            .filter(piece -> isCheckedForRelease(replica, piece))
             .filter(
                 piece ->
                     piece.chunk().getEndOffset() > state.verifiedTo.getOrDefault(piece.key(), 0L))
             .toList();
-    List<PartitionId> keys =
-        replica.state().content().histories().stream().map(History::key).toList();
-    host.store().flush(keys, () -> verify(replica, state, unverified.iterator(), held, done));
+    Runnable passed = unverified.isEmpty() ? held : () -> host.store().checkLayout(held);
+    host.store()
+        .flush(keys(replica), () -> verify(replica, state, unverified.iterator(), passed, done));
   }
 
   private void verify(
@@ -224,6 +285,11 @@ public final class HistoryRepair {
       replica.send(
           leader, PeerMessage.newBuilder().setHistoryHeld(HistoryHeld.getDefaultInstance()));
     }
+  }
+
+  /** A leader that has no room for copies must not keep its followers waiting. */
+  private void onNoRoom() {
+    replicas.all().forEach(this::reconsider);
   }
 
   private void onDamage(PartitionId key) {

@@ -73,12 +73,12 @@ public final class ReplicaInspector {
     } else {
       bytesPerSecond = request.getBytesPerSecond();
       // Until they are flushed, recent records would be read from memory.
-      host.store()
-          .flush(
-              () -> {
-                waiting.add(job);
-                next();
-              });
+      Runnable enqueue =
+          () -> {
+            waiting.add(job);
+            next();
+          };
+      host.store().flush(() -> host.store().checkLayout(enqueue));
     }
   }
 

@@ -29,6 +29,7 @@ public final class Scrubber {
   }
 
   private void startPass() {
+    historyRepair.checkLayout();
     nextReplica(replicas.all().stream().map(Replica::id).toList().iterator());
   }
 

@@ -40,6 +40,11 @@ final class Verifier {
     return null;
   }
 
+  boolean isHeld(HistoryRepair.Piece piece) {
+    Chunk chunk = piece.chunk();
+    return host.store().firstMissing(piece.key(), chunk.getFirstOffset()) >= chunk.getEndOffset();
+  }
+
   /** Nothing may be copied into the chunk meanwhile. */
   void verify(Replica replica, PartitionId key, Chunk chunk, Consumer<Boolean> passed) {
     host.store()

@@ -72,6 +72,12 @@ public interface RecordStore extends BatchSink {
    */
   void digest(PartitionId partition, long fromOffset, long toOffset, LongConsumer done);
 
+  /**
+   * Reads back the parts of the files that only a start needs, and runs the action once any damage
+   * there is repaired. Close calls share one check.
+   */
+  void checkLayout(Runnable done);
+
   /** Stops holding a range, and frees its space in time. It can be added again afterwards. */
   void remove(PartitionId partition, long fromOffset, long toOffset);
 

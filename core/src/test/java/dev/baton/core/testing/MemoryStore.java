@@ -39,6 +39,11 @@ public final class MemoryStore implements RecordStore {
   }
 
   @Override
+  public void checkLayout(Runnable done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void erase(PartitionId partition, long fromOffset) {
     remove(partition, fromOffset, Long.MAX_VALUE);
   }

@@ -27,7 +27,8 @@ public interface Disk {
   /**
    * Like {@link #open}, but past the page cache where the file system allows it. A write's place
    * and size are multiples of {@link DiskFile#alignment}, and so is where its bytes lie in a {@link
-   * NativeMemory} buffer. It still needs a sync.
+   * NativeMemory} buffer. It still needs a sync. A read may be of any place and size, and gives
+   * what the device has, where the page cache may go on showing bytes that it has failed to write.
    */
   DiskFile openDirect(String name) throws IOException;
 

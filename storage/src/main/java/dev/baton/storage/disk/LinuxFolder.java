@@ -16,7 +16,7 @@ import java.util.Set;
  * syncfs} then covers them all.
  */
 final class LinuxFolder {
-  private static final Set<String> FILE_SYSTEMS = Set.of("ext4", "xfs");
+  private static final Set<String> FILE_SYSTEMS = Set.of("ext4", "xfs", "btrfs");
   private static final int MIN_FILES_FOR_SYNCFS = 64;
 
   /** Beyond this another program is writing, and {@code syncfs} would flush its data in a burst. */
@@ -27,19 +27,22 @@ final class LinuxFolder {
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Path path;
+  private final boolean trustsSyncfs;
 
   /** Opened before the first write, since {@code syncfs} reports the failures since then. */
   private int descriptor = -1;
 
-  LinuxFolder(Path path) {
+  LinuxFolder(Path path, FileStore store) {
     this.path = path;
+    trustsSyncfs = !store.type().equals("btrfs") && syncfsReportsFailures();
   }
 
-  /** Before Linux 5.17, {@code syncfs} could hide a failure. */
   static boolean supports(FileStore store) {
-    if (!System.getProperty("os.name").equals("Linux") || !FILE_SYSTEMS.contains(store.type())) {
-      return false;
-    }
+    return System.getProperty("os.name").equals("Linux") && FILE_SYSTEMS.contains(store.type());
+  }
+
+  /** Before Linux 5.17 it could hide one. */
+  private static boolean syncfsReportsFailures() {
     try (var version = new Scanner(System.getProperty("os.version")).useDelimiter("\\D+")) {
       return version.nextInt() * 1000 + version.nextInt() >= 5_017;
     }
@@ -50,7 +53,7 @@ final class LinuxFolder {
   }
 
   boolean syncAllInPlaceOf(int files) throws IOException {
-    if (files < MIN_FILES_FOR_SYNCFS || dirtyKib() > MAX_DIRTY_KIB) {
+    if (!trustsSyncfs || files < MIN_FILES_FOR_SYNCFS || dirtyKib() > MAX_DIRTY_KIB) {
       return false;
     }
     Syscalls.syncfs(descriptor(), path);
@@ -80,7 +83,10 @@ final class LinuxFolder {
 
   private record Range(Path file, int descriptor, long from, long bytes) {}
 
-  /** The ranges that are on their way to the device. */
+  /**
+   * The ranges that are on their way to the device. Each is waited for with its file open, since
+   * Linux forgets a failure along with an inode that nobody uses, and a later sync then succeeds.
+   */
   private final class Window implements Writeback {
     private final Queue<Range> ranges = new ArrayDeque<>();
     private long bytes;
@@ -89,21 +95,39 @@ final class LinuxFolder {
     public void add(String name, long from, long to) throws IOException {
       descriptor();
       while (ranges.size() >= WINDOW_FILES || bytes >= WINDOW_BYTES) {
-        Range oldest = ranges.element();
-        writeBack(oldest, Syscalls.WAIT_BEFORE);
-        Syscalls.close(ranges.remove().descriptor());
-        bytes -= oldest.bytes();
+        awaitOldest();
       }
       Path file = path.resolve(name);
-      var range = new Range(file, Syscalls.open(file), from, to - from);
+      Range range;
+      try {
+        range = new Range(file, Syscalls.open(file), from, to - from);
+      } catch (IOException failure) {
+        if (Files.notExists(file)) {
+          return; // It was deleted from outside, which its sync will find.
+        }
+        throw failure;
+      }
       ranges.add(range);
       bytes += range.bytes();
       writeBack(range, Syscalls.WRITE);
     }
 
     @Override
-    public void close() {
-      ranges.forEach(range -> Syscalls.close(range.descriptor()));
+    public void close() throws IOException {
+      try {
+        while (!ranges.isEmpty()) {
+          awaitOldest();
+        }
+      } finally {
+        ranges.forEach(range -> Syscalls.close(range.descriptor()));
+      }
+    }
+
+    private void awaitOldest() throws IOException {
+      Range oldest = ranges.element();
+      writeBack(oldest, Syscalls.WAIT_BEFORE | Syscalls.WRITE | Syscalls.WAIT_AFTER);
+      Syscalls.close(ranges.remove().descriptor());
+      bytes -= oldest.bytes();
     }
 
     private void writeBack(Range range, int flags) throws IOException {

@@ -8,8 +8,10 @@ import dev.baton.core.model.DiskSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,13 +23,15 @@ public final class LocalDisk implements Disk {
   /** The JDK keeps, for each thread, a native buffer as large as its largest transfer. */
   private static final int MAX_HEAP_TRANSFER_BYTES = 512 << 10;
 
+  private static final ThreadLocal<Scratch> PAGES = ThreadLocal.withInitial(Scratch::new);
+
   private final Path path;
   private final FileStore store;
   private final @Nullable LinuxFolder linux;
 
   private LocalDisk(Path path) throws IOException {
     store = Files.getFileStore(path);
-    linux = LinuxFolder.supports(store) ? new LinuxFolder(path) : null;
+    linux = LinuxFolder.supports(store) ? new LinuxFolder(path, store) : null;
     this.path = path;
   }
 
@@ -73,7 +77,7 @@ public final class LocalDisk implements Disk {
     try {
       long blockBytes = store.getBlockSize();
       if (NativeMemory.PAGE_BYTES % blockBytes == 0) {
-        var channel = FileChannel.open(file, WRITE, directOption());
+        var channel = FileChannel.open(file, READ, WRITE, directOption());
         return new LocalFile(file, channel, (int) blockBytes);
       }
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
@@ -84,7 +88,13 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException | AccessDeniedException misplaced) {
+      throw misplaced;
+    } catch (IOException failure) {
+      throw new DiskFailedException("rename", path.resolve(from), failure);
+    }
   }
 
   @Override
@@ -100,7 +110,11 @@ public final class LocalDisk implements Disk {
   @Override
   public void syncNames() throws IOException {
     try (var folder = FileChannel.open(path, READ)) {
-      folder.force(true);
+      try {
+        folder.force(true);
+      } catch (IOException failure) {
+        throw new DiskFailedException("sync", path, failure);
+      }
     }
   }
 
@@ -147,6 +161,29 @@ public final class LocalDisk implements Disk {
 
     @Override
     public ByteBuffer read(long position, ByteBuffer bytes) throws IOException {
+      try {
+        return alignment == 1 ? readAnywhere(position, bytes) : readAligned(position, bytes);
+      } catch (IOException failure) {
+        throw new DiskFailedException("read", path, failure);
+      }
+    }
+
+    private ByteBuffer readAligned(long position, ByteBuffer bytes) throws IOException {
+      while (bytes.hasRemaining()) {
+        long next = position + bytes.position();
+        int skip = (int) (next % alignment);
+        int wanted = Math.min(bytes.remaining(), MAX_HEAP_TRANSFER_BYTES);
+        ByteBuffer pages = PAGES.get().take(Math.ceilDiv(skip + wanted, alignment) * alignment);
+        int length = Math.min(wanted, channel.read(pages, next - skip) - skip);
+        if (length <= 0) {
+          break;
+        }
+        bytes.put(pages.slice(skip, length));
+      }
+      return bytes.flip();
+    }
+
+    private ByteBuffer readAnywhere(long position, ByteBuffer bytes) throws IOException {
       int length = bytes.limit();
       while (bytes.position() < length) {
         bytes.limit(bytes.position() + transferBytes(bytes, length - bytes.position()));
@@ -165,13 +202,17 @@ public final class LocalDisk implements Disk {
           done += channel.write(bytes.slice(bytes.position() + done, length), position + done);
         }
       } catch (IOException failure) {
-        throw new IOException("cannot write " + path + ": " + failure.getMessage(), failure);
+        throw new DiskFailedException("write", path, failure);
       }
     }
 
     @Override
     public void truncate(long size) throws IOException {
-      channel.truncate(size);
+      try {
+        channel.truncate(size);
+      } catch (IOException failure) {
+        throw new DiskFailedException("truncate", path, failure);
+      }
     }
 
     @Override
@@ -179,7 +220,7 @@ public final class LocalDisk implements Disk {
       try {
         channel.force(false);
       } catch (IOException failure) {
-        throw new IOException("cannot sync " + path + ": " + failure.getMessage(), failure);
+        throw new DiskFailedException("sync", path, failure);
       }
     }
 

@@ -1,5 +1,6 @@
 package dev.baton.storage.disk;
 
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 
 /**
@@ -7,15 +8,25 @@ import java.nio.ByteBuffer;
  * kernel or zstd, then cost no extra copy and leave the collector nothing to do.
  */
 public final class Scratch {
-  /** Anything larger is rare, and is left to the collector afterwards. */
   private static final int MAX_KEPT_BYTES = 16 << 20;
 
   private ByteBuffer kept = ByteBuffer.allocateDirect(0);
 
+  /**
+   * Anything larger is rare, and is left to the collector. It is used again until then, as nothing
+   * says that a collection is due.
+   */
+  private WeakReference<ByteBuffer> lent = new WeakReference<>(kept);
+
   /** An empty buffer with this limit, which is good until the next call. */
   public ByteBuffer take(int bytes) {
     if (bytes > MAX_KEPT_BYTES) {
-      return NativeMemory.allocate(bytes);
+      ByteBuffer large = lent.get();
+      if (large == null || large.capacity() < bytes) {
+        large = NativeMemory.allocate(Math.clamp(bytes + bytes / 4L, bytes, Integer.MAX_VALUE - 8));
+        lent = new WeakReference<>(large);
+      }
+      return large.clear().limit(bytes);
     }
     if (bytes > kept.capacity()) {
       kept =

@@ -18,6 +18,7 @@ final class Syscalls {
   // The flags of sync_file_range.
   static final int WAIT_BEFORE = 1;
   static final int WRITE = 2;
+  static final int WAIT_AFTER = 4;
 
   private static final int MADV_HUGEPAGE = 14;
   private static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
@@ -90,7 +91,7 @@ final class Syscalls {
   private static int checked(String verb, Path file, Call call) throws IOException {
     int result = result(call);
     if (result < 0) {
-      throw new IOException("cannot %s %s: errno %d".formatted(verb, file, -result));
+      throw new DiskFailedException(verb, file, -result);
     }
     return result;
   }

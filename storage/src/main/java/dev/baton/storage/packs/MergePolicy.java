@@ -5,6 +5,7 @@ import dev.baton.storage.run.RunFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -31,7 +32,11 @@ final class MergePolicy {
       return liveBytes < totalBytes / 2;
     }
 
-    /** A deleted topic may be a small part of every pack, and a full disk needs that back. */
+    double liveShare() {
+      return (double) liveBytes / totalBytes;
+    }
+
+    /** A deleted topic may be a small part of every pack, and a low disk needs that back. */
     boolean isWorthRewriting(DiskSpace space) {
       return space.isLow() ? liveBytes < totalBytes - totalBytes / 16 : isMostlyRemoved();
     }
@@ -50,14 +55,31 @@ final class MergePolicy {
    * @param packs from oldest to newest, so that a merge joins records of about the same age
    */
   static List<RunFile> choose(List<Usage> packs, long fullBytes, DiskSpace space) {
-    long roomBytes = space.freeBytes() / 2;
+    long roomBytes = roomBytes(space);
     Stream<List<RunFile>> rewrites =
         packs.stream()
-            .filter(usage -> usage.isWorthRewriting(space) && usage.liveBytes() <= roomBytes)
+            .filter(usage -> usage.isWorthRewriting(space) && fits(usage, space))
             .map(usage -> List.of(usage.pack()));
     return Stream.concat(dueTiers(packs, fullBytes, roomBytes).stream(), rewrites)
         .min(Comparator.comparingLong(inputs -> inputs.getFirst().number()))
+        .or(() -> lastResort(packs, space))
         .orElse(List.of());
+  }
+
+  static boolean fits(Usage pack, DiskSpace space) {
+    return pack.liveBytes() <= roomBytes(space);
+  }
+
+  /** While the disk may be refusing writes, any removed record is worth a rewrite. */
+  private static Optional<List<RunFile>> lastResort(List<Usage> packs, DiskSpace space) {
+    return packs.stream()
+        .filter(it -> space.isFull(true) && it.liveBytes() < it.totalBytes() && fits(it, space))
+        .min(Comparator.comparingDouble(Usage::liveShare))
+        .map(it -> List.of(it.pack()));
+  }
+
+  private static long roomBytes(DiskSpace space) {
+    return space.freeBytes() / 2;
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -48,6 +49,9 @@ public final class PackFiles extends RecordFiles {
   /** Packs that may be merged or deleted. A new one enters only once all its runs are in use. */
   private final SortedMap<RunFile, Size> sizes =
       new ConcurrentSkipListMap<>(Comparator.comparingLong(RunFile::number));
+
+  /** Packs that a start would set aside. Their runs are still known, so they can be rewritten. */
+  private final Set<RunFile> damaged = ConcurrentHashMap.newKeySet();
 
   private PackFiles(Disk folder, StorageSettings settings) throws IOException {
     super(folder, _ -> {});
@@ -86,13 +90,38 @@ public final class PackFiles extends RecordFiles {
     }
     List<MergePolicy.Usage> live = usage().stream().filter(it -> it.liveBytes() > 0).toList();
     DiskSpace space = folder.space();
-    List<RunFile> inputs = MergePolicy.choose(live, settings.packBytes(), space);
+    List<RunFile> inputs =
+        live.stream()
+            .filter(it -> damaged.contains(it.pack()) && MergePolicy.fits(it, space))
+            .map(it -> List.of(it.pack()))
+            .findFirst()
+            .orElseGet(() -> MergePolicy.choose(live, settings.packBytes(), space));
     if (!inputs.isEmpty()) {
       // Live writes, or another node on the same disk, may take the room that it counted on.
       MergePace.Room room = () -> folder.space().freeBytes() >= space.freeBytes() / 4;
       merge(Set.copyOf(inputs), new MergePace(rest, this::mergeBytesPerSecond, room));
     }
     return !inputs.isEmpty();
+  }
+
+  @Override
+  public void checkLayout() throws IOException {
+    for (RunFile pack : sizes.keySet()) {
+      try {
+        Pack.readDirectory(folder, pack);
+      } catch (DamagedFileException | NoSuchFileException damage) {
+        // A pack that is no longer used may be on its way out.
+        if (extents.liveBytes(pack) > 0 && damaged.add(pack)) {
+          LOG.warn("Rewriting a pack in {}: {}", folder, damage.getMessage());
+        }
+      }
+    }
+  }
+
+  @Override
+  public boolean hasDamagedLayout() {
+    damaged.retainAll(sizes.keySet());
+    return !damaged.isEmpty();
   }
 
   private List<MergePolicy.Usage> usage() {
@@ -105,7 +134,9 @@ public final class PackFiles extends RecordFiles {
   }
 
   private long mergeBytesPerSecond() throws IOException {
-    return MergePolicy.bytesPerSecond(usage(), settings.packBytes(), folder.space());
+    return hasDamagedLayout()
+        ? Long.MAX_VALUE
+        : MergePolicy.bytesPerSecond(usage(), settings.packBytes(), folder.space());
   }
 
   private void delete(MergePolicy.Usage unused, Rest rest) throws IOException {

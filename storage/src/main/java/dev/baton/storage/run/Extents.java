@@ -74,7 +74,7 @@ public final class Extents {
     return liveBytes.getOrDefault(file, 0L);
   }
 
-  private List<Range<Run>> within(PartitionId partition, long from, long to) {
+  synchronized List<Range<Run>> within(PartitionId partition, long from, long to) {
     RangeMap<Run> extents = partitions.get(partition);
     return extents == null ? List.of() : extents.within(from, to);
   }

@@ -8,10 +8,13 @@ import dev.baton.storage.run.RangeMap.Range;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store format: how runs are laid out in files. Reading is the same for all.
@@ -32,6 +35,8 @@ public abstract class RecordFiles {
   /** At a start, a later file hides what earlier ones hold of the same offsets. */
   protected final AtomicLong nextNumber;
 
+  private final Queue<DamagedRecordsException> losses = new ConcurrentLinkedQueue<>();
+
   protected RecordFiles(Disk folder, Consumer<RunFile> onUnused) throws IOException {
     this.folder = folder;
     this.extents = new Extents(onUnused);
@@ -51,6 +56,31 @@ public abstract class RecordFiles {
 
   /** Frees some space or merges some files, and returns whether there may be more to do. */
   public abstract boolean tidy(Rest rest) throws IOException;
+
+  /**
+   * Reads back what only a start needs, and leaves what is damaged for {@link #tidy} to rewrite.
+   */
+  public void checkLayout() throws IOException {}
+
+  /** Whether {@link #tidy} has yet to rewrite something that {@link #checkLayout} has found. */
+  public boolean hasDamagedLayout() {
+    return false;
+  }
+
+  /** The next of the losses that writes and syncs have come upon. They go on without it. */
+  public final @Nullable DamagedRecordsException pollLoss() {
+    return losses.poll();
+  }
+
+  /** Stops using a run whose file has been taken away. */
+  protected final void lose(Run run) {
+    for (Range<Run> extent : extents.within(run.partition(), run.firstOffset(), run.endOffset())) {
+      if (extent.value().file().equals(run.file())) {
+        losses.add(new DamagedRecordsException(run, extent.from(), extent.to()));
+        remove(run.partition(), extent.from(), extent.to());
+      }
+    }
+  }
 
   /** Lasts until the next start, or for good once {@link #tidy} has freed the space. */
   public final void remove(PartitionId partition, long from, long to) {

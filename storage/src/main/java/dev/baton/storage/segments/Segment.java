@@ -22,7 +22,9 @@ import java.util.regex.Pattern;
  *
  * <p>The index is never synced in normal work, and a short segment has none. Its header names a
  * mark up to which the segment is durable, and is written only after that sync. So a start checks
- * just the blocks after that mark, or all of them if the header is lost.
+ * just the blocks after that mark, or all of them if the header is lost. It reads them from the
+ * device: pages whose write has failed stay in the cache as if clean, and no later sync writes
+ * them.
  */
 final class Segment {
   private static final Pattern NAME =
@@ -88,18 +90,32 @@ final class Segment {
       if (hasIndex) {
         recoverIndex(file.size());
       }
-      var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
-      writer.adoptWrittenBlocks();
-      finish(writer);
+      if (run.end().position() < file.size()) {
+        adoptTail();
+      }
       file.truncate(run.end().position());
     }
   }
 
-  /** Appends batches for as long as there is room, up to about this many bytes. */
-  void append(BatchCursor batch, long maxBytes, IntConsumer progress) throws IOException {
+  private void adoptTail() throws IOException {
+    try (DiskFile file = folder.openDirect(run.file().name())) {
+      var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
+      writer.adoptWrittenBlocks();
+      finish(writer);
+    }
+  }
+
+  /**
+   * Appends batches for as long as there is room, up to about this many bytes.
+   *
+   * @return false, with nothing done, if the file has been deleted or cut short from outside
+   */
+  boolean append(BatchCursor batch, long maxBytes, IntConsumer progress) throws IOException {
     try (DiskFile file = folder.openOrCreate(run.file().name())) {
       if (run.bytes() == 0) {
         file.write(0, FileKind.SEGMENT.header());
+      } else if (file.size() < run.end().position()) {
+        return false;
       }
       var writer = new RunWriter(file, run, settings.blockBytes(), CompressionPolicy.never());
       long limit = Math.min(settings.runBytes(), run.bytes() + maxBytes);
@@ -108,6 +124,7 @@ final class Segment {
         progress.accept(batch.bytes());
       }
       finish(writer);
+      return true;
     }
   }
 

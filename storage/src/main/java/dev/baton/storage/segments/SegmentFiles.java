@@ -12,6 +12,7 @@ import dev.baton.storage.run.Rest;
 import dev.baton.storage.run.Run;
 import dev.baton.storage.run.RunFile;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,10 +79,14 @@ public final class SegmentFiles extends RecordFiles {
     }
     boolean allAtOnce = folder.syncAllInPlaceOf(runs.size());
     for (Run run : runs) {
-      if (!allAtOnce) {
-        sync(run.file());
+      try (DiskFile file = openIfWhole(run)) {
+        if (file != null) {
+          if (!allAtOnce) {
+            file.sync();
+          }
+          recordAsDurable(run);
+        }
       }
-      recordAsDurable(run);
     }
     if (syncNames) {
       folder.syncNames();
@@ -108,16 +113,11 @@ public final class SegmentFiles extends RecordFiles {
       namesUnsynced = true;
     }
     long from = segment.run().end().position();
-    segment.append(batch, Writeback.STEP_BYTES, progress);
-    use(segment);
-    writeback.add(segment.run().file().name(), from, segment.run().end().position());
-  }
-
-  private void sync(RunFile segment) throws IOException {
-    try (DiskFile file = openUnlessDeleted(segment)) {
-      if (file != null) {
-        file.sync();
-      }
+    if (segment.append(batch, Writeback.STEP_BYTES, progress)) {
+      use(segment);
+      writeback.add(segment.run().file().name(), from, segment.run().end().position());
+    } else {
+      lose(segment.run());
     }
   }
 
@@ -189,8 +189,22 @@ public final class SegmentFiles extends RecordFiles {
     }
   }
 
-  private synchronized @Nullable DiskFile openUnlessDeleted(RunFile file) throws IOException {
-    return byNumber.containsKey(file.number()) ? folder.open(file.name()) : null;
+  /** Gives null for a segment that is no longer used, or was deleted or cut short from outside. */
+  private synchronized @Nullable DiskFile openIfWhole(Run run) throws IOException {
+    if (!byNumber.containsKey(run.file().number())) {
+      return null;
+    }
+    try {
+      DiskFile file = folder.open(run.file().name());
+      if (file.size() >= run.end().position()) {
+        return file;
+      }
+      file.close();
+    } catch (NoSuchFileException _) {
+      // It is as lost as one that is cut short.
+    }
+    lose(Objects.requireNonNull(byNumber.get(run.file().number())).run());
+    return null;
   }
 
   private synchronized void recordAsDurable(Run synced) throws IOException {

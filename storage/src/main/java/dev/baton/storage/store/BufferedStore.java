@@ -42,6 +42,7 @@ public final class BufferedStore implements RecordStore {
   private final Workers workers;
   private final Buffer buffer;
   private final WriteBehind writeBehind;
+  private final LayoutChecks layoutChecks;
   private Consumer<PartitionId> damageListener = _ -> {};
   private boolean started;
 
@@ -55,6 +56,7 @@ public final class BufferedStore implements RecordStore {
     this.workers = workers;
     buffer = new Buffer(settings);
     writeBehind = new WriteBehind(files, buffer, settings, workers, this::dropDamaged);
+    layoutChecks = new LayoutChecks(files, workers, settings.flushGapMs() / 4, this::tidy);
     for (Range<Run> extent : files.held()) {
       stateOf(extent.value().partition()).held().put(extent.from(), extent.to(), true);
     }
@@ -73,6 +75,11 @@ public final class BufferedStore implements RecordStore {
   public void start(Runnable onRoom) {
     started = true;
     writeBehind.start(onRoom);
+  }
+
+  /** Looks again for space to free, as more is worth the work on a disk that has become short. */
+  public void tidy() {
+    writeBehind.tidy();
   }
 
   public Backlog backlog() {
@@ -258,6 +265,11 @@ public final class BufferedStore implements RecordStore {
         },
         done::accept,
         () -> digest(partition, fromOffset, toOffset, done));
+  }
+
+  @Override
+  public void checkLayout(Runnable done) {
+    layoutChecks.request(done);
   }
 
   @Override

@@ -120,6 +120,12 @@ final class WriteBehind {
     flushes.added();
   }
 
+  /** For when something other than a pass has given the files more to do. */
+  void tidy() {
+    changedSinceTidy = true;
+    tidyIfDue();
+  }
+
   Flushes flushes() {
     return flushes;
   }
@@ -193,7 +199,17 @@ final class WriteBehind {
 
   private void sync(Predicate<PartitionId> partitions) throws IOException {
     files.sync(partitions);
-    workers.onLoop(flushes::endRound);
+    workers.onLoop(
+        () -> {
+          reportLosses();
+          flushes.endRound();
+        });
+  }
+
+  private void reportLosses() {
+    for (var loss = files.pollLoss(); loss != null; loss = files.pollLoss()) {
+      onDamage.accept(loss);
+    }
   }
 
   private void passed(@Nullable Predicate<PartitionId> toSync) {
@@ -203,6 +219,7 @@ final class WriteBehind {
     passing = false;
     changedSinceTidy = true;
     finishWriting();
+    reportLosses();
     onWritten.run();
     passIfDue();
     tidyIfDue();
@@ -215,7 +232,7 @@ final class WriteBehind {
   }
 
   private void tidyIfDue() {
-    if (tidying || !changedSinceTidy) {
+    if (!started || tidying || !changedSinceTidy) {
       return;
     }
     tidying = true;

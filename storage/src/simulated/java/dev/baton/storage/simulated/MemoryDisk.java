@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,10 +53,11 @@ public final class MemoryDisk implements Disk {
       }
     }
 
-    void beforeSync() throws IOException {
+    void beforeSync(Collection<MemoryFile> cached) throws IOException {
       beforeChange();
       if (failNextSync) {
         failNextSync = false;
+        cached.forEach(MemoryFile::loseUnsyncedWrites);
         throw new IOException("sync failed");
       }
     }
@@ -100,6 +102,7 @@ public final class MemoryDisk implements Disk {
     device.changesLeft = changes;
   }
 
+  /** What that sync was to write from the page cache stays visible, but is never written. */
   public void failNextSync() {
     device.failNextSync = true;
   }
@@ -194,7 +197,7 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public void syncNames() throws IOException {
-    device.beforeSync();
+    device.beforeSync(List.of());
     unsyncedNames.forEach(change -> change.accept(durableFiles));
     unsyncedNames.clear();
   }
@@ -204,7 +207,7 @@ public final class MemoryDisk implements Disk {
     if (count < 3) {
       return false;
     }
-    device.beforeSync();
+    device.beforeSync(files.values());
     files.values().forEach(MemoryFile::sync);
     return true;
   }
@@ -267,7 +270,10 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public ByteBuffer read(long position, ByteBuffer bytes) {
-      return bytes.put(file.read(position, bytes.limit())).flip();
+      int length = bytes.limit();
+      return bytes
+          .put(alignment == 1 ? file.read(position, length) : file.readDirect(position, length))
+          .flip();
     }
 
     @Override
@@ -280,7 +286,7 @@ public final class MemoryDisk implements Disk {
       if (growth > 0 && growth > device.freeBytes()) {
         throw new IOException("No space left on device");
       }
-      file.write(position, bytes);
+      file.write(position, bytes, alignment > 1);
     }
 
     @Override
@@ -291,7 +297,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      device.beforeSync();
+      device.beforeSync(List.of(file));
       file.sync();
     }
 

@@ -10,27 +10,41 @@ import java.util.random.RandomGenerator;
 final class MemoryFile {
   private sealed interface Change {}
 
-  private record Write(int position, ByteBuffer bytes) implements Change {}
+  private record Write(int position, ByteBuffer bytes, boolean direct) implements Change {}
 
   private record Truncate(int size) implements Change {}
 
   private final List<Change> unsynced = new ArrayList<>();
   private Image visible = new Image();
   private Image durable = new Image();
+  private boolean hasLostWrites;
 
   int size() {
     return visible.size;
   }
 
   ByteBuffer read(long position, int length) {
-    int from = (int) Math.min(position, size());
-    int to = (int) Math.min(position + length, size());
-    return ByteBuffer.wrap(visible.bytes, from, to - from);
+    return visible.read(position, length);
   }
 
-  void write(long position, ByteBuffer bytes) {
+  /** What the device has, once all that is still to be written has reached it. */
+  ByteBuffer readDirect(long position, int length) {
+    if (!hasLostWrites) {
+      return read(position, length);
+    }
+    Image device = durable.copy();
+    unsynced.forEach(device::apply);
+    return device.read(position, length);
+  }
+
+  /** As Linux does when it fails to write pages back: readers see them, and no sync writes them. */
+  void loseUnsyncedWrites() {
+    hasLostWrites |= unsynced.removeIf(change -> change instanceof Write write && !write.direct());
+  }
+
+  void write(long position, ByteBuffer bytes, boolean direct) {
     var copy = ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
-    change(new Write(Math.toIntExact(position), copy));
+    change(new Write(Math.toIntExact(position), copy, direct));
   }
 
   void truncate(long size) {
@@ -48,14 +62,15 @@ final class MemoryFile {
       int fate = random.nextInt(3);
       if (fate == 0) {
         durable.apply(change);
-      } else if (fate == 1 && change instanceof Write(int position, ByteBuffer bytes)) {
+      } else if (fate == 1 && change instanceof Write(int position, ByteBuffer bytes, var direct)) {
         int from = random.nextBoolean() ? 0 : random.nextInt(bytes.limit() + 1);
         int length = random.nextInt(bytes.limit() - from + 1);
-        durable.apply(new Write(position + from, bytes.slice(from, length)));
+        durable.apply(new Write(position + from, bytes.slice(from, length), direct));
       }
     }
     unsynced.clear();
     visible = durable.copy();
+    hasLostWrites = false;
   }
 
   void flipBit(int position, int bit) {
@@ -83,9 +98,14 @@ final class MemoryFile {
     byte[] bytes = new byte[0];
     int size;
 
+    ByteBuffer read(long position, int length) {
+      int from = (int) Math.min(position, size);
+      return ByteBuffer.wrap(bytes, from, (int) Math.min(position + length, size) - from);
+    }
+
     void apply(Change change) {
       switch (change) {
-        case Write(int position, ByteBuffer written) -> {
+        case Write(int position, ByteBuffer written, var _) -> {
           size = Math.max(size, position + written.limit());
           if (size > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(size, 2 * bytes.length));

@@ -44,6 +44,19 @@ class MergePolicyTest {
   }
 
   @Test
+  void aDiskThatIsFullGetsBackAnyPartOfAPackAndTheLargestFirst() {
+    var packs =
+        List.of(
+            new Usage(Pack.file(0), 30 * MIB, 30 * MIB, 1),
+            new Usage(Pack.file(1), 30 * MIB - 1, 30 * MIB, 1),
+            new Usage(Pack.file(2), 29 * MIB, 30 * MIB, 1));
+    var full = new DiskSpace(105 * MIB, 500 * MIB);
+    assertThat(MergePolicy.choose(packs, 30 * MIB, full)).containsExactly(Pack.file(2));
+    assertThat(MergePolicy.choose(packs.subList(0, 1), 30 * MIB, full)).isEmpty();
+    assertThat(MergePolicy.choose(packs, 30 * MIB, new DiskSpace(120 * MIB, 500 * MIB))).isEmpty();
+  }
+
+  @Test
   void aMergeGivesUpOnceItsRoomIsGone() throws IOException {
     assertThat(new MergePace(_ -> true, () -> MIB, () -> false).after((int) MIB)).isFalse();
   }

@@ -62,6 +62,30 @@ class FullDiskStoriesTest extends Stories {
   }
 
   @Test
+  void aLeaderThatHasAHoleAndNoRoomDoesNotKeepANewDiskEmpty() {
+    start(3, 0);
+    Machine full = follower(0);
+    int rival = follower(1).id();
+    full.kill();
+    full.drive().shrink(DISK_BYTES, -1);
+    scenario.write(partition, 50);
+    long end = bounds(leader()).orElseThrow().getOffset();
+    full.start();
+    scenario.runUntil(
+        "the renewal", () -> route().getLeg().getMembersList().contains(full.process().member()));
+    scenario.runFor(1_000);
+    wires.drop((from, _, message) -> from == rival && isOurs(message) && message.hasVoteRequest());
+
+    Machine replaced = depose(Machine::wipe);
+    replaced.start();
+    scenario.runFor(5_000);
+
+    assertThat(leader()).isEqualTo(full);
+    assertThat(full.process().store().firstMissing(partition, 0)).isLessThan(end);
+    assertThat(replaced.process().store().firstMissing(partition, 0)).isEqualTo(end);
+  }
+
+  @Test
   void aFullMemberCatchesUpWithoutStoringAndCopiesOnceItHasRoom() {
     start(3, 0);
     Machine full = follower(0);

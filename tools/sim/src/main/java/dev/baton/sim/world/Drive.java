@@ -109,6 +109,11 @@ public final class Drive {
     contents.heal();
   }
 
+  /** For a story that damages or inspects particular files. */
+  public MemoryDisk contents() {
+    return contents;
+  }
+
   public MemoryDisk backup() {
     trace.headline("back up " + name);
     return contents.copy();

@@ -118,6 +118,11 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public void checkLayout(Runnable done) {
+    store.checkLayout(done);
+  }
+
+  @Override
   public void flush(Runnable done) {
     store.flush(witnessed(_ -> true, done));
   }

@@ -1,0 +1,124 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Inspection;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.world.Machine;
+import dev.baton.storage.disk.DiskFile;
+import dev.baton.storage.simulated.MemoryDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a disk holds counts only once it is proved, and a repair only once it is durable. */
+class DamageStoriesTest extends Stories {
+  @Test
+  void aRepairOutlastsAPowerCut() {
+    start(3, 0);
+    scenario.write(partition, 5);
+    Machine victim = follower(0);
+    scenario.inspect(Inspection.Depth.ALL);
+    victim.kill();
+    victim.start();
+    scenario.runFor(2_000);
+    awaitRelease();
+    while (count(Event.DAMAGE_FOUND) == 0) {
+      victim.drive().flipBit(path -> path.endsWith(".segment"));
+      readFrom(victim);
+    }
+    scenario.runUntil("the repair", () -> count(Event.HISTORY_COPIED) > 0);
+    scenario.runFor(500);
+
+    victim.powerOff();
+    isolate(victim);
+    victim.start();
+
+    assertThat(digestAt(victim)).isEqualTo(digestAt(leader()));
+  }
+
+  @Test
+  void anInspectionRepairsThePacksThatNoStartCouldOpen() throws IOException {
+    start(3, 3);
+    changeLeader(Change.HANDOFF);
+    awaitRelease();
+    scenario.write(partition, 5);
+    scenario.inspect(Inspection.Depth.ALL);
+    Machine victim = follower(0);
+    victim.kill();
+    victim.start();
+    scenario.runFor(2_000);
+    awaitRelease();
+    MemoryDisk packs = victim.drive().contents().folder("packs");
+    for (String name : packs.list().stream().filter(it -> it.endsWith(".pack")).toList()) {
+      try (DiskFile pack = packs.open(name)) {
+        pack.write(pack.size() - 8, ByteBuffer.allocate(8));
+        pack.sync();
+      }
+    }
+
+    scenario.inspect(Inspection.Depth.ALL);
+    victim.powerOff();
+    isolate(victim);
+    victim.start();
+
+    assertThat(packs.list()).noneMatch(name -> name.endsWith(".damaged"));
+    assertThat(digestAt(victim)).isEqualTo(digestAt(leader()));
+  }
+
+  @Test
+  void initOnSeedsWithNewDisksWaitsToHearOfTheRunningRealm() {
+    start(5, 0);
+    long realmId = leader().process().broker().catalog().realmId();
+    List<Machine> seeds = realm.cluster(OLD).subList(0, 3);
+    var cut = wires.cut(seeds, realm.allBut(seeds));
+    seeds.forEach(Machine::wipe);
+    seeds.forEach(Machine::start);
+    scenario.runFor(600);
+
+    List<Reply> replies = init(seeds.getFirst());
+    scenario.runFor(500);
+    cut.mend();
+    scenario.runFor(3_000);
+
+    assertThat(replies).singleElement().matches(Replies::isOk);
+    assertThat(seeds.getFirst().process().broker().catalog().realmId()).isIn(0L, realmId);
+  }
+
+  @Test
+  void initIsRefusedWhileAnotherClusterKeepsTheRealm() {
+    start(3, 3);
+    scenario.startMove(OLD, NEW);
+    scenario.recover();
+    realm.cluster(OLD).forEach(Machine::wipe);
+    realm.cluster(OLD).forEach(Machine::start);
+    scenario.runFor(2_000);
+
+    List<Reply> replies = init(realm.cluster(OLD).getFirst());
+    scenario.runFor(3_000);
+
+    assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.REFUSED);
+  }
+
+  private static List<Reply> init(Machine seed) {
+    var replies = new ArrayList<Reply>();
+    seed.process().run(() -> seed.process().operator().init(replies::add));
+    return replies;
+  }
+
+  private long digestAt(Machine machine) {
+    var digests = new ArrayList<Long>();
+    machine
+        .process()
+        .run(() -> machine.process().store().digest(partition, 0, Long.MAX_VALUE, digests::add));
+    scenario.runUntil("a digest", () -> !digests.isEmpty());
+    return digests.getFirst();
+  }
+}
