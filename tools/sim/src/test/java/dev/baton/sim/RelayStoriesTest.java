@@ -85,7 +85,11 @@ class RelayStoriesTest {
     scenario.runFor(2_000);
 
     assertThatAllCopiesAreCurrent();
-    assertThat(hops).noneMatch(Hop::isSnapshot);
+    // The balancer may give group shards new seats meanwhile, and those begin with a snapshot.
+    assertThat(hops)
+        .filteredOn(hop -> PartitionId.unpack(hop.partition()).topic() != PartitionId.GROUPS_TOPIC)
+        .isNotEmpty()
+        .noneMatch(Hop::isSnapshot);
   }
 
   @Test
