@@ -1,5 +1,6 @@
 package dev.baton.core.call;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.PartitionId;
@@ -7,11 +8,13 @@ import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.SlowNodes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +45,9 @@ public final class Calls {
   private static final long EXPIRY_INTERVAL_MS = 50;
   private static final long RETRY_DELAY_MS = 2;
 
+  /** By then a leader that is down for everyone has been replaced. */
+  private static final long DETOUR_AFTER_MS = 1_000;
+
   private static final class Pending {
     final long id;
     final PartitionId partition;
@@ -51,6 +58,12 @@ public final class Calls {
     long heldSinceMs;
     long heldForMs;
     boolean mayHaveRun;
+    Sender sender = Sender.SELF;
+
+    /** Only the node that a call starts from sends it round, so that it cannot circle. */
+    boolean mayDetour;
+
+    boolean detoured;
 
     /** When a producer's batch reached this node. Negative for any other call. */
     long producedAtMs = -1;
@@ -72,7 +85,9 @@ public final class Calls {
   private final Map<PartitionId, Queue<Pending>> held = new LinkedHashMap<>();
 
   private final Map<Integer, Map<Long, Pending>> forwarded = new HashMap<>();
+  private final Map<Integer, Integer> resets = new HashMap<>();
   private long lastId;
+  private int failedDetours;
   private long longestWriteMs;
   private int heldCalls;
   private boolean expiryDue;
@@ -92,7 +107,14 @@ public final class Calls {
   }
 
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    call(partition, request, Sender.SELF, done);
+  }
+
+  /** The request is sent, or sent again, only while its sender waits. */
+  void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
     var pending = new Pending(++lastId, partition, request, done);
+    pending.sender = sender;
+    pending.mayDetour = isForSharedState(partition, request);
     if (Requests.isProduce(request)) {
       pending.producedAtMs = host.scheduler().nowMs();
     }
@@ -144,6 +166,11 @@ public final class Calls {
     var pending = new Pending(++lastId, partition, call.getRequest(), answer);
     pending.minRouteVersion = call.getRouteVersion();
     pending.holdLeftMs = call.getHoldMs();
+    if (call.getRequest().getWrite().hasCatalogChange()) {
+      // After a reset the caller has sent the change elsewhere, or has given it up.
+      int before = resets.getOrDefault(from.getNode(), 0);
+      pending.sender = () -> resets.getOrDefault(from.getNode(), 0) == before;
+    }
     admit(pending);
   }
 
@@ -151,11 +178,13 @@ public final class Calls {
     Map<Long, Pending> calls = forwarded.get(from.getNode());
     Pending pending = calls == null ? null : calls.remove(answer.getId());
     if (pending != null) {
+      failedDetours += pending.detoured && Replies.hadNoEffect(answer.getReply()) ? 1 : 0;
       finish(pending, answer.getReply());
     }
   }
 
   public void onReset(int node) {
+    resets.merge(node, 1, Integer::sum);
     Map<Long, Pending> lost = forwarded.remove(node);
     if (lost != null) {
       lost.values().forEach(pending -> retry(pending, Replies.of(Status.OUTCOME_UNKNOWN)));
@@ -198,6 +227,10 @@ public final class Calls {
 
   /** Returns false if the call must wait. */
   private boolean dispatch(Pending pending) {
+    if (!pending.sender.isWaiting()) {
+      finish(pending, Replies.of(Status.NO_LEADER, Sender.GAVE_UP));
+      return true;
+    }
     Served local = served.get(pending.partition);
     if (local != null) {
       if (!local.term().takesWrites()) {
@@ -213,11 +246,38 @@ public final class Calls {
     }
     if (route == null
         || route.getVersion() < pending.minRouteVersion
-        || route.getLeader() == host.node()
-        || !host.directory().isUp(route.getLeader())) {
+        || route.getLeader() == host.node()) {
       return false;
     }
+    if (!host.directory().isUp(route.getLeader())) {
+      return pending.mayDetour && detour(pending, route);
+    }
     forward(pending, route, route.getLeader());
+    return true;
+  }
+
+  /**
+   * A node cannot serve without control and the catalog, so one broken link must not keep it from
+   * them. Each failure makes the next call try another member.
+   */
+  private boolean detour(Pending pending, Route route) {
+    NodeDirectory directory = host.directory();
+    if (host.scheduler().nowMs() - directory.changedAtMs(route.getLeader()) < DETOUR_AFTER_MS) {
+      return false;
+    }
+    List<Integer> ways =
+        Stream.concat(
+                Routes.nodes(route.getLeg()).stream(),
+                directory.nodesOf(host.cluster()).stream().map(NodeInfo::getId))
+            .filter(node -> node != host.node() && directory.isUp(node))
+            .distinct()
+            .toList();
+    if (ways.isEmpty()) {
+      return false;
+    }
+    pending.detoured = true;
+    host.observer().on(Observer.Event.CALL_DETOURED, pending.partition);
+    forward(pending, route, ways.get(Math.floorMod(failedDetours, ways.size())));
     return true;
   }
 
@@ -274,6 +334,12 @@ public final class Calls {
         Replies.hadNoEffect(reply) && pending.mayHaveRun
             ? Replies.of(Status.OUTCOME_UNKNOWN)
             : reply);
+  }
+
+  private static boolean isForSharedState(PartitionId partition, Request request) {
+    return request.hasBarrier()
+        ? partition.isControl() || partition.equals(PartitionId.CATALOG)
+        : request.getWrite().hasCatalogChange() || request.getWrite().hasControlChange();
   }
 
   private static boolean isRepeatable(Request request) {

@@ -2,6 +2,7 @@ package dev.baton.core.call;
 
 import dev.baton.core.api.Access;
 import dev.baton.core.api.Catalog;
+import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
@@ -20,12 +21,26 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogCopy implements Catalog {
   private static final CatalogContent NONE = CatalogContent.empty();
 
+  /** Each time that a change is overtaken, another of the same subject has been made. */
+  private static final int MAX_TRIES = 1_000;
+
   private final Replicas replicas;
   private final SharedState shared;
+  private final Sender sender;
 
   public CatalogCopy(Replicas replicas, SharedState shared) {
+    this(replicas, shared, Sender.SELF);
+  }
+
+  private CatalogCopy(Replicas replicas, SharedState shared, Sender sender) {
+    this.sender = sender;
     this.replicas = replicas;
     this.shared = shared;
+  }
+
+  /** The same copy, whose changes are made only while the sender waits for them. */
+  public CatalogCopy onBehalfOf(Sender sender) {
+    return new CatalogCopy(replicas, shared, sender);
   }
 
   public CatalogContent content() {
@@ -39,10 +54,27 @@ public final class CatalogCopy implements Catalog {
     return control == null ? 0 : control.floors().of(partition);
   }
 
-  /** Answered once this copy shows the change. */
+  /**
+   * Answered once this copy shows the change. It takes effect at most once, and never after a
+   * change of the same subject that was asked for after its sender had given up.
+   */
   public void change(CatalogChange.Builder change, Consumer<Reply> done) {
+    send(change.setId(shared.newChangeId()), MAX_TRIES, done);
+  }
+
+  /** The version is read before the sender is found waiting, so all that follows is above it. */
+  private void send(CatalogChange.Builder change, int triesLeft, Consumer<Reply> done) {
     shared.call(
-        PartitionId.CATALOG, Requests.write(Entry.newBuilder().setCatalogChange(change)), done);
+        PartitionId.CATALOG,
+        Requests.write(Entry.newBuilder().setCatalogChange(change.setSeenVersion(version()))),
+        sender,
+        reply -> {
+          if (reply.getOvertaken() && triesLeft > 1) {
+            send(change, triesLeft - 1, done);
+          } else {
+            done.accept(reply);
+          }
+        });
   }
 
   /** Answered once this copy shows all that had committed at the time of the call. */

@@ -2,6 +2,7 @@ package dev.baton.core.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
@@ -36,6 +37,14 @@ public final class SharedState {
   }
 
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
+    call(partition, request, Sender.SELF, done);
+  }
+
+  long newChangeId() {
+    return host.random().nextLong();
+  }
+
+  void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
     // A retired node's copy has stopped following, so it could never vouch for the outcome.
     if (host.directory().nodeState().getStage() == NodeState.Stage.RETIRED) {
       String reason = "node " + host.node() + " is retired; ask a node that serves";
@@ -45,6 +54,7 @@ public final class SharedState {
     calls.call(
         partition,
         request,
+        sender,
         reply -> {
           var waiter = new Waiter(++lastTicket, partition, reply, done);
           Scheduler.Timer timeout = host.scheduler().after(Calls.MAX_HOLD_MS, () -> giveUp(waiter));

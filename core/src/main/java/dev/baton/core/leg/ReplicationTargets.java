@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.agrona.collections.Hashing;
 
 /**
@@ -25,6 +26,9 @@ import org.agrona.collections.Hashing;
  * has too many to feed divides them into branches, and leaves each branch to one of its nodes.
  */
 final class ReplicationTargets {
+  /** So many relays are asked to try each node that the leader cannot reach. */
+  private static final int WAYS_ROUND = 2;
+
   private final Replica replica;
   private final NodeDirectory directory;
   private final Map<Integer, List<Integer>> chosen = new LinkedHashMap<>();
@@ -38,12 +42,17 @@ final class ReplicationTargets {
     Host host = replica.host();
     var local = new ArrayList<Integer>();
     var remote = new LinkedHashMap<String, List<Integer>>();
+    var unreached = new ArrayList<NodeInfo>();
     for (int node : candidates(replica)) {
       NodeInfo info = host.directory().info(node);
-      if (info == null || node == host.node() || replica.participant(node) == null) {
+      if (info == null || node == host.node()) {
         continue;
       }
-      if (info.getCluster().equals(host.cluster())) {
+      if (replica.participant(node) == null) {
+        if (isEveryone(replica.id()) && !host.directory().isUp(node)) {
+          unreached.add(info);
+        }
+      } else if (info.getCluster().equals(host.cluster())) {
         local.add(node);
       } else {
         remote.computeIfAbsent(info.getCluster(), _ -> new ArrayList<>()).add(node);
@@ -54,6 +63,7 @@ final class ReplicationTargets {
     remote
         .values()
         .forEach(nodes -> replicationTargets.leaveTo(replicationTargets.relayAmong(nodes), nodes));
+    unreached.forEach(replicationTargets::goRoundTo);
     return replicationTargets.chosen;
   }
 
@@ -107,6 +117,26 @@ final class ReplicationTargets {
               relay -> leaveTo(relay, branch),
               () -> branch.forEach(node -> chosen.put(node, List.of())));
     }
+  }
+
+  /** It may be only the leader's own link that is down. Relays in its cluster come first. */
+  private void goRoundTo(NodeInfo node) {
+    chosen.keySet().stream()
+        .filter(relay -> replica.participant(relay) != null)
+        .sorted(Comparator.comparing(relay -> !isIn(node.getCluster(), relay)))
+        .limit(WAYS_ROUND)
+        .toList()
+        .forEach(
+            relay ->
+                chosen.merge(
+                    relay,
+                    List.of(node.getId()),
+                    (some, more) -> Stream.concat(some.stream(), more.stream()).toList()));
+  }
+
+  private boolean isIn(String cluster, int node) {
+    NodeInfo info = directory.info(node);
+    return info != null && info.getCluster().equals(cluster);
   }
 
   private int relayAmong(List<Integer> cluster) {

@@ -15,7 +15,11 @@ public final class AclIndex {
 
   static final String ANY_NAME = "*";
 
-  private record Pattern(Acl.Resource resource, boolean prefixed, String name) {}
+  private record Pattern(Acl.Resource resource, boolean prefixed, String name) {
+    static Pattern of(Acl acl) {
+      return new Pattern(acl.getResource(), acl.getPrefixed(), acl.getName());
+    }
+  }
 
   private record Entry(Acl acl, HostPattern hosts) {}
 
@@ -29,9 +33,7 @@ public final class AclIndex {
     this.acls = List.copyOf(acls);
     for (Acl acl : acls) {
       entries
-          .computeIfAbsent(
-              new Pattern(acl.getResource(), acl.getPrefixed(), acl.getName()),
-              _ -> new ArrayList<>(2))
+          .computeIfAbsent(Pattern.of(acl), _ -> new ArrayList<>(2))
           .add(new Entry(acl, HostPattern.parse(acl.getHost())));
     }
     prefixLengths =
@@ -45,6 +47,18 @@ public final class AclIndex {
   /** In the order in which they were added. */
   public List<Acl> acls() {
     return acls;
+  }
+
+  /** Whether it has all the permissions of the other, and no denial that the other lacks. */
+  boolean onlyAddsTo(AclIndex before) {
+    return equals(before)
+        || (before.acls.stream().allMatch(acl -> acl.getDeny() || contains(acl))
+            && acls.stream().allMatch(acl -> !acl.getDeny() || before.contains(acl)));
+  }
+
+  private boolean contains(Acl acl) {
+    return entries.getOrDefault(Pattern.of(acl), List.of()).stream()
+        .anyMatch(entry -> entry.acl().equals(acl));
   }
 
   void forEachMatch(Acl.Resource resource, String name, InetAddress client, Consumer<Acl> match) {

@@ -34,6 +34,9 @@ public final class Replies {
   /** Whether the request was turned away untouched, and may be sent again. */
   public static boolean hadNoEffect(Reply reply) {
     Status status = reply.getStatus();
-    return status == Status.NO_LEADER || status == Status.OVERLOADED || status == Status.DISK_FULL;
+    return reply.getOvertaken()
+        || status == Status.NO_LEADER
+        || status == Status.OVERLOADED
+        || status == Status.DISK_FULL;
   }
 }

@@ -64,6 +64,14 @@ public record Rights(boolean superUser, AclIndex own, AclIndex everyone) {
             .anyMatch(name -> allows(operation, resource, name, client));
   }
 
+  /** Whether the only changes since then are ones that cannot take a right away. */
+  public boolean onlyAddTo(Rights before) {
+    return superUser
+        || (!before.superUser
+            && own.onlyAddsTo(before.own)
+            && everyone.onlyAddsTo(before.everyone));
+  }
+
   private static boolean coversMany(Acl acl) {
     return acl.getPrefixed() || acl.getName().equals(AclIndex.ANY_NAME);
   }

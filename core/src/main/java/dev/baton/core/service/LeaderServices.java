@@ -26,6 +26,7 @@ public final class LeaderServices {
   private final ProducerBudget producerBudget;
   private final GroupBudget groupBudget;
   private final RetentionChecks retentionChecks;
+  private final long heapBytes;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -51,6 +52,7 @@ public final class LeaderServices {
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
     this.retentionChecks = new RetentionChecks(host, catalog);
     this.calls = calls;
+    this.heapBytes = heapBytes;
     this.catalog = catalog;
     this.broker = broker;
     this.coordinators = coordinators;
@@ -80,6 +82,9 @@ public final class LeaderServices {
       configure(partition, parts);
       calls.serve(partition, term, parts.service());
       scheduleBudget.recountSoon();
+    } else if (partition.equals(PartitionId.CATALOG)) {
+      term.whenOpen(
+          () -> calls.serve(partition, term, new CatalogService(replica, term, heapBytes)));
     } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {
       calls.serve(partition, term, new LogService(term));
     } else if (catalogIsCurrent) {

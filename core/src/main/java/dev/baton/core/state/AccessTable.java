@@ -30,10 +30,11 @@ public final class AccessTable implements Access {
   private final Map<String, User> users = new TreeMap<>();
   private final Map<String, AclIndex> aclsByPrincipal = new TreeMap<>();
   private int aclCount;
+  private long bytes;
   private long version;
 
   public AccessTable(AccessState state) {
-    state.getUsersList().forEach(user -> users.put(user.getName(), user));
+    state.getUsersList().forEach(user -> store(user.getName(), user));
     aclsAfter(List.of(), state.getAclsList()).forEach(this::store);
     version = state.getVersion();
   }
@@ -85,10 +86,14 @@ public final class AccessTable implements Access {
     if (aclCount + aclsAdded(changedAcls) > MAX_ACLS) {
       return Replies.refused("a realm has at most " + MAX_ACLS + " ACLs");
     }
-    changedUsers.forEach((name, user) -> users.compute(name, (_, _) -> exists(user) ? user : null));
+    changedUsers.forEach(this::store);
     changedAcls.forEach(this::store);
     version++;
     return Replies.OK;
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   AccessState toState() {
@@ -139,7 +144,18 @@ public final class AccessTable implements Access {
         .sum();
   }
 
+  private void store(String name, User user) {
+    User old = exists(user) ? users.put(name, user) : users.remove(name);
+    bytes +=
+        (exists(user) ? user.getSerializedSize() : 0) - (old == null ? 0 : old.getSerializedSize());
+  }
+
+  private static long bytesOf(Collection<Acl> acls) {
+    return acls.stream().mapToLong(Acl::getSerializedSize).sum();
+  }
+
   private void store(String principal, Set<Acl> acls) {
+    bytes += bytesOf(acls) - bytesOf(aclsOf(principal).acls());
     aclCount += acls.size() - aclsOf(principal).acls().size();
     aclsByPrincipal.compute(principal, (_, _) -> acls.isEmpty() ? null : new AclIndex(acls));
   }

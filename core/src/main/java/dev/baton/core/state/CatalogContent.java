@@ -33,6 +33,7 @@ public final class CatalogContent implements Content {
   private final AccessTable access;
   private final Map<String, Cluster> clusters = new LinkedHashMap<>();
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
+  private final RecentChanges recent;
   private long version;
   private String home;
   private Move move;
@@ -46,6 +47,7 @@ public final class CatalogContent implements Content {
     state.getClustersList().forEach(cluster -> clusters.put(cluster.getName(), cluster));
     state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
     version = state.getVersion();
+    recent = new RecentChanges(topics, version);
     home = state.getHome();
     move = state.getMove();
   }
@@ -69,6 +71,15 @@ public final class CatalogContent implements Content {
 
   public AccessTable access() {
     return access;
+  }
+
+  public RecentChanges recent() {
+    return recent;
+  }
+
+  /** What topics, users and ACLs take in a snapshot. The rest is small. */
+  public long bytes() {
+    return topics.bytes() + access.bytes();
   }
 
   public AuditTrail audit() {
@@ -123,6 +134,12 @@ public final class CatalogContent implements Content {
   Reply apply(CatalogChange change) {
     // Nothing depends on the audit trail, so nothing need look again when it grows.
     version += change.hasAction() ? 0 : 1;
+    Reply reply = fold(change);
+    recent.add(change, version, reply);
+    return reply;
+  }
+
+  private Reply fold(CatalogChange change) {
     return switch (change.getChangeCase()) {
       case CREATE_TOPIC ->
           unlessRetired(

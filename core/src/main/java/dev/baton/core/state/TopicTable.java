@@ -23,7 +23,7 @@ import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog's topics. Each change can be repeated without harm. */
+/** The catalog's topics. */
 public final class TopicTable {
   public static final int MAX_PARTITIONS = 200_000;
 
@@ -42,6 +42,7 @@ public final class TopicTable {
   private int nextNumber;
   private int partitions;
   private int growths;
+  private long bytes;
 
   TopicTable(CatalogState state) {
     state.getTopicsList().forEach(this::put);
@@ -82,6 +83,10 @@ public final class TopicTable {
   /** Rises with each topic that is purged. */
   public int purges() {
     return nextNumber - byNumber.size();
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   Reply create(Topic topic) {
@@ -136,6 +141,7 @@ public final class TopicTable {
     if (topic != null) {
       hashedByNumber.remove(number);
       byName.remove(topic.getName());
+      bytes -= topic.getSerializedSize();
       partitions -= topic.getFirstLegsCount();
       remember(
           topic.getName(),
@@ -178,6 +184,7 @@ public final class TopicTable {
     Topic old = byNumber.put(topic.getNumber(), topic);
     hashedByNumber.put(topic.getNumber(), topic);
     byName.put(topic.getName(), topic);
+    bytes += topic.getSerializedSize() - (old == null ? 0 : old.getSerializedSize());
     partitions += topic.getFirstLegsCount() - (old == null ? 0 : old.getFirstLegsCount());
     return Replies.OK;
   }

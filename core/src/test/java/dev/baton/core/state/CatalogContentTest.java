@@ -134,6 +134,7 @@ class CatalogContentTest {
 
     assertThat(new CatalogContent(snapshot.getCatalog()))
         .usingRecursiveComparison()
+        .ignoringFields("recent", "maintenance.catalog.recent")
         .withEqualsForType(Topic::equals, Topic.class)
         .withEqualsForType(Cluster::equals, Cluster.class)
         .withEqualsForType(Move::equals, Move.class)

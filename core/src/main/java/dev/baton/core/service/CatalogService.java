@@ -1,0 +1,113 @@
+package dev.baton.core.service;
+
+import dev.baton.core.call.Service;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import dev.baton.core.state.CatalogContent;
+import dev.baton.core.state.RecentChanges;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Lets a change into the catalog once, in its turn, and if there is room. It starts once the term
+ * is open, so the state shows all that the term inherited.
+ *
+ * <p>A change can lie at a paused node, while a repeat of it is acknowledged and then undone, or
+ * while its sender gives up and does something else. So it names the version that its node had
+ * seen, and is refused if its subject has changed since. That node sends it again, with a later
+ * version, if the sender is still waiting.
+ */
+final class CatalogService implements Service {
+  private static final long MIN_BYTES = 8 << 20;
+  private static final long MAX_BYTES = 64 << 20;
+
+  /** Every node holds the catalog, and needs several times its size to save or send it. */
+  private static final int HEAP_SHARE = 16;
+
+  private final Replica replica;
+  private final Leadership term;
+  private final LogService log;
+  private final long maxBytes;
+
+  /** How many proposals that have yet to commit alter each subject. */
+  private final Map<Integer, Integer> proposed = new HashMap<>();
+
+  private long proposedBytes;
+
+  CatalogService(Replica replica, Leadership term, long heapBytes) {
+    this.replica = replica;
+    this.term = term;
+    this.log = new LogService(term);
+    this.maxBytes = Math.clamp(heapBytes / HEAP_SHARE, MIN_BYTES, MAX_BYTES);
+  }
+
+  @Override
+  public void handle(Request request, Consumer<Reply> done) {
+    if (!request.getWrite().hasCatalogChange()) {
+      log.handle(request, done);
+      return;
+    }
+    CatalogChange change = request.getWrite().getCatalogChange();
+    var catalog = (CatalogContent) replica.state().content();
+    Reply first = catalog.recent().replyTo(change);
+    long growth = growth(catalog, change);
+    if (first != null) {
+      done.accept(first.toBuilder().setIndex(replica.state().index()).build());
+    } else if (change.hasSeenVersion() && isOvertaken(catalog.recent(), change)) {
+      // The sender's node waits until its copy has reached this index.
+      done.accept(
+          Replies.of(Status.NOT_YET, "another change of the same thing came first").toBuilder()
+              .setOvertaken(true)
+              .setIndex(term.lastIndex())
+              .build());
+    } else if (growth > 0 && catalog.bytes() + proposedBytes + growth > maxBytes) {
+      done.accept(
+          Replies.refused(
+              "the realm's topics, users and ACLs may take %d MiB at most"
+                  .formatted(maxBytes >> 20)));
+    } else {
+      propose(request, catalog.recent().altered(change), growth, done);
+    }
+  }
+
+  private boolean isOvertaken(RecentChanges recent, CatalogChange change) {
+    List<Integer> subjects = recent.undone(change);
+    return recent.mayHaveChanged(subjects, change.getSeenVersion())
+        || subjects.stream().anyMatch(proposed::containsKey);
+  }
+
+  private void propose(Request request, List<Integer> subjects, long growth, Consumer<Reply> done) {
+    subjects.forEach(subject -> proposed.merge(subject, 1, Integer::sum));
+    proposedBytes += growth;
+    log.handle(
+        request,
+        reply -> {
+          subjects.forEach(it -> proposed.computeIfPresent(it, (_, n) -> n == 1 ? null : n - 1));
+          proposedBytes -= growth;
+          done.accept(reply);
+        });
+  }
+
+  /** New passwords and configs replace others, and a full catalog must still take them. */
+  private static long growth(CatalogContent catalog, CatalogChange change) {
+    AccessChange access = change.getAccess();
+    boolean adds =
+        change.hasCreateTopic()
+            || change.hasGrowTopic()
+            || access.getAddAclsCount() > 0
+            || access.getUsersList().stream()
+                .anyMatch(
+                    user ->
+                        user.getSetCredentialsCount() > 0
+                            && catalog.access().user(user.getName()) == null);
+    return adds ? change.getSerializedSize() : 0;
+  }
+}

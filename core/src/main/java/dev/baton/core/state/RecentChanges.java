@@ -1,0 +1,119 @@
+package dev.baton.core.state;
+
+import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which subjects this copy of the catalog has lately seen changed, and by which changes. It is no
+ * part of the state. Every copy keeps it, so that a new leader can judge what was sent to the old.
+ *
+ * <p>A subject is a topic's name, a user, an ACL, a node or the move. It is known by a hash, whose
+ * collision only costs a change another try.
+ */
+public final class RecentChanges {
+  private static final int MAX_SUBJECTS = 10_000;
+  private static final int MAX_REPLIES = 2_000;
+
+  private record Folded(long version, Reply reply) {}
+
+  private final TopicTable topics;
+  private final SequencedMap<Integer, Long> versionsBySubject = new LinkedHashMap<>();
+  private final SequencedMap<Long, Folded> byId = new LinkedHashMap<>();
+
+  /** All that was folded after this version is remembered. */
+  private long wholeAfter;
+
+  RecentChanges(TopicTable topics, long version) {
+    this.topics = topics;
+    this.wholeAfter = version;
+  }
+
+  /** What folding in this very change gave, if that is remembered. */
+  public @Nullable Reply replyTo(CatalogChange change) {
+    Folded folded = byId.get(change.getId());
+    return folded == null ? null : folded.reply();
+  }
+
+  /** Whether one of the subjects may have changed after that version. */
+  public boolean mayHaveChanged(List<Integer> subjects, long version) {
+    return !subjects.isEmpty()
+        && (version < wholeAfter
+            || subjects.stream().anyMatch(it -> versionsBySubject.getOrDefault(it, 0L) > version));
+  }
+
+  /** The subjects that the change alters. */
+  public List<Integer> altered(CatalogChange change) {
+    List<Integer> subjects = named(change);
+    change.getAccess().getSweptPrincipalsList().forEach(it -> subjects.add(sweepOf(it)));
+    return subjects;
+  }
+
+  /** The subjects whose later alteration the change would undo. */
+  public List<Integer> undone(CatalogChange change) {
+    List<Integer> subjects = named(change);
+    for (Acl acl : change.getAccess().getAddAclsList()) {
+      subjects.add(sweepOf(acl.getPrincipal()));
+      subjects.add(sweepOf(""));
+    }
+    return subjects;
+  }
+
+  void add(CatalogChange change, long version, Reply reply) {
+    altered(change).forEach(subject -> versionsBySubject.putLast(subject, version));
+    if (change.hasSeenVersion()) {
+      byId.putLast(change.getId(), new Folded(version, reply));
+    }
+    while (versionsBySubject.size() > MAX_SUBJECTS) {
+      wholeAfter = Math.max(wholeAfter, versionsBySubject.pollFirstEntry().getValue());
+    }
+    if (byId.size() > MAX_REPLIES) {
+      byId.pollFirstEntry();
+    }
+  }
+
+  /** Changes with no subject can do no harm when late, or carry a check of their own. */
+  private List<Integer> named(CatalogChange change) {
+    List<String> names =
+        switch (change.getChangeCase()) {
+          case CREATE_TOPIC -> List.of("topic " + change.getCreateTopic().getName());
+          case GROW_TOPIC -> topic(change.getGrowTopic().getTopic());
+          case CONFIGURE_TOPIC -> topic(change.getConfigureTopic().getTopic());
+          case DELETE_TOPIC -> topic(change.getDeleteTopic());
+          case ENLIST -> List.of("node " + change.getEnlist().getId());
+          case SET_MOVE -> List.of("move");
+          case ACCESS -> access(change.getAccess());
+          case MAINTENANCE ->
+              change.getMaintenance().getAssign().getNodesList().stream()
+                  .map(node -> "duty " + node)
+                  .toList();
+          case PURGE_TOPIC, JOIN, RETIRE, ABANDON, ACTION, CHANGE_NOT_SET -> List.of();
+        };
+    return new ArrayList<>(names.stream().map(String::hashCode).toList());
+  }
+
+  /** Numbers are never used again, so a change of a topic that is gone can do no harm. */
+  private List<String> topic(int number) {
+    Topic topic = topics.get(number);
+    return topic == null ? List.of() : List.of("topic " + topic.getName());
+  }
+
+  private static List<String> access(AccessChange change) {
+    var names = new ArrayList<String>();
+    change.getUsersList().forEach(user -> names.add("user " + user.getName()));
+    change.getRemoveAclsList().forEach(acl -> names.add("acl " + acl.toByteString().hashCode()));
+    change.getAddAclsList().forEach(acl -> names.add("acl " + acl.toByteString().hashCode()));
+    return names;
+  }
+
+  private static int sweepOf(String principal) {
+    return ("acls of " + principal).hashCode();
+  }
+}
