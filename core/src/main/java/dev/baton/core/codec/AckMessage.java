@@ -16,6 +16,7 @@ public final class AckMessage extends ReplicaMessage {
   public long round;
   public long index;
   public boolean refused;
+  public long damagedIndex;
   public long wantsSnapshot = NO_SNAPSHOT;
   public List<Ack.Relayed> relayed = List.of();
   public List<Integer> unreached = List.of();
@@ -40,6 +41,7 @@ public final class AckMessage extends ReplicaMessage {
     for (int i = 0; i < unreached.size(); i++) {
       out.optionalNumber(Ack.UNREACHED_FIELD_NUMBER, unreached.get(i));
     }
+    out.number(Ack.DAMAGED_INDEX_FIELD_NUMBER, damagedIndex);
   }
 
   void read(ProtoReader in) {
@@ -47,6 +49,7 @@ public final class AckMessage extends ReplicaMessage {
     round = 0;
     index = 0;
     refused = false;
+    damagedIndex = 0;
     wantsSnapshot = NO_SNAPSHOT;
     relayed = List.of();
     unreached = List.of();
@@ -62,6 +65,7 @@ public final class AckMessage extends ReplicaMessage {
           relayed.add(in.message(Ack.Relayed.parser()));
         }
         case Ack.UNREACHED_FIELD_NUMBER -> unreached = in.appendTo(unreached);
+        case Ack.DAMAGED_INDEX_FIELD_NUMBER -> damagedIndex = in.number();
         default -> {}
       }
     }

@@ -47,6 +47,8 @@ final class Election {
   /** How much longer a slow member waits for its turn, and each later rival to depose one. */
   private static final long SLOW_TURN_MS = 500;
 
+  private static final long ABSTAIN_MS = 2_000;
+
   private static final class Campaign {
     final long term;
     final boolean preVote;
@@ -65,6 +67,7 @@ final class Election {
   private @Nullable Campaign campaign;
   private Scheduler.@Nullable Timer turn;
   private long retryMs = FIRST_RETRY_MS;
+  private long abstainsUntilMs;
 
   Election(Replica replica) {
     this.replica = replica;
@@ -123,6 +126,11 @@ final class Election {
       persistent.enterTerm(term, null);
       loseLeader(retryMs);
     }
+  }
+
+  /** Leaves the next election to the others, even though this log is the longest. */
+  void abstain() {
+    abstainsUntilMs = host.scheduler().nowMs() + ABSTAIN_MS;
   }
 
   void loseLeader(long delayMs) {
@@ -284,7 +292,9 @@ final class Election {
   private void stand() {
     cancelTurn();
     campaign = null;
-    if (replica.mayTakePart() && replica.isQuorumUp()) {
+    if (host.scheduler().nowMs() < abstainsUntilMs) {
+      awaitTurn(LAST_RETRY_MS);
+    } else if (replica.mayTakePart() && replica.isQuorumUp()) {
       canvass(new Campaign(persistent.term() + 1, true));
     }
   }

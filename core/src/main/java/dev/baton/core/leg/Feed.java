@@ -23,6 +23,9 @@ final class Feed {
   /** The shadows that the receiver feeds in turn. */
   List<Integer> relayTo = List.of();
 
+  /** It has been given some, and may not have heard yet that it has none now. */
+  boolean wasRelay;
+
   /** Those of them that it has no link to. */
   List<Integer> unreached = List.of();
 
@@ -39,6 +42,12 @@ final class Feed {
 
   /** Nothing follows a snapshot until it is answered, since it could be overtaken. */
   boolean awaitsSnapshot;
+
+  /** The receiver lacks the records up to here that it did not have before its last snapshot. */
+  long snapshotIndex;
+
+  /** An entry has arrived damaged, and may well do so again. */
+  boolean rests;
 
   /** Refusals of earlier rounds are echoes of the one that made this feed rewind. */
   long rewoundInRound;

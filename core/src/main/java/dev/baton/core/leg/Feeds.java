@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.Payloads;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
@@ -32,6 +33,8 @@ final class Feeds {
 
   /** The rest of the room for committed entries is for members, which a standby must not cost. */
   private static final double STANDBYS_SHARE = 0.25;
+
+  private static final long REST_AFTER_DAMAGE_MS = 100;
 
   private final Replica replica;
   private final PersistentState persistent;
@@ -153,6 +156,9 @@ final class Feeds {
         feed.windowStart = feed.sentIndex;
         feed.prompted = true;
       }
+      if (ack.damagedIndex != 0) {
+        onDamaged(feed, ack.damagedIndex);
+      }
       return;
     }
     boolean asMember = feed.toMember && ack.term == term && ack.leg == persistent.legNumber();
@@ -241,6 +247,31 @@ final class Feeds {
     }
   }
 
+  /**
+   * A snapshot takes the receiver past an entry that has committed, and it then copies the records
+   * from whoever has them intact. Any other entry is sent again, unless the fault is in this log.
+   */
+  private void onDamaged(Feed feed, long index) {
+    if (index <= persistent.commitIndex()) {
+      feed.wantedSnapshot = Math.max(feed.wantedSnapshot, 0);
+    } else if (index <= log.lastIndex() && !Payloads.areIntact(log.entry(index))) {
+      replica.standAside();
+      return;
+    }
+    if (!feed.rests) {
+      feed.rests = true;
+      replica
+          .host()
+          .scheduler()
+          .after(
+              REST_AFTER_DAMAGE_MS,
+              () -> {
+                feed.rests = false;
+                replica.flushSoon();
+              });
+    }
+  }
+
   private void assign(Feed feed, List<Integer> relayTo) {
     feed.prompted |= !feed.relayTo.equals(relayTo);
     if (term == 0 && feed.relayTo.isEmpty() && !relayTo.isEmpty()) {
@@ -251,10 +282,11 @@ final class Feeds {
         Routes.isStandby(replica.route(), feed.node)
             && !replica.route().getPlanned().getNodesList().contains(feed.node);
     feed.relayTo = relayTo;
+    feed.wasRelay |= !relayTo.isEmpty();
   }
 
   private void withdrawAssignment(Feed feed) {
-    if (!feed.relayTo.isEmpty()) {
+    if (feed.wasRelay) {
       feed.relayTo = List.of();
       AppendMessage last = append(feed, persistent.commitIndex());
       last.quiet = true;
@@ -288,6 +320,7 @@ final class Feeds {
   /** A slow receiver answers all that it has been sent before it is given a snapshot. */
   private boolean mustWait(Feed feed) {
     return feed.awaitsSnapshot
+        || feed.rests
         || (shadowsRest && !feed.toMember && !feed.prompted)
         || feed.wantedSnapshot > replica.route().getVersion()
         || (feed.sentIndex < log.baseIndex()
@@ -301,6 +334,7 @@ final class Feeds {
     feed.rewoundInRound = ++round;
     feed.sentIndex = persistent.commitIndex();
     feed.windowStart = feed.sentIndex;
+    feed.snapshotIndex = feed.sentIndex;
     AppendMessage append = append(feed, feed.sentIndex);
     append.snapshot = persistent.state().snapshot();
     // A tree may change while the snapshot is on its way, so the assignment follows its answer.

@@ -4,10 +4,14 @@ import static dev.baton.core.model.Invariants.check;
 
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.EncodedEntry;
+import dev.baton.core.codec.Payloads;
 import dev.baton.core.model.Ballot;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
+import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -75,20 +79,44 @@ final class Follower {
       }
       replica.stepDown();
     }
-    boolean continues = !declines(append) && takeFacts(append);
+    long damagedIndex = firstDamaged(append);
+    boolean continues = damagedIndex == 0 && !declines(append) && takeFacts(append);
     settledIndex = Math.max(settledIndex, append.settledIndex);
     relay.onAppend(from, append);
-    if (isOfOwnLeg(append) && replica.mayTakePart()) {
-      acknowledge(from, append, asMember(from, append, continues));
-      return;
+    if (damagedIndex != 0 && append.quiet) {
+      // Facts that were asked for are not sent again, and may be damaged at their sender.
+      replica.send(
+          from, PeerMessage.newBuilder().setFactsRequest(FactsRequest.getDefaultInstance()));
     }
+    AckMessage ack =
+        isOfOwnLeg(append) && replica.mayTakePart()
+            ? asMember(from, append, continues)
+            : asShadow(append, continues);
+    ack.damagedIndex = damagedIndex;
+    acknowledge(from, append, ack);
+  }
+
+  /** Of the entries that this log lacks. Zero if there is none. */
+  private long firstDamaged(AppendMessage append) {
+    long index = append.previousIndex;
+    for (EncodedEntry entry : append.entries) {
+      index++;
+      if (!Payloads.areIntact(entry) && !persistent.holds(index, entry)) {
+        replica.report(Observer.Event.DAMAGE_REFUSED);
+        return index;
+      }
+    }
+    return 0;
+  }
+
+  private AckMessage asShadow(AppendMessage append, boolean continues) {
     // Facts that were asked for have no round, and say nothing of the history.
     if ((replica.route().getCopyFirst() || replica.route().hasStandbys())
         && append.round != 0
         && !replica.mayTakePart()) {
       learnOfHistory(append);
     }
-    acknowledge(from, append, continues ? asShadow() : refusal(append, 0));
+    return continues ? asShadow() : refusal(append, 0);
   }
 
   /** The leader seals only when the shadows behind a relay have caught up, so it must hear. */

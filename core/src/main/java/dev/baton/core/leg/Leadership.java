@@ -33,6 +33,7 @@ public final class Leadership {
   private final long term;
   private final Quorum quorum;
   private final Handoff handoff;
+  private final Copies copies;
 
   /** By entry index, and by round. */
   private final Deque<Waiter> proposals = new ArrayDeque<>(2);
@@ -47,7 +48,6 @@ public final class Leadership {
   private long syncingIndex;
   private long syncedIndex;
   private long lastPlanIndex;
-  private int wantedCopies;
   private boolean sealing;
   private boolean ended;
   private boolean isNew = true;
@@ -61,6 +61,7 @@ public final class Leadership {
     this.term = persistent.term();
     this.quorum = new Quorum(persistent.leg());
     this.handoff = new Handoff(replica);
+    this.copies = new Copies(replica, this::matchIndex);
     this.firstIndex = persistent.log().lastIndex() + 1;
   }
 
@@ -73,30 +74,8 @@ public final class Leadership {
     return persistent.log().lastIndex();
   }
 
-  /** While this many members are in sync, an entry commits only once as many have it. */
-  public void commitAtCopies(int copies) {
-    wantedCopies = copies;
-    replica.flushSoon();
-  }
-
-  /** Those that are up and hold all that has committed, or have had no time to say. */
-  public int membersInSync() {
-    int count = 0;
-    for (Member member : persistent.leg().getMembersList()) {
-      int node = member.getNode();
-      boolean current = isNew || matchIndex(node) >= persistent.commitIndex();
-      count += node == host.node() || (current && host.directory().isUp(node)) ? 1 : 0;
-    }
-    return count;
-  }
-
-  /** How many members have the entry on disk. */
-  public int copiesOf(long index) {
-    int count = 0;
-    for (Member member : persistent.leg().getMembersList()) {
-      count += matchIndex(member.getNode()) >= index ? 1 : 0;
-    }
-    return count;
+  public Copies copies() {
+    return copies;
   }
 
   public long uncommittedBytes() {
@@ -176,15 +155,7 @@ public final class Leadership {
    * An inherited seal may have committed and started the next leg, so it must be carried through.
    */
   void start() {
-    host.scheduler()
-        .after(
-            NEW_FOR_MS,
-            () -> {
-              isNew = false;
-              if (wantedCopies > 0) {
-                replica.flushSoon();
-              }
-            });
+    host.scheduler().after(NEW_FOR_MS, () -> isNew = false);
     Log log = persistent.log();
     for (long index = persistent.commitIndex() + 1; index <= log.lastIndex(); index++) {
       sealing |= log.entry(index).body() == Entry.BodyCase.SEAL;
@@ -203,9 +174,10 @@ public final class Leadership {
 
   /** Takes every step that the members' progress allows. */
   void advance() {
+    copies.review();
     long commitIndex = persistent.commitIndex() < persistent.log().lastIndex() ? quorumIndex() : 0;
     if (commitIndex >= firstIndex && commitIndex > persistent.commitIndex()) {
-      replica.commit(commitIndex);
+      commit(commitIndex);
     }
     if (persistent.commitIndex() < firstIndex) {
       return;
@@ -250,6 +222,7 @@ public final class Leadership {
 
   void end() {
     ended = true;
+    copies.end();
     while (!proposals.isEmpty()) {
       proposals.removeFirst().done().accept(Replies.of(Status.OUTCOME_UNKNOWN));
     }
@@ -258,6 +231,21 @@ public final class Leadership {
     }
     tooLate.forEach(done -> done.accept(Replies.of(Status.NO_LEADER)));
     atEnd.forEach(Runnable::run);
+  }
+
+  /**
+   * The writes before this term's own seal are first answered, as far as that takes no long wait.
+   */
+  private void commit(long index) {
+    if (persistent.log().entry(index).body() == Entry.BodyCase.SEAL) {
+      if (index - 1 > persistent.commitIndex()) {
+        replica.commit(index - 1);
+      }
+      if (ended || copies.holdsSeal()) {
+        return;
+      }
+    }
+    replica.commit(index);
   }
 
   /** If not, the proposal is answered, now or when the term ends. */
@@ -284,13 +272,11 @@ public final class Leadership {
   }
 
   private long quorumIndex() {
-    int copies = wantedCopies > 0 && membersInSync() >= wantedCopies ? wantedCopies : 0;
     long highest = 0;
     for (int i = 0; i < quorum.size(); i++) {
       long index = matchIndex(quorum.node(i));
       if (index > highest
           && index > persistent.commitIndex()
-          && (copies == 0 || copiesOf(index) >= copies)
           && quorum.isReached(node -> matchIndex(node) >= index ? receiver(node) : null)) {
         highest = index;
       }

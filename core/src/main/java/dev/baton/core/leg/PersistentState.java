@@ -315,7 +315,7 @@ final class PersistentState {
     isMember = !state.route().getDeleted() && Routes.member(leg(), host.node()) != null;
   }
 
-  private boolean holds(long index, EncodedEntry entry) {
+  boolean holds(long index, EncodedEntry entry) {
     return index <= commitIndex() || (index <= log.lastIndex() && isInLog(index, entry));
   }
 

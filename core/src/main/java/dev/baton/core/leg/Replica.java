@@ -233,6 +233,13 @@ public final class Replica {
     }
   }
 
+  /** An uncommitted entry has gone wrong in this log, which only another leader can replace. */
+  void standAside() {
+    host.observer().warn("an entry of " + id + " is damaged in memory, so another node must lead");
+    election.abstain();
+    stepDown();
+  }
+
   void commit(long index) {
     Route before = route();
     persistent.commit(

@@ -1,6 +1,7 @@
 package dev.baton.core.service;
 
 import dev.baton.core.call.Service;
+import dev.baton.core.codec.Payloads;
 import dev.baton.core.codec.Stamp;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
@@ -92,8 +93,13 @@ final class DataService implements Service {
     Reply stored = replica.state().data().acknowledgeRetry(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;
     int full = host.directory().memberWithFullDisk(replica.route().getLeg());
-    if (stored != null && (!needsMore || minInSync.isMet())) {
+    if (stored != null && needsMore) {
+      minInSync.confirm(stored, true, done);
+    } else if (stored != null) {
       done.accept(stored);
+    } else if (!Payloads.areIntact(records)) {
+      host.observer().on(Observer.Event.DAMAGE_REFUSED, replica.id());
+      done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));
     } else if (tooFew != null) {
       done.accept(tooFew);
     } else if (full != 0) {
@@ -104,7 +110,7 @@ final class DataService implements Service {
     } else if (records.getScheduledCount() > 0 && !scheduleBudget.hasRoom(replica)) {
       done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));
     } else {
-      append(records, needsMore ? reply -> done.accept(minInSync.confirm(reply)) : done);
+      append(records, needsMore ? reply -> minInSync.confirm(reply, false, done) : done);
     }
   }
 

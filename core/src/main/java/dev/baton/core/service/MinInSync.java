@@ -1,10 +1,12 @@
 package dev.baton.core.service;
 
+import dev.baton.core.leg.Copies;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,51 +15,43 @@ import org.jspecify.annotations.Nullable;
  * while too few members are in sync, and acknowledged only once that many have synced them.
  */
 final class MinInSync {
-  private final Replica replica;
-  private final Leadership term;
+  private final int members;
+  private final Copies copies;
 
   /** Zero if a majority is enough. */
-  private int copies;
+  private int wanted;
 
   MinInSync(Replica replica, Leadership term) {
-    this.replica = replica;
-    this.term = term;
+    this.members = replica.route().getLeg().getMembersCount();
+    this.copies = term.copies();
   }
 
   void configure(int minInSyncReplicas) {
-    int majority = replica.route().getLeg().getMembersCount() / 2 + 1;
-    int wanted = minInSyncReplicas > majority ? minInSyncReplicas : 0;
-    if (wanted != copies) {
-      copies = wanted;
-      term.commitAtCopies(copies);
-    }
+    wanted = minInSyncReplicas > members / 2 + 1 ? minInSyncReplicas : 0;
   }
 
   boolean exceedsMajority() {
-    return copies > 0;
-  }
-
-  /** Whether enough members hold all that has been folded in. */
-  boolean isMet() {
-    return term.copiesOf(replica.state().index()) >= copies;
+    return wanted > 0;
   }
 
   @Nullable Reply refusal() {
-    int inSync = term.membersInSync();
-    return inSync >= copies ? null : shortfall(Status.OVERLOADED, inSync);
+    return copies.membersInSync() >= wanted ? null : shortfall(Status.OVERLOADED);
   }
 
-  /** A member may have been lost between the append and the commit. */
-  Reply confirm(Reply outcome) {
-    return !Replies.isOk(outcome) || isMet()
-        ? outcome
-        : shortfall(Status.TOO_FEW_COPIES, term.copiesOf(replica.state().index()));
+  /** Passes on that a batch is stored once enough members have all that is folded in by now. */
+  void confirm(Reply outcome, boolean isRetry, Consumer<Reply> done) {
+    if (Replies.isOk(outcome)) {
+      copies.await(
+          wanted, isRetry, met -> done.accept(met ? outcome : shortfall(Status.TOO_FEW_COPIES)));
+    } else {
+      done.accept(outcome);
+    }
   }
 
-  private Reply shortfall(Status status, int inSync) {
+  private Reply shortfall(Status status) {
     return Replies.of(
         status,
         "min.insync.replicas is %d, and %d of the partition's %d replicas are in sync"
-            .formatted(copies, inSync, replica.route().getLeg().getMembersCount()));
+            .formatted(wanted, Math.min(copies.membersInSync(), wanted - 1), members));
   }
 }

@@ -129,7 +129,10 @@ public final class Schedule {
             .setCount(1)
             .setMaxTimestamp(message.getTimestamp())
             .setPayload(message.getPayload())
-            .setChecksum(Digests.checksum(message.getPayload()));
+            .setChecksum(
+                message.hasChecksum()
+                    ? message.getChecksum()
+                    : Digests.checksum(message.getPayload()));
     long offset = lane.history().append(batch, nowMs, store);
     lane.dueTimes().add(offset, message.getDueMs());
   }

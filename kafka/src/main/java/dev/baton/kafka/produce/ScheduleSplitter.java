@@ -64,11 +64,14 @@ final class ScheduleSplitter {
       while (records.hasNext()) {
         Record record = records.next();
         if (isScheduled(record)) {
+          long dueMs = dueMs(record, latestMs);
+          ByteString payload = alone(record, codec);
           entry
               .addScheduledBuilder()
-              .setDueMs(dueMs(record, latestMs))
+              .setDueMs(dueMs)
               .setTimestamp(record.timestamp())
-              .setPayload(alone(record, codec));
+              .setPayload(payload)
+              .setChecksum(Digests.checksum(payload));
         } else {
           append(others, record);
           entry.setMaxTimestamp(Math.max(entry.getMaxTimestamp(), record.timestamp()));

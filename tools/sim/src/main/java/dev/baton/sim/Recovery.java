@@ -7,6 +7,7 @@ import dev.baton.core.api.Operator;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
@@ -105,7 +106,7 @@ final class Recovery {
     demand("the move ends", this::unfinishedMove);
   }
 
-  /** All that was due at the start, by the clock of whichever node leads, must be in the log. */
+  /** All that was due at the start, by the leader's clock and most members', must be in the log. */
   void demandDeliveries() {
     long startMs = realm.timeline().nowMs();
     for (PartitionId partition : clients.partitions()) {
@@ -113,10 +114,19 @@ final class Recovery {
           "due messages are delivered",
           () -> {
             long waitedMs = realm.timeline().nowMs() - startMs;
-            long byMs = scenario.leader(partition).wallClockMs() - waitedMs;
+            long byMs = passedMs(partition) - waitedMs;
             return firstOf(scenario.checks().schedule.owed(partition, byMs));
           });
     }
+  }
+
+  private long passedMs(PartitionId partition) {
+    long[] timesMs =
+        Routes.nodes(scenario.route(partition).getLeg()).stream()
+            .mapToLong(node -> realm.machine(node).wallClockMs())
+            .sorted()
+            .toArray();
+    return Math.min(scenario.leader(partition).wallClockMs(), timesMs[(timesMs.length - 1) / 2]);
   }
 
   private void demand(String goal, Supplier<@Nullable Object> obstacle) {

@@ -319,7 +319,7 @@ class ProducerStoriesTest extends Stories {
     lost.pause();
 
     assertThat(statusOf(producer, 1)).isEqualTo(Status.TOO_FEW_COPIES);
-    assertThat(statusOf(producer, 1)).isEqualTo(Status.OVERLOADED);
+    assertThat(statusOf(producer, 1)).isEqualTo(Status.TOO_FEW_COPIES);
     assertThat(statusOf(producer, 2)).isEqualTo(Status.OVERLOADED);
     assertThat(scenario.readAll(partition, () -> leader().process())).hasSize(2);
     assertThat(producer.send(2, leader(), it -> it.setAnyQuorum(true)))
@@ -329,6 +329,24 @@ class ProducerStoriesTest extends Stories {
     lost.resume();
     scenario.runFor(3_000);
     assertThat(List.of(producer.store(1), producer.store(3))).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void minInSyncOfThreeLetsNoOtherWriteWaitForALaggingMember() {
+    start(3, 0);
+    requireInSync(3);
+    var producer = new ScriptedProducer(scenario, partition);
+    Machine lagging = follower(0);
+    lagging.drive().slowDownEvenly(300);
+    long beganMs = realm.timeline().nowMs();
+
+    assertThat(producer.send(0, leader(), it -> it.setAnyQuorum(true)))
+        .map(Reply::getStatus)
+        .contains(Status.OK);
+    assertThat(realm.timeline().nowMs() - beganMs).isLessThan(50);
+
+    producer.store(1);
+    assertThat(realm.timeline().nowMs() - beganMs).isGreaterThan(200);
   }
 
   @Test

@@ -36,7 +36,8 @@ final class Batches {
             Scheduled.newBuilder()
                 .setDueMs(timed.dueMs())
                 .setTimestamp(timed.message().timestamp())
-                .setPayload(timed.message().payload()));
+                .setPayload(timed.message().payload())
+                .setChecksum(Digests.checksum(timed.message().payload())));
       }
       return records;
     }

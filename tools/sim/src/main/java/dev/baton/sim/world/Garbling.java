@@ -14,7 +14,11 @@ public final class Garbling {
   private Garbling() {}
 
   public static Batch garble(Batch batch) {
-    return batch.toBuilder().setPayload(endIn(batch.getPayload(), MARK)).build();
+    return batch.toBuilder().setPayload(garble(batch.getPayload())).build();
+  }
+
+  public static ByteString garble(ByteString payload) {
+    return endIn(payload, MARK);
   }
 
   public static boolean isGarbled(Batch batch) {

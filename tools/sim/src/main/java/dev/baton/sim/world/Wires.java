@@ -7,8 +7,11 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Piece;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The network between nodes. Left alone, each wire delivers everything, in order. */
@@ -55,6 +58,7 @@ public final class Wires {
   private final Layout layout;
   private final Long2ObjectHashMap<Wire> wires = new Long2ObjectHashMap<>();
   private final List<Filter> filters = new ArrayList<>();
+  private final Map<Filter, UnaryOperator<PeerMessage>> alterations = new LinkedHashMap<>();
   private Weather weather = Weather.CLEAR;
 
   Wires(Timeline timeline, Trace trace, Dice dice, Layout layout) {
@@ -140,6 +144,12 @@ public final class Wires {
     return () -> filters.remove(filter);
   }
 
+  /** Changes the matching messages, as bad memory at either end would. */
+  public Mend alter(Filter filter, UnaryOperator<PeerMessage> change) {
+    alterations.put(filter, change);
+    return () -> alterations.remove(filter);
+  }
+
   /** Adds a message to the next envelope, such as an old fact that any node might still send. */
   public void slipIn(Machine from, Machine to, PeerMessage message) {
     wire(from, to).stowaways.add(message);
@@ -153,6 +163,7 @@ public final class Wires {
       wire.bytesPerSecond = 0;
     }
     filters.clear();
+    alterations.clear();
     weather = Weather.CLEAR;
   }
 
@@ -183,7 +194,8 @@ public final class Wires {
               + envelope.getSerializedSize() * 1_000_000L / wire.bytesPerSecond;
     }
     long transitMicros = transitMicros(wire, from, to);
-    Runnable arrival = () -> to.receive(envelope);
+    Runnable arrival =
+        () -> to.receive(alterations.isEmpty() ? envelope : altered(from, to, envelope));
     timeline.afterMicros(transitMicros + (dice.chance(weather.late) ? lateMicros() : 0), arrival);
     if (dice.chance(weather.doubled)) {
       timeline.afterMicros(transitMicros + lateMicros(), arrival);
@@ -203,6 +215,19 @@ public final class Wires {
             + (wire.bytesPerSecond > 0 ? bytes * 1_000_000L / wire.bytesPerSecond : 0)
             + (dice.chance(weather.late) ? lateMicros() : 0);
     timeline.afterMicros(micros, lost ? failure : arrival);
+  }
+
+  private Envelope altered(Machine from, Machine to, Envelope envelope) {
+    Envelope.Builder altered = envelope.toBuilder();
+    alterations.forEach(
+        (filter, change) -> {
+          for (int i = 0; i < altered.getMessagesCount(); i++) {
+            if (filter.matches(from.id(), to.id(), altered.getMessages(i))) {
+              altered.setMessages(i, change.apply(altered.getMessages(i)));
+            }
+          }
+        });
+    return altered.build();
   }
 
   private boolean isFiltered(Machine from, Machine to, Envelope envelope) {

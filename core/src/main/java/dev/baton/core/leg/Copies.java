@@ -1,0 +1,119 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.proto.Member;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Tells a leader when more members than a quorum have what has committed. Only those who ask wait
+ * for that, so one slow member holds up no other write.
+ */
+public final class Copies {
+  /** A member that is waited for this long is out of sync until it has caught up. */
+  private static final long MAX_LAG_MS = 5_000;
+
+  /** A seal ends the term, and with it the count. It waits for what is nearly there. */
+  private static final long SEAL_PATIENCE_MS = 1_000;
+
+  private static final long REVIEW_MS = 100;
+
+  /**
+   * @param isRetry its batch lies somewhere before the index, so a snapshot has to do for a copy
+   */
+  private record Waiter(
+      long index, int copies, boolean isRetry, long sinceMs, Consumer<Boolean> done) {}
+
+  private final Replica replica;
+  private final IntToLongFunction matchIndex;
+  private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+
+  /** A member that lacks this entry is out of sync. It rises only while one does. */
+  private long overdueIndex;
+
+  private boolean reviewDue;
+
+  Copies(Replica replica, IntToLongFunction matchIndex) {
+    this.replica = replica;
+    this.matchIndex = matchIndex;
+  }
+
+  public int membersInSync() {
+    int count = 0;
+    boolean anyLags = false;
+    for (Member member : replica.persistent().leg().getMembersList()) {
+      int node = member.getNode();
+      boolean keepsUp = matchIndex.applyAsLong(node) >= overdueIndex;
+      boolean isUp = replica.host().directory().isUp(node);
+      count += keepsUp && isUp ? 1 : 0;
+      anyLags |= !keepsUp && isUp;
+    }
+    if (anyLags) {
+      overdueIndex = replica.persistent().commitIndex();
+    }
+    return count;
+  }
+
+  /**
+   * Says whether this many members have synced all that has committed by now, once that is known.
+   */
+  public void await(int copies, boolean isRetry, Consumer<Boolean> done) {
+    waiters.add(new Waiter(replica.persistent().commitIndex(), copies, isRetry, nowMs(), done));
+    review();
+  }
+
+  /** Answers in order, as far as the members' progress and the time allow. */
+  void review() {
+    while (!waiters.isEmpty()) {
+      Waiter first = waiters.getFirst();
+      boolean met = isMet(first);
+      if (!met && nowMs() - first.sinceMs() > MAX_LAG_MS) {
+        overdueIndex = Math.max(overdueIndex, first.index());
+      } else if (!met && membersInSync() >= first.copies()) {
+        reviewLater();
+        return;
+      }
+      waiters.removeFirst().done().accept(met);
+    }
+  }
+
+  boolean holdsSeal() {
+    return !waiters.isEmpty() && nowMs() - waiters.getFirst().sinceMs() < SEAL_PATIENCE_MS;
+  }
+
+  void end() {
+    while (!waiters.isEmpty()) {
+      waiters.removeFirst().done().accept(false);
+    }
+  }
+
+  private boolean isMet(Waiter waiter) {
+    int count = 0;
+    for (Member member : replica.persistent().leg().getMembersList()) {
+      Feed feed = replica.feeds().to(member.getNode());
+      boolean skipped = feed != null && feed.snapshotIndex >= waiter.index() && !waiter.isRetry();
+      count += !skipped && matchIndex.applyAsLong(member.getNode()) >= waiter.index() ? 1 : 0;
+    }
+    return count >= waiter.copies();
+  }
+
+  private void reviewLater() {
+    if (!reviewDue) {
+      reviewDue = true;
+      replica
+          .host()
+          .scheduler()
+          .after(
+              REVIEW_MS,
+              () -> {
+                reviewDue = false;
+                replica.flushSoon();
+              });
+    }
+  }
+
+  private long nowMs() {
+    return replica.host().scheduler().nowMs();
+  }
+}
