@@ -6,6 +6,7 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 
 /** One node's view of a {@link FakeRealm}. */
 final class FakeNode implements Broker {
@@ -284,16 +284,13 @@ final class FakeNode implements Broker {
 
   @Override
   public void read(
-      PartitionId partition,
-      long offset,
-      int maxBytes,
-      IntFunction<byte[]> arrays,
-      Consumer<Reading> done) {
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
     throw unused();
   }
 
   @Override
-  public void readByTime(PartitionId partition, long offset, long time, Consumer<Reading> done) {
+  public void readByTime(
+      PartitionId partition, long offset, long time, ReadMemory memory, Consumer<Reading> done) {
     throw unused();
   }
 

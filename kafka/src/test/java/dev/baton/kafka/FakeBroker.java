@@ -1,11 +1,11 @@
 package dev.baton.kafka;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
@@ -27,7 +27,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** One node of a {@link FakeRealm}. Tests steer it through its fields, on the protocol loop. */
@@ -61,6 +60,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   RuntimeException callFailure;
   int endOffsetLookups;
   int reads;
+  long bytesRead;
   Runnable changeListener = () -> {};
 
   /** Unless null, reads from the disk end only when a test runs them. */
@@ -243,11 +243,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   /** Even partitions answer at once, as from memory, and odd ones later, as from a disk. */
   @Override
   public void read(
-      PartitionId partition,
-      long offset,
-      int maxBytes,
-      IntFunction<byte[]> arrays,
-      Consumer<Reading> done) {
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
     reads++;
     FakeRealm.Log log = realm.logs.get(partition);
     List<Batch> batches = new ArrayList<>();
@@ -255,17 +251,13 @@ final class FakeBroker implements Broker, Broker.Topics {
     for (Batch batch : after(log, offset).toList()) {
       bytes += batch.getPayload().size();
       if (batches.isEmpty() || bytes <= maxBytes) {
-        byte[] lent = arrays.apply(batch.getPayload().size());
-        batch.getPayload().copyTo(lent, 0);
-        batches.add(
-            batch.toBuilder()
-                .setPayload(UnsafeByteOperations.unsafeWrap(lent, 0, batch.getPayload().size()))
-                .build());
+        batches.add(batch);
       }
     }
     boolean inRange = offset >= log.startOffset && offset <= log.endOffset;
     Status status = inRange ? Status.OK : Status.OFFSET_OUT_OF_RANGE;
-    var reading = new Reading(status, batches, log.startOffset, log.endOffset);
+    var reading = new Reading(status, memory.copy(batches), log.startOffset, log.endOffset);
+    bytesRead += memory.usedBytes();
     if (partition.index() % 2 == 0) {
       done.accept(reading);
     } else if (heldReads != null) {
@@ -276,7 +268,8 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
-  public void readByTime(PartitionId partition, long offset, long time, Consumer<Reading> done) {
+  public void readByTime(
+      PartitionId partition, long offset, long time, ReadMemory memory, Consumer<Reading> done) {
     if (!hasReplicas) {
       done.accept(new Reading(Status.NO_LEADER, List.of(), -1, -1));
       return;
@@ -286,7 +279,16 @@ final class FakeBroker implements Broker, Broker.Topics {
         time == Long.MAX_VALUE
             ? after(log, offset).max(Comparator.comparingLong(Batch::getMaxTimestamp))
             : after(log, offset).filter(batch -> batch.getMaxTimestamp() >= time).findFirst();
-    done.accept(new Reading(Status.OK, found.stream().toList(), log.startOffset, log.endOffset));
+    reads++;
+    var reading =
+        new Reading(
+            Status.OK, memory.copy(found.stream().toList()), log.startOffset, log.endOffset);
+    bytesRead += memory.usedBytes();
+    if (heldReads == null) {
+      done.accept(reading);
+    } else {
+      heldReads.add(() -> done.accept(reading));
+    }
   }
 
   private static Stream<Batch> after(FakeRealm.Log log, long offset) {

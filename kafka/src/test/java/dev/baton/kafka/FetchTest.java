@@ -8,6 +8,7 @@ import static dev.baton.kafka.Samples.metadata;
 import static dev.baton.kafka.Samples.partitions;
 import static dev.baton.kafka.Samples.records;
 import static dev.baton.kafka.Samples.write;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.proto.Records;
@@ -16,11 +17,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -281,6 +286,54 @@ class FetchTest extends OnFakeRealm {
     Collections.reverse(request.topics().getFirst().partitions());
 
     assertThat(records(ask(request))).containsExactly("1@0", "0@0");
+  }
+
+  @Test
+  void aFirstBatchThatIsReadLateDoesNotTakeTheAnswerOverItsLimit() throws Exception {
+    write(producer, 1, batch(20_000));
+    write(producer, 0, batch(9_000));
+    FetchRequestData request = small(fetch(0, 0)).setMaxBytes(25_000).setSessionEpoch(0);
+    Collections.reverse(request.topics().getFirst().partitions());
+    List<Runnable> held = new ArrayList<>();
+    realm.run(() -> realm.old.heldReads = held);
+    client.send(request, BY_NAME);
+    realm.await(() -> realm.old.reads == 2);
+    realm.run(
+        () -> {
+          realm.old.heldReads = null;
+          held.forEach(Runnable::run);
+        });
+
+    var response = client.receive(FetchResponseData.class);
+
+    assertThat(records(response)).containsExactly("1@0");
+    assertThat(records(ask(next(response.sessionId(), 1).setMaxBytes(25_000))))
+        .containsExactly("0@0");
+  }
+
+  @Test
+  void theHighestTimestampIsNotThatOfADeletedRecordsBatch() throws IOException {
+    write(producer, 0, batchAt(9_000, 1_000, 2_000));
+    write(producer, 0, batchAt(5_000, 6_000));
+    realm.run(() -> realm.log(TOPIC, 0).startOffset = 1);
+
+    var found =
+        client
+            .call(Samples.listOffsets(0, MAX_TIMESTAMP), 7, ListOffsetsResponseData.class)
+            .topics()
+            .getFirst()
+            .partitions()
+            .getFirst();
+
+    assertThat(List.of(found.offset(), found.timestamp())).containsExactly(4L, 6_000L);
+  }
+
+  private static MemoryRecords batchAt(long... timestamps) {
+    return MemoryRecords.withRecords(
+        Compression.NONE,
+        LongStream.of(timestamps)
+            .mapToObj(at -> new SimpleRecord(at, new byte[1]))
+            .toArray(SimpleRecord[]::new));
   }
 
   private static FetchRequestData small(FetchRequestData request) {

@@ -76,6 +76,7 @@ class MisbehaviourTest extends OnFakeRealm {
 
   @Test
   void whileAnswersCrowdTheNodeAFetchGetsLessAndDoesNotWait() throws Exception {
+    realm.run(() -> realm.create(Samples.TOPIC, 2, Map.of("max.message.bytes", "16777216")));
     int batches = 7;
     int batchBytes = 1_000_000;
     for (int i = 0; i < batches; i++) {
@@ -83,13 +84,11 @@ class MisbehaviourTest extends OnFakeRealm {
     }
     awaitBatchesInAFetch(batches);
 
-    // These gather all that there is, and hold it while they wait for more.
-    int earlierReads = realm.get(() -> realm.old.reads);
-    for (int i = 0; i <= Limits.CROWDED_ANSWER_BYTES / (batches * batchBytes); i++) {
-      offender().send(fetchAll().setMinBytes(Limits.FETCH_BYTES).setMaxWaitMs(30_000), BY_NAME);
+    // A socket's buffers take at most a third of each of these answers.
+    write(client, 1, batch(15 << 20));
+    for (int i = 0; i <= Limits.CROWDED_ANSWER_BYTES / (10 << 20); i++) {
+      offender().send(fetch(batches, 0), BY_NAME);
     }
-    // A fetch of ours among them would take the room of the last, and leave the node short of full.
-    realm.await(() -> realm.old.reads >= earlierReads + offenders.size());
     awaitBatchesInAFetch(1);
 
     disconnect();

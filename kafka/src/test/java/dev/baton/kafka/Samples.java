@@ -8,6 +8,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -92,6 +93,20 @@ final class Samples {
       }
     }
     return found;
+  }
+
+  static ListOffsetsRequestData listOffsets(int partition, long timestamp) {
+    var asked =
+        new ListOffsetsRequestData.ListOffsetsPartition()
+            .setPartitionIndex(partition)
+            .setTimestamp(timestamp);
+    return new ListOffsetsRequestData()
+        .setReplicaId(-1)
+        .setTopics(
+            List.of(
+                new ListOffsetsRequestData.ListOffsetsTopic()
+                    .setName(TOPIC)
+                    .setPartitions(List.of(asked))));
   }
 
   static OffsetForLeaderEpochRequestData epochEnd(int partition, int epoch) {

@@ -160,7 +160,7 @@ public final class Node {
     calls = new Calls(host);
     shared = new SharedState(host, replicas, calls);
     catalog = new CatalogCopy(replicas, shared);
-    historyPeers = new HistoryPeers(host, ports.transfers());
+    historyPeers = new HistoryPeers(host, ports.transfers(), config.heapBytes());
     releases = new Releases(host, calls);
     historyRepair =
         new HistoryRepair(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
@@ -187,7 +187,7 @@ public final class Node {
           controller.wake();
         });
     lifecycle = new Lifecycle(host, replicas, shared, catalog, this::onServing);
-    var reader = new Reader(host, replicas, calls, historyPeers);
+    var reader = new Reader(host, replicas, calls, historyPeers, historyRepair);
     broker =
         new NodeBroker(
             host,

@@ -16,6 +16,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
@@ -32,7 +33,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node's {@link Broker}. */
@@ -193,18 +193,18 @@ record NodeBroker(
 
   @Override
   public void read(
-      PartitionId partition,
-      long offset,
-      int maxBytes,
-      IntFunction<byte[]> arrays,
-      Consumer<Reading> done) {
-    reader.read(partition, offset, maxBytes, arrays, done);
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done) {
+    reader.read(partition, offset, maxBytes, memory, done);
   }
 
   @Override
   public void readByTime(
-      PartitionId partition, long offset, long timestamp, Consumer<Reading> done) {
-    reader.readByTime(partition, offset, timestamp, done);
+      PartitionId partition,
+      long offset,
+      long timestamp,
+      ReadMemory memory,
+      Consumer<Reading> done) {
+    reader.readByTime(partition, offset, timestamp, memory, done);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.baton.core.api;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.NodeInfo;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The whole realm, as one node serves it to clients. */
@@ -112,27 +112,28 @@ public interface Broker extends RealmView {
   /**
    * Reads committed records through this node's replica, whether it leads, follows or shadows, and
    * fetches from other nodes what it lacks. The first batch holds the offset and may exceed {@code
-   * maxBytes}. {@code NO_LEADER} means that there is no replica here. {@code OFFSET_OUT_OF_RANGE}
-   * is given only as a fact.
+   * maxBytes}. {@code NO_LEADER} means that no replica here has reached the offset. {@code
+   * OFFSET_OUT_OF_RANGE} is given only as a fact.
    */
   default void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
-    read(partition, offset, maxBytes, byte[]::new, done);
+    read(partition, offset, maxBytes, ReadMemory.unlimited(), done);
   }
 
-  /** The same for a reader that reuses arrays. Payloads may be put in those that it hands out. */
+  /** The same, within the memory that the reader has reserved. It may hold no batch at all. */
   void read(
-      PartitionId partition,
-      long offset,
-      int maxBytes,
-      IntFunction<byte[]> arrays,
-      Consumer<Reading> done);
+      PartitionId partition, long offset, int maxBytes, ReadMemory memory, Consumer<Reading> done);
 
   /**
    * Gives the first batch that ends after an offset and has a record at or after a timestamp, or
    * {@code OK} with no batch if there is none. {@code Long.MAX_VALUE} asks for the batch with the
    * partition's highest timestamp. Any other status means "try again".
    */
-  void readByTime(PartitionId partition, long offset, long timestamp, Consumer<Reading> done);
+  void readByTime(
+      PartitionId partition,
+      long offset,
+      long timestamp,
+      ReadMemory memory,
+      Consumer<Reading> done);
 
   Watch watch(PartitionId partition, Watcher watcher);
 

@@ -32,6 +32,9 @@ import java.util.function.Predicate;
 
 /** Reads history from other nodes' stores, and serves them from this one. */
 public final class HistoryPeers {
+  /** The part of the heap for what is read for other nodes. */
+  private static final int HEAP_DIVISOR = 32;
+
   private static final HistoryReply NOTHING = HistoryReply.getDefaultInstance();
 
   private static final PackedBatches NO_BATCHES = PackedBatches.of(List.of());
@@ -43,24 +46,35 @@ public final class HistoryPeers {
 
   private final Host host;
   private final Transfers transfers;
+  private final PeerReads reads;
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
   private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
 
-  public HistoryPeers(Host host, Transfers transfers) {
+  public HistoryPeers(Host host, Transfers transfers, long heapBytes) {
     this.host = host;
     this.transfers = transfers;
+    this.reads = new PeerReads(host, heapBytes / HEAP_DIVISOR);
   }
 
   /** Asks the partition's other holders in turn, and gives nothing if none has the offset. */
   void fetch(
       Replica replica, PartitionId key, long offset, int maxBytes, Consumer<List<Batch>> done) {
-    var request = HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes);
+    var request =
+        HistoryRequest.newBuilder()
+            .setOffset(offset)
+            .setMaxBytes(maxBytes)
+            .setUrgent(!key.equals(replica.id()));
     askInTurn(
         holders(replica).iterator(),
-        (node, answer) -> askOnLink(node, key, request, answer),
-        reply -> reply.getBatchesCount() > 0,
-        NOTHING,
-        reply -> done.accept(reply.getBatchesList()));
+        (node, answer) ->
+            askOnLink(
+                node,
+                key,
+                request,
+                reply -> answer.accept(Digests.intactPrefix(reply.getBatchesList()))),
+        batches -> !batches.isEmpty(),
+        List.of(),
+        done);
   }
 
   /**
@@ -112,32 +126,32 @@ public final class HistoryPeers {
   }
 
   public void onRequest(Member from, PartitionId key, HistoryRequest request) {
-    HistoryReply.Builder reply = HistoryReply.newBuilder().setId(request.getId());
-    Consumer<HistoryReply.Builder> send =
-        answer -> host.peers().send(from, PeerMessage.newBuilder().setHistoryReply(answer).build());
-    if (request.hasDigestTo()) {
-      host.store()
-          .digest(
-              key,
-              request.getOffset(),
-              request.getDigestTo(),
-              digest -> send.accept(reply.setDigest(digest)));
-    } else {
-      host.store()
-          .read(
-              key,
-              request.getOffset(),
-              request.getMaxBytes(),
-              batches -> send.accept(reply.addAllBatches(Digests.intactPrefix(batches))));
+    if (!request.hasDigestTo()) {
+      reads.add(from, key, request);
+      return;
     }
+    host.store()
+        .digest(
+            key,
+            request.getOffset(),
+            request.getDigestTo(),
+            digest -> {
+              var reply = HistoryReply.newBuilder().setId(request.getId()).setDigest(digest);
+              host.peers().send(from, PeerMessage.newBuilder().setHistoryReply(reply).build());
+            });
   }
 
   public void onReply(Member from, HistoryReply reply) {
     replies.onAnswer(from.getNode(), reply.getId(), reply);
   }
 
-  /** The node may have fallen silent, which a transfer's own connection is slow to show. */
   public void onReset(int node) {
+    reads.onReset(node);
+    stopAsking(node);
+  }
+
+  /** The node may have fallen silent, which a transfer's own connection is slow to show. */
+  private void stopAsking(int node) {
     NodeInfo info = host.directory().info(node);
     if (info != null) {
       transfers.cancel(info.getPeerAddress());
@@ -151,7 +165,7 @@ public final class HistoryPeers {
    */
   public void passOverStarved() {
     SlowNodes slow = host.directory().slowNodes();
-    slow.all().stream().filter(slow::isStarved).forEach(this::onReset);
+    slow.all().stream().filter(slow::isStarved).forEach(this::stopAsking);
   }
 
   private <T> void askInTurn(
@@ -194,7 +208,7 @@ public final class HistoryPeers {
             askOnLink(
                 node,
                 key,
-                HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes),
+                HistoryRequest.newBuilder().setOffset(offset).setMaxBytes(maxBytes).setUrgent(true),
                 reply -> transferred.onAnswer(node, id, PackedBatches.of(reply.getBatchesList())));
     NodeInfo info = requireNonNull(host.directory().info(node));
     if (info.getMaxFeatureLevel() < FeatureLevel.FENCES) {

@@ -7,6 +7,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer;
@@ -15,7 +16,6 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.state.DataContent;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 
 /**
  * Reads records for consumers. Committed records are facts, so any replica may serve them, and one
@@ -27,19 +27,22 @@ public final class Reader {
   private final Replicas replicas;
   private final Calls calls;
   private final HistoryPeers peers;
+  private final HistoryRepair repair;
 
-  public Reader(Host host, Replicas replicas, Calls calls, HistoryPeers peers) {
+  public Reader(
+      Host host, Replicas replicas, Calls calls, HistoryPeers peers, HistoryRepair repair) {
     this.host = host;
     this.replicas = replicas;
     this.calls = calls;
     this.peers = peers;
+    this.repair = repair;
   }
 
   public void read(
       PartitionId partition,
       long offset,
       int maxBytes,
-      IntFunction<byte[]> arrays,
+      ReadMemory memory,
       Consumer<Broker.Reading> done) {
     Replica replica = replicas.get(partition);
     if (replica == null) {
@@ -55,7 +58,7 @@ public final class Reader {
           partition,
           offset,
           maxBytes,
-          arrays,
+          memory,
           batches -> done.accept(reading(replica, Status.OK, batches)));
     } else if (offset <= data.records().nextOffset()) {
       done.accept(reading(replica, Status.OK, List.of()));
@@ -65,15 +68,23 @@ public final class Reader {
           partition,
           Requests.BARRIER,
           bounds -> {
-            boolean beyond = Replies.isOk(bounds) && offset > bounds.getOffset();
-            done.accept(
-                reading(replica, beyond ? Status.OFFSET_OUT_OF_RANGE : Status.OK, List.of()));
+            if (Replies.isOk(bounds) && offset > bounds.getOffset()) {
+              done.accept(reading(replica, Status.OFFSET_OUT_OF_RANGE, List.of()));
+            } else if (offset > replica.state().data().records().nextOffset()) {
+              done.accept(failure(Status.NO_LEADER));
+            } else {
+              done.accept(reading(replica, Status.OK, List.of()));
+            }
           });
     }
   }
 
   public void readByTime(
-      PartitionId partition, long offset, long timestamp, Consumer<Broker.Reading> done) {
+      PartitionId partition,
+      long offset,
+      long timestamp,
+      ReadMemory memory,
+      Consumer<Broker.Reading> done) {
     calls.call(
         partition,
         Requests.BARRIER,
@@ -86,7 +97,7 @@ public final class Reader {
             return;
           }
           if (timestamp != Long.MAX_VALUE) {
-            new TimeSearch(host, this, replica, done).findFirst(offset, timestamp);
+            new TimeSearch(host, this, replica, memory, done).findFirst(offset, timestamp);
             return;
           }
           long start = replica.state().data().startOffset();
@@ -94,12 +105,12 @@ public final class Reader {
           Consumer<Broker.Reading> unlessExpired =
               found -> {
                 if (found.status() == Status.OK && found.startOffset() != start) {
-                  readByTime(partition, offset, timestamp, done);
+                  readByTime(partition, offset, timestamp, memory, done);
                 } else {
                   done.accept(found);
                 }
               };
-          new TimeSearch(host, this, replica, unlessExpired)
+          new TimeSearch(host, this, replica, memory, unlessExpired)
               .findHighest(offset, Long.MIN_VALUE, offset);
         });
   }
@@ -107,39 +118,61 @@ public final class Reader {
   /** Reads one of the replica's histories here, or else from a node that has it. */
   public void fetch(
       Replica replica, PartitionId key, long from, int maxBytes, Consumer<List<Batch>> done) {
-    fetch(replica, key, from, maxBytes, byte[]::new, done);
+    fetch(replica, key, from, maxBytes, ReadMemory.unlimited(), done);
   }
 
-  private void fetch(
+  /** It gives no batch that fails its checksum: most consumers check none. */
+  void fetch(
       Replica replica,
       PartitionId key,
       long from,
       int maxBytes,
-      IntFunction<byte[]> arrays,
+      ReadMemory memory,
       Consumer<List<Batch>> done) {
     long offset = key.equals(replica.id()) ? replica.state().data().records().skipGaps(from) : from;
+    memory.reuse();
     host.store()
         .read(
             key,
             offset,
             maxBytes,
-            arrays,
+            memory,
             stored -> {
-              // Consumers check what they read, but a delivery would spread a wrong payload.
-              List<Batch> batches =
-                  key.equals(replica.id()) ? stored : Digests.intactPrefix(stored);
-              if (batches.isEmpty()) {
-                host.observer().on(Observer.Event.HISTORY_PROXIED, replica.id());
-                peers.fetch(
-                    replica,
-                    key,
-                    offset,
-                    maxBytes,
-                    got -> done.accept(beforeGap(replica, key, offset, got)));
+              List<Batch> intact = Digests.intactPrefix(stored);
+              if (intact.size() < stored.size()) {
+                repairAt(replica, key, stored.get(intact.size()).getBaseOffset());
+              }
+              if (!intact.isEmpty() || (stored.isEmpty() && memory.refusedCost() > 0)) {
+                done.accept(intact);
               } else {
-                done.accept(batches);
+                fetchFromPeers(replica, key, offset, maxBytes, memory, done);
               }
             });
+  }
+
+  private void fetchFromPeers(
+      Replica replica,
+      PartitionId key,
+      long offset,
+      int maxBytes,
+      ReadMemory memory,
+      Consumer<List<Batch>> done) {
+    memory.reuse();
+    host.observer().on(Observer.Event.HISTORY_PROXIED, replica.id());
+    peers.fetch(
+        replica,
+        key,
+        offset,
+        maxBytes,
+        got -> done.accept(memory.copy(beforeGap(replica, key, offset, got))));
+  }
+
+  /** Has the chunk checked now, which replaces it if another node has a better copy. */
+  private void repairAt(Replica replica, PartitionId key, long offset) {
+    HistoryRepair.pieces(replica)
+        .filter(piece -> piece.key().equals(key) && piece.chunk().getEndOffset() > offset)
+        .findFirst()
+        .ifPresent(piece -> repair.scrub(replica, piece, () -> {}));
   }
 
   /** A node that is back on a disk from before a recovery may still have records in the gap. */

@@ -7,6 +7,7 @@ import static dev.baton.core.history.Reader.reading;
 import dev.baton.core.api.Broker;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Status;
@@ -16,7 +17,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** One look-up of a batch by its timestamp. */
-record TimeSearch(Host host, Reader reader, Replica replica, Consumer<Broker.Reading> done) {
+record TimeSearch(
+    Host host, Reader reader, Replica replica, ReadMemory memory, Consumer<Broker.Reading> done) {
   private static final int SCAN_BYTES = 256 << 10;
 
   /** A chunk's own highest timestamp counts only if none of its records has been passed over. */
@@ -39,6 +41,7 @@ record TimeSearch(Host host, Reader reader, Replica replica, Consumer<Broker.Rea
         replica.id(),
         offset,
         SCAN_BYTES,
+        memory,
         batches -> {
           if (batches.isEmpty()) {
             done.accept(failure(Status.NO_LEADER));
@@ -76,7 +79,12 @@ record TimeSearch(Host host, Reader reader, Replica replica, Consumer<Broker.Rea
                 findFirst(start, timestamp);
               } else {
                 reader.fetch(
-                    replica, replica.id(), start, SCAN_BYTES, batches -> scan(batches, timestamp));
+                    replica,
+                    replica.id(),
+                    start,
+                    SCAN_BYTES,
+                    memory,
+                    batches -> scan(batches, timestamp));
               }
             });
   }

@@ -1,6 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.Batch;
@@ -51,7 +52,11 @@ record Watchers(PartitionId partition, BatchSink store, List<Broker.Watcher> all
     };
   }
 
+  /** A damaged batch is left to a read, which gets it from another node. */
   private void show(Batch batch) {
+    if (!Digests.isIntact(batch)) {
+      return;
+    }
     for (int i = 0; i < all.size(); i++) {
       all.get(i).onBatch(batch);
     }

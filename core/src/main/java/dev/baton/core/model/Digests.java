@@ -23,9 +23,11 @@ public final class Digests {
 
   /** The batches before the first one whose payload is not what its producer sent. */
   public static List<Batch> intactPrefix(List<Batch> batches) {
-    return batches.stream()
-        .takeWhile(batch -> checksum(batch.getPayload()) == batch.getChecksum())
-        .toList();
+    return batches.stream().takeWhile(Digests::isIntact).toList();
+  }
+
+  public static boolean isIntact(Batch batch) {
+    return checksum(batch.getPayload()) == batch.getChecksum();
   }
 
   /** A batch's share of its chunk's digest. Shares are added, so their order does not matter. */

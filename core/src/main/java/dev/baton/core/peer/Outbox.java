@@ -29,15 +29,20 @@ final class Outbox {
 
   private record Sent(long sequence, int liveBytes, int bulkBytes) {}
 
+  /** Waits until so many bulk messages have left, counted from the first ever. */
+  private record Watch(long messages, Runnable action) {}
+
   private final WriterPool buffers;
 
   /** Each holds the encoded messages of one envelope. Only the last takes more. */
   private final Deque<ProtoWriter> live = new ArrayDeque<>(2);
 
   private final Queue<ByteString> bulk = new ArrayDeque<>();
+  private final Queue<Watch> bulkWatches = new ArrayDeque<>(0);
   private final Queue<Sent> unconfirmed = new ArrayDeque<>();
   private ByteString sending = ByteString.EMPTY;
   private int sendingOffset;
+  private long bulkMessagesGone;
 
   /** The recent peak, so that a buffer seldom has to grow. */
   private int usualLiveBytes = 1;
@@ -68,6 +73,12 @@ final class Outbox {
       message.writeTo(out);
       out.end(field);
     }
+  }
+
+  /** Runs the action once the bulk that waits now has been sent or dropped. */
+  void whenBulkSent(Runnable action) {
+    bulkWatches.add(new Watch(bulkMessagesGone + waitingBulkMessages(), action));
+    onBulkGone(0);
   }
 
   /** Whether something waits, and there is room for it. */
@@ -110,6 +121,7 @@ final class Outbox {
 
   /** After a reset, whoever wanted it will ask again. */
   void dropBulk() {
+    onBulkGone(waitingBulkMessages());
     bulk.clear();
     sending = ByteString.EMPTY;
     sendingOffset = 0;
@@ -149,6 +161,18 @@ final class Outbox {
             .build();
     sendingOffset = piece.getLast() ? 0 : end;
     sending = piece.getLast() ? ByteString.EMPTY : sending;
+    onBulkGone(piece.getLast() ? 1 : 0);
     return piece;
+  }
+
+  private int waitingBulkMessages() {
+    return bulk.size() + (sending.isEmpty() ? 0 : 1);
+  }
+
+  private void onBulkGone(int messages) {
+    bulkMessagesGone += messages;
+    while (!bulkWatches.isEmpty() && bulkWatches.element().messages() <= bulkMessagesGone) {
+      bulkWatches.remove().action().run();
+    }
   }
 }

@@ -124,6 +124,16 @@ public final class Peers {
     }
   }
 
+  /** Runs the action soon after the snapshots and history that now wait for the node are gone. */
+  public void whenBulkSent(int node, Runnable action) {
+    Link link = directory.link(node);
+    if (link == null) {
+      scheduler.soon(action);
+    } else {
+      link.outbox.whenBulkSent(() -> scheduler.soon(action));
+    }
+  }
+
   /** Sends news that needs no answer. Unless it is urgent, it leaves a resting link to rest. */
   void tell(int node, List<PeerMessage> news, boolean urgent) {
     Link link = directory.link(node);

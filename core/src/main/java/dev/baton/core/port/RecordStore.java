@@ -4,10 +4,10 @@ import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.Batch;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /**
@@ -43,15 +43,15 @@ public interface RecordStore extends BatchSink {
    * <p>Damaged records are never given. They stop being held, and {@link #onDamage} is told.
    */
   default void read(PartitionId partition, long offset, int maxBytes, Consumer<List<Batch>> done) {
-    read(partition, offset, maxBytes, byte[]::new, done);
+    read(partition, offset, maxBytes, ReadMemory.unlimited(), done);
   }
 
-  /** The same, with the caller's arrays, of at least the size asked for, for payloads in memory. */
+  /** The same, as far as the memory goes. Another thread may use it until {@code done} runs. */
   void read(
       PartitionId partition,
       long offset,
       int maxBytes,
-      IntFunction<byte[]> arrays,
+      ReadMemory memory,
       Consumer<List<Batch>> done);
 
   /**

@@ -3,6 +3,7 @@ package dev.baton.core.testing;
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import java.util.HashMap;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /** A store that can be written and inspected. Its asynchronous half is left to the simulator. */
@@ -68,7 +68,7 @@ public final class MemoryStore implements RecordStore {
       PartitionId partition,
       long offset,
       int maxBytes,
-      IntFunction<byte[]> arrays,
+      ReadMemory memory,
       Consumer<List<Batch>> done) {
     throw new UnsupportedOperationException();
   }

@@ -24,6 +24,9 @@ final class Cursor {
 
   long startOffset = -1;
 
+  /** Where a batch is known to be larger than {@link #maxBytes}, or -1. */
+  long oversizedAt = -1;
+
   /** Whether the session has it in line for a look. */
   boolean queued;
 

@@ -1,7 +1,7 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Batch;
+import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +21,9 @@ final class FetchAnswer {
     /** Nothing more will be added to it. */
     boolean complete;
 
+    /** This node's replica has not reached the consumer's offset. */
+    boolean behind;
+
     Errors error = Errors.NONE;
     @Nullable Redirect redirect;
 
@@ -36,16 +39,17 @@ final class FetchAnswer {
   }
 
   private final List<Share> shares = new ArrayList<>(4);
-  private final LentArrays arrays;
+  private final List<Loan> loans = new ArrayList<>(0);
   private int batches;
   private int bytes;
 
-  FetchAnswer(WriterPool buffers) {
-    arrays = new LentArrays(buffers);
+  /** Keeps the loan until the answer has been written. */
+  void hold(Loan loan) {
+    loans.add(loan);
   }
 
-  LentArrays arrays() {
-    return arrays;
+  boolean holdsRoom() {
+    return !loans.isEmpty();
   }
 
   /** Puts the partition in the response, even if it has no records. */
@@ -80,6 +84,20 @@ final class FetchAnswer {
     bytes += size;
   }
 
+  /** Takes back all records, as if there had been no room for them. */
+  void dropRecords() {
+    for (Share share : shares) {
+      if (!share.batches.isEmpty()) {
+        share.batches.clear();
+        share.bytes = 0;
+        share.nextOffset = share.cursor.offset;
+        share.complete = true;
+      }
+    }
+    batches = 0;
+    bytes = 0;
+  }
+
   /** Ends the gathering. */
   FetchReply close(int sessionId) {
     for (int i = 0; i < shares.size(); i++) {
@@ -90,6 +108,6 @@ final class FetchAnswer {
       share.knownEpoch = share.cursor.leaderEpoch;
       share.cursor.share = null;
     }
-    return new FetchReply(sessionId, shares, arrays);
+    return new FetchReply(sessionId, shares, loans);
   }
 }

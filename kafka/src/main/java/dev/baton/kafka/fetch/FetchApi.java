@@ -1,6 +1,5 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.core.codec.WriterPool;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
@@ -27,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * eviction. A client that reconnects starts a new one, as it does when Kafka has evicted it.
  */
 public final class FetchApi {
-
-  private static final long MAX_SPARE_BYTES = 16 << 20;
+  /** What a partition takes in an answer, but for its topic's name. */
+  private static final int PARTITION_BYTES = 64;
 
   private final Mirror broker;
   private final MetadataCache metadataCache;
@@ -55,11 +54,7 @@ public final class FetchApi {
     this.leaders = leaders;
     this.context =
         new LongPoll.Context(
-            broker,
-            metadataCache,
-            redirects,
-            new FetchSpacing(loops, broker::usualCallMs),
-            new WriterPool(MAX_SPARE_BYTES));
+            broker, metadataCache, redirects, new FetchSpacing(loops, broker::usualCallMs));
 
     this.waiting = new WaitingPolls(broker.scheduler());
     leaders.onGain(waiting::gained);
@@ -75,7 +70,7 @@ public final class FetchApi {
       exchange.finish();
       return;
     }
-    if (namesMissingPartition(request) && exchange.awaitCatalog()) {
+    if (missingBytes(request) > 0 && exchange.awaitCatalog()) {
       return;
     }
     leaders.followCatalog();
@@ -89,15 +84,17 @@ public final class FetchApi {
     fetcher.fetch(exchange, request, refused);
   }
 
-  private boolean namesMissingPartition(FetchMessage request) {
+  /** What it takes to name those of the request's partitions that do not exist. */
+  private long missingBytes(FetchMessage request) {
+    long bytes = 0;
     for (int i = 0; i < request.positions.size(); i++) {
       Cursor.Key key = request.positions.get(i).key();
       if (!MetadataCache.has(
           metadataCache.topic(key.topic().name(), key.topic().id()), key.index())) {
-        return true;
+        bytes += PARTITION_BYTES + key.topic().name().length();
       }
     }
-    return false;
+    return bytes;
   }
 
   private static boolean usesTopicIds(Exchange exchange) {
@@ -168,6 +165,7 @@ public final class FetchApi {
   private final class Fetcher implements Client.Resident {
     private final List<LongPoll> polls = new ArrayList<>(1);
     private final Consumer<LongPoll> whenAnswered = polls::remove;
+    private final ReadTurn turn = new ReadTurn(broker);
     private @Nullable FetchSession kept;
 
     void fetch(Exchange exchange, FetchMessage request, Map<Cursor.Key, Errors> refused) {
@@ -185,7 +183,7 @@ public final class FetchApi {
       } else if (session.usesTopicIds() != usesTopicIds(exchange)) {
         endSession();
         refuse(exchange, Errors.FETCH_SESSION_TOPIC_ID_ERROR);
-      } else if (!hasRoom(request)) {
+      } else if (!hasRoom(request) || !session.takesMissing(missingBytes(request))) {
         endSession();
         refuse(exchange, Errors.FETCH_SESSION_ID_NOT_FOUND);
       } else {
@@ -213,8 +211,10 @@ public final class FetchApi {
       if (wantsSession && hasRoom(request)) {
         int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
         var session = new FetchSession(broker.scheduler(), tails, id, usesTopicIds(exchange));
-        kept = session;
-        return session;
+        if (session.takesMissing(missingBytes(request))) {
+          kept = session;
+          return session;
+        }
       }
       return new FetchSession(
           broker.scheduler(), tails, FetchMetadata.INVALID_SESSION_ID, usesTopicIds(exchange));
@@ -230,7 +230,7 @@ public final class FetchApi {
       if (session.size() > 0) {
         exchange.client().profile().served(broker.scheduler().nowMs());
       }
-      var poll = new LongPoll(context, exchange, request, session, whenAnswered);
+      var poll = new LongPoll(context, exchange, request, session, turn, whenAnswered);
       polls.add(poll);
       return poll;
     }

@@ -2,6 +2,7 @@ package dev.baton.kafka.fetch;
 
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
+import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.wire.OutgoingRecords;
 import dev.baton.kafka.wire.Response;
 import dev.baton.kafka.wire.ResponseWriter;
@@ -12,7 +13,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The layout of a Fetch response. Its batches are copied straight into the socket's buffer. */
-record FetchReply(int sessionId, List<Share> shares, LentArrays arrays) implements Response {
+record FetchReply(int sessionId, List<Share> shares, List<Loan> loans) implements Response {
   static final short FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
   static final short FIRST_VERSION_WITH_LOG_START = 5;
@@ -62,7 +63,7 @@ record FetchReply(int sessionId, List<Share> shares, LentArrays arrays) implemen
 
   @Override
   public void release() {
-    arrays.giveBack();
+    loans.forEach(Loan::release);
   }
 
   /** Each topic must come once: Sarama keeps only the last of its mentions. */

@@ -2,6 +2,7 @@ package dev.baton.kafka.fetch;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
+import dev.baton.kafka.wire.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,6 +30,7 @@ final class FetchSession {
   private final Deque<Cursor> changed = new ArrayDeque<>();
   private List<Cursor> added = new ArrayList<>(0);
   private int nextEpoch = 1;
+  private long missingBytes;
   private long nextAnswerAtMs;
   private @Nullable LongPoll poll;
 
@@ -71,6 +73,12 @@ final class FetchSession {
     return true;
   }
 
+  /** Counts what a request names in vain, and says whether the session can still hold that. */
+  boolean takesMissing(long bytes) {
+    missingBytes += bytes;
+    return missingBytes <= Limits.SESSION_MISSING_BYTES;
+  }
+
   void update(FetchMessage request) {
     for (int i = 0; i < request.positions.size(); i++) {
       FetchMessage.Position asked = request.positions.get(i);
@@ -81,6 +89,7 @@ final class FetchSession {
         added.add(cursor);
       }
       cursor.offset = asked.offset();
+      cursor.oversizedAt = cursor.maxBytes == asked.maxBytes() ? cursor.oversizedAt : -1;
       cursor.maxBytes = asked.maxBytes();
       cursor.leaderEpoch = asked.leaderEpoch();
       queue(cursor);

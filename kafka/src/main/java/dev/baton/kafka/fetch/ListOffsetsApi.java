@@ -24,7 +24,6 @@ import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -34,10 +33,11 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** ListOffsets. Every answer follows a read barrier, so an end offset never goes backwards. */
 public final class ListOffsetsApi {
-  private record Found(long offset, long timestamp) {}
+  private record Found(long offset, long timestamp, int leaderEpoch) {}
 
   /** The negative timestamps that mean something, and the first version in which each does. */
   private static final Map<Long, Integer> SPECIAL_TIMESTAMPS =
@@ -52,11 +52,13 @@ public final class ListOffsetsApi {
   private final Mirror broker;
   private final MetadataCache metadataCache;
   private final Redirects redirects;
+  private final TimeSearches searches;
 
   public ListOffsetsApi(Mirror broker, MetadataCache metadataCache, Redirects redirects) {
     this.broker = broker;
     this.metadataCache = metadataCache;
     this.redirects = redirects;
+    this.searches = new TimeSearches(broker.scheduler()::soon);
   }
 
   public void serve(Exchange exchange, ListOffsetsRequestData request) {
@@ -142,6 +144,7 @@ public final class ListOffsetsApi {
     final long timestamp;
     final ListOffsetsPartitionResponse answer;
     final Gather gather;
+    @Nullable Found best;
 
     Lookup(
         Exchange exchange,
@@ -166,31 +169,51 @@ public final class ListOffsetsApi {
       } else if (timestamp == LATEST_TIERED_TIMESTAMP
           || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
         succeed(-1);
-
       } else {
-        search(reply.getStartOffset());
+        searches.add(() -> search(reply.getStartOffset()));
       }
     }
 
     private void search(long fromOffset) {
-      broker.readByTime(
+      if (exchange.client().isClosed()) {
+        endSearch(Errors.NOT_LEADER_OR_FOLLOWER);
+        return;
+      }
+      broker.readByTimeInTurn(
           partition,
           fromOffset,
           timestamp == MAX_TIMESTAMP ? Long.MAX_VALUE : timestamp,
           reading -> {
             if (reading.status() != Status.OK) {
-              fail(Errors.NOT_LEADER_OR_FOLLOWER);
+              endSearch(Errors.NOT_LEADER_OR_FOLLOWER);
             } else if (reading.batches().isEmpty()) {
-              succeed(-1);
+              endSearch(Errors.NONE);
             } else {
-              Batch batch = reading.batches().getFirst();
-              exchange.guard(() -> scanned(batch, scan(batch, fromOffset)));
+              take(reading.batches().getFirst(), Math.max(fromOffset, reading.startOffset()));
             }
           });
     }
 
-    private Optional<Found> scan(Batch batch, long fromOffset) {
-      Found best = null;
+    private void take(Batch batch, long fromOffset) {
+      try {
+        scan(batch, fromOffset);
+      } catch (RuntimeException unreadable) {
+        endSearch(Errors.CORRUPT_MESSAGE);
+        return;
+      }
+      // In a batch that straddles the start offset, the record that led here may have been deleted.
+      boolean misled =
+          timestamp == MAX_TIMESTAMP
+              ? best == null || best.timestamp() < batch.getMaxTimestamp()
+              : best == null && timestamp != Long.MAX_VALUE;
+      if (misled) {
+        search(batch.getBaseOffset() + batch.getCount());
+      } else {
+        endSearch(Errors.NONE);
+      }
+    }
+
+    private void scan(Batch batch, long fromOffset) {
       var stored = OutgoingRecords.copyOf(batch).firstBatch();
       try (var records = stored.streamingIterator(BufferSupplier.NO_CACHING)) {
         while (records.hasNext() && (best == null || timestamp == MAX_TIMESTAMP)) {
@@ -198,23 +221,22 @@ public final class ListOffsetsApi {
           boolean better =
               best == null ? record.timestamp() >= timestamp : record.timestamp() > best.timestamp;
           if (better && record.offset() >= fromOffset) {
-            best = new Found(record.offset(), record.timestamp());
+            best = new Found(record.offset(), record.timestamp(), batch.getLeaderEpoch());
           }
         }
       }
-      return Optional.ofNullable(best);
     }
 
-    private void scanned(Batch batch, Optional<Found> found) {
-      if (found.isPresent()) {
-        answer.setTimestamp(found.get().timestamp);
-        answer.setLeaderEpoch(exchange.version() >= 4 ? batch.getLeaderEpoch() : -1);
-        succeed(found.get().offset);
-      } else if (timestamp == MAX_TIMESTAMP || timestamp == Long.MAX_VALUE) {
+    private void endSearch(Errors error) {
+      searches.ended();
+      if (error != Errors.NONE) {
+        fail(error);
+      } else if (best == null) {
         succeed(-1);
       } else {
-        // The batch straddles the start offset, and its match has been deleted.
-        search(batch.getBaseOffset() + batch.getCount());
+        answer.setTimestamp(best.timestamp());
+        answer.setLeaderEpoch(exchange.version() >= 4 ? best.leaderEpoch() : -1);
+        succeed(best.offset());
       }
     }
 

@@ -3,7 +3,6 @@ package dev.baton.kafka.fetch;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.api.Broker;
-import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Batch;
@@ -12,6 +11,8 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.fetch.FetchAnswer.Share;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.mirror.ReadRoom;
+import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -27,18 +28,24 @@ import org.jspecify.annotations.Nullable;
  * One Fetch request. It reads the session's changed partitions until it has enough bytes, an error
  * to report or no time left. A read in progress is always waited for: a slow one that was dropped
  * would be dropped again by every later fetch.
+ *
+ * <p>Each read from the store first gets a loan of the node's {@link ReadRoom}. A poll waits for
+ * one only while it holds none, and holds one only while nothing else keeps its answer from the
+ * socket.
  */
 final class LongPoll {
   /** What all of a client loop's fetches work with. */
   record Context(
-      Mirror broker,
-      MetadataCache metadataCache,
-      Redirects redirects,
-      FetchSpacing spacing,
-      WriterPool buffers) {}
+      Mirror broker, MetadataCache metadataCache, Redirects redirects, FetchSpacing spacing) {}
 
   /** How soon to look again at a partition that is in the middle of a change. */
   private static final long RETRY_MS = 20;
+
+  /** How often a poll that holds room, and waits for more records, looks whether others need it. */
+  private static final long HOLDING_CHECK_MS = 100;
+
+  /** What a waiting poll may keep of batches that the client loop shares, without counting it. */
+  private static final int FREE_BYTES = 16 << 10;
 
   /** Older clients expect records only from the leader. */
   private static final short FIRST_FOLLOWER_VERSION = 11;
@@ -49,16 +56,28 @@ final class LongPoll {
   private final Exchange exchange;
   private final FetchSession session;
   private final Consumer<LongPoll> whenAnswered;
-  private final FetchAnswer answer;
+  private final ReadTurn turn;
+  private final Consumer<Loan> onGranted = this::onGranted;
+  private final FetchAnswer answer = new FetchAnswer();
   private final int maxWaitMs;
   private final long startedAtMs;
   private int minBytes;
   private int maxBytes;
 
   private Scheduler.@Nullable Timer deadline;
+  private Scheduler.@Nullable Timer roomCheck;
   private int readsInProgress;
   private long bytesBeingRead;
   private int largestBatchBytes;
+
+  /** The part of the answer for which it holds loans. */
+  private int countedBytes;
+
+  /** What it has waited for, until its next read takes it. */
+  private @Nullable Loan granted;
+
+  /** The room that its next read wants and cannot have, or zero. */
+  private long wantedBytes;
 
   /**
    * The first partition in line that has records. Its first batch may break both limits, or a
@@ -83,12 +102,12 @@ final class LongPoll {
       Exchange exchange,
       FetchMessage request,
       FetchSession session,
+      ReadTurn turn,
       Consumer<LongPoll> whenAnswered) {
     this.broker = context.broker();
     this.context = context;
     this.redirects = context.redirects();
-
-    this.answer = new FetchAnswer(context.buffers());
+    this.turn = turn;
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
@@ -111,6 +130,9 @@ final class LongPoll {
       Cursor cursor = added.get(i);
       Tail tail = cursor.removed ? null : tailOf(cursor);
       allKnown &= tail == null || tail.isKnown();
+    }
+    if (exchange.isNodeCrowdedWithAnswers()) {
+      keepAnswerSmall();
     }
     if (allKnown) {
       restOrAdvance();
@@ -167,8 +189,12 @@ final class LongPoll {
   }
 
   private void advance() {
+    if (answered) {
+      return;
+    }
     advancing = true;
-    while (isWorthReadingMore()) {
+    wantedBytes = 0;
+    while (wantedBytes == 0 && isWorthReadingMore()) {
       Cursor cursor = session.nextChanged();
       if (cursor == null) {
         break;
@@ -176,12 +202,73 @@ final class LongPoll {
       examine(cursor);
     }
     advancing = false;
-    if (readsInProgress == 0 && mayAnswer()) {
+    if (readsInProgress == 0 && !waitsOn()) {
       respond();
     } else if (deadline == null) {
       long leftMs = startedAtMs + maxWaitMs - broker.scheduler().nowMs();
       deadline = broker.scheduler().after(Math.max(leftMs, 0), this::end);
     }
+  }
+
+  /** With no read in progress: whether to wait for records or for room, rather than answer. */
+  private boolean waitsOn() {
+    if (wantedBytes > 0) {
+      return !answer.holdsRoom() && waitsForRoom();
+    }
+    if (mayAnswer()) {
+      return false;
+    }
+    if (answer.bytes() - countedBytes > FREE_BYTES) {
+      answer.hold(broker.readRoom().overdraw(answer.bytes() - countedBytes));
+      countedBytes = answer.bytes();
+    }
+    if (answer.holdsRoom() || exchange.holdsPartitionRoom()) {
+      checkRoomIn(HOLDING_CHECK_MS);
+    }
+    boolean hasWaited = broker.scheduler().nowMs() - startedAtMs >= HOLDING_CHECK_MS;
+    if (exchange.holdsPartitionRoom() && hasWaited && exchange.isPartitionRoomAwaited()) {
+      return false;
+    }
+    return !answer.holdsRoom() || (exchange.isNextToBeAnswered() && !broker.readRoom().isFull());
+  }
+
+  /** Even with other records in hand, or a busy partition could starve one that needs the store. */
+  private boolean waitsForRoom() {
+    long leftMs = startedAtMs + Limits.READ_ROOM_WAIT_MS - broker.scheduler().nowMs();
+    if (leftMs <= 0 && (due || answer.bytes() > 0)) {
+      return false;
+    }
+    if (leftMs > 0) {
+      checkRoomIn(leftMs);
+    }
+    if (exchange.isNextToBeAnswered()) {
+      turn.await(wantedBytes, onGranted);
+    } else {
+      exchange.whenNextToBeAnswered(this::wake);
+    }
+    return true;
+  }
+
+  private void checkRoomIn(long delayMs) {
+    if (roomCheck != null) {
+      roomCheck.cancel();
+    }
+    roomCheck = broker.scheduler().after(delayMs, this::wake);
+  }
+
+  private void onGranted(Loan loan) {
+    granted = loan;
+    keepAnswerSmall();
+    advance();
+    if (granted != null) {
+      granted.release();
+      granted = null;
+    }
+  }
+
+  private void keepAnswerSmall() {
+    maxBytes = Math.min(maxBytes, answer.bytes() + Limits.CROWDED_FETCH_BYTES);
+    minBytes = Math.min(minBytes, maxBytes);
   }
 
   private boolean mayAnswer() {
@@ -222,7 +309,7 @@ final class LongPoll {
     } else if (offset < 0) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
     } else if (offset != endOffset || cursor.endOffset != endOffset) {
-      read(answer.include(cursor), tail, endOffset);
+      read(cursor, tail, offset);
     }
   }
 
@@ -292,46 +379,103 @@ final class LongPoll {
     due = true;
   }
 
-  private void read(Share share, Tail tail, long endOffset) {
-    long room = Math.min((long) share.cursor.maxBytes - share.bytes, roomLeft() - bytesBeingRead);
+  private void read(Cursor cursor, Tail tail, long offset) {
+    int shareBytes = cursor.share == null ? 0 : cursor.share.bytes;
+    long room = Math.min((long) cursor.maxBytes - shareBytes, roomLeft() - bytesBeingRead);
     int limit = Math.clamp(room, 1, maxBytes);
-    share.cursor.endOffset = Math.max(share.cursor.endOffset, endOffset);
-    if (first == null && share.nextOffset < endOffset) {
-      first = share;
+    Broker.Reading cached = tail.readCached(offset, limit);
+    if (cached != null) {
+      finishRead(beginRead(cursor, tail), tail, cached);
+      return;
     }
+    if (offset == cursor.oversizedAt && first != null) {
+      beginRead(cursor, tail).complete = true;
+      due = true;
+      return;
+    }
+    Loan loan = borrow(Math.max(Math.min(limit, ReadRoom.USUAL_READ_BYTES), tail.batchCost));
+    if (loan == null) {
+      session.queueFirst(cursor);
+      return;
+    }
+    Share share = beginRead(cursor, tail);
+    long expectedBytes = Math.max(limit, tail.batchCost / 2);
     share.reading = true;
     readsInProgress++;
-    bytesBeingRead += limit;
-    tail.read(
-        share.nextOffset,
+    bytesBeingRead += expectedBytes;
+    broker.read(
+        tail.partition,
+        offset,
         limit,
-        answer.arrays(),
+        loan,
         reading -> {
           share.reading = false;
           readsInProgress--;
-          bytesBeingRead -= limit;
-          take(share, tail, reading);
-          if (share == first && share.batches.isEmpty()) {
-            first = null;
-          }
+          bytesBeingRead -= expectedBytes;
+          onRead(share, tail, reading, loan);
           wake();
         });
   }
 
+  private @Nullable Loan borrow(long bytes) {
+    Loan loan = granted;
+    granted = null;
+    if (loan == null && exchange.isNextToBeAnswered()) {
+      loan = broker.readRoom().tryLend(bytes);
+    }
+    wantedBytes = loan == null ? bytes : 0;
+    return loan;
+  }
+
+  private Share beginRead(Cursor cursor, Tail tail) {
+    Share share = answer.include(cursor);
+    cursor.endOffset = Math.max(cursor.endOffset, tail.endOffset());
+    if (first == null && share.nextOffset < tail.endOffset()) {
+      first = share;
+    }
+    return share;
+  }
+
+  private void onRead(Share share, Tail tail, Broker.Reading reading, Loan loan) {
+    int bytesBefore = share.bytes;
+    if (reading.batches().isEmpty() && loan.refusedCost() > 0) {
+      tail.batchCost = loan.refusedCost();
+      turn.owe(loan.refusedCost());
+      session.queueFirst(share.cursor);
+    } else if (!reading.batches().isEmpty()) {
+      tail.batchCost = loan.usedBytes() / reading.batches().size();
+    }
+    finishRead(share, tail, reading);
+    if (share.bytes > bytesBefore) {
+      countedBytes += share.bytes - bytesBefore;
+      loan.settle();
+      answer.hold(loan);
+    } else {
+      loan.release();
+    }
+  }
+
+  private void finishRead(Share share, Tail tail, Broker.Reading reading) {
+    take(share, tail, reading);
+    if (share == first && share.batches.isEmpty()) {
+      first = null;
+    }
+  }
+
   private void take(Share share, Tail tail, Broker.Reading reading) {
     Cursor cursor = share.cursor;
+    if (share.complete) {
+      return;
+    }
     if (reading.status() == Status.OFFSET_OUT_OF_RANGE) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
       return;
     }
     boolean atEnd = share.nextOffset == reading.endOffset();
-    if (reading.status() != Status.OK || (reading.batches().isEmpty() && !atEnd)) {
+    share.behind = reading.status() != Status.OK;
+    if (share.behind || (reading.batches().isEmpty() && !atEnd)) {
       session.revisit(cursor, RETRY_MS);
       return;
-    }
-    if (exchange.isNodeCrowdedWithAnswers()) {
-      maxBytes = Math.min(maxBytes, Limits.CROWDED_FETCH_BYTES);
-      minBytes = Math.min(minBytes, maxBytes);
     }
     cursor.startOffset = reading.startOffset();
     // The end falls only when records that no disk holds are written off.
@@ -342,12 +486,19 @@ final class LongPoll {
       int size = batch.getPayload().size();
       largestBatchBytes = Math.max(largestBatchBytes, size);
       boolean mayExceed = answer.bytes() == 0 || (share == first && share.batches.isEmpty());
+      if (size > cursor.maxBytes && !mayExceed) {
+        cursor.oversizedAt = share.nextOffset;
+      }
       if (!mayExceed && (size > roomLeft() || size > cursor.maxBytes - share.bytes)) {
         break;
       }
+      if (size > roomLeft() && answer.bytes() > 0) {
+        // Only a batch that comes alone may pass the limit, and others came while this was read.
+        answer.dropRecords();
+        due = true;
+      }
       answer.add(share, batch);
     }
-    exchange.setGatheredBytes(answer.bytes());
     boolean cutShort = share.nextOffset < cursor.endOffset;
     boolean hasMore = share.nextOffset < tail.endOffset();
     if (cutShort || (hasMore && mayAnswer())) {
@@ -362,7 +513,7 @@ final class LongPoll {
   /** A partition for which there was no room still tells its consumer how far behind it is. */
   private void noteEnd(Cursor cursor) {
     Tail tail = tailOf(cursor);
-    if (tail != null) {
+    if (tail != null && tail.endOffset() >= cursor.offset) {
       cursor.endOffset = tail.endOffset();
     }
   }
@@ -376,6 +527,10 @@ final class LongPoll {
     if (deadline != null) {
       deadline.cancel();
     }
+    if (roomCheck != null) {
+      roomCheck.cancel();
+    }
+    turn.stopWaiting(onGranted);
     session.setPoll(null);
     // A consumer that asks for the same offset again does not say so, and must get the same answer.
     // Those that were crowded out go first, since only a first batch may be oversized.
@@ -387,6 +542,10 @@ final class LongPoll {
           && share.error == Errors.NONE
           && !share.cursor.removed) {
         noteEnd(share.cursor);
+      }
+      if (share.behind && share.error == Errors.NONE) {
+        // Its end would be told as the partition's, and is known to be out of date.
+        refuse(share.cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       }
       if (share.complete && share.batches.isEmpty()) {
         session.queueFirst(share.cursor);

@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tail implements Broker.Watcher {
   final PartitionId partition;
-  private final Mirror broker;
+
+  /** The room that one batch took in the last read from the store, as a guess for the next. */
+  long batchCost;
+
   private final ObjIntConsumer<Tail> whenCached;
   private final Broker.Watch watch;
   private final Deque<Batch> batches = new ArrayDeque<>(2);
@@ -40,7 +41,6 @@ final class Tail implements Broker.Watcher {
   private boolean usedSinceSweep;
 
   Tail(Mirror broker, PartitionId partition, ObjIntConsumer<Tail> whenCached) {
-    this.broker = broker;
     this.partition = partition;
     this.whenCached = whenCached;
     this.route = broker.route(partition);
@@ -61,13 +61,11 @@ final class Tail implements Broker.Watcher {
     return endOffset;
   }
 
-  /** As {@link Broker#read}. */
-  void read(long offset, int maxBytes, IntFunction<byte[]> arrays, Consumer<Broker.Reading> done) {
-    if (offset >= Math.max(startOffset, cachedFrom) && offset <= endOffset) {
-      done.accept(new Broker.Reading(Status.OK, cached(offset, maxBytes), startOffset, endOffset));
-    } else {
-      broker.read(partition, offset, maxBytes, arrays, done);
-    }
+  /** As {@link Broker#read}, or null if that must be asked. */
+  Broker.@Nullable Reading readCached(long offset, int maxBytes) {
+    return offset >= Math.max(startOffset, cachedFrom) && offset <= endOffset
+        ? new Broker.Reading(Status.OK, cached(offset, maxBytes), startOffset, endOffset)
+        : null;
   }
 
   void add(Cursor cursor) {

@@ -53,6 +53,10 @@ final class LoopScheduler implements Scheduler {
     later.execute(action);
   }
 
+  void fromAnyThread(Runnable action) {
+    loop.execute(() -> guard(action));
+  }
+
   /** Runs the action here and now. Only the protocol loop treats a failure as fatal. */
   void guard(Runnable action) {
     try {

@@ -14,13 +14,13 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.kafka.mirror.ReadRoom.Loan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +42,7 @@ public final class Mirror implements RealmView {
 
   private final LoopScheduler scheduler;
   private final TaskQueue toProtocol;
+  private final ReadRoom readRoom;
   private final Publisher.Subscriber subscriber;
   private final PartitionMap<Route> routes = new PartitionMap<>();
   private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
@@ -58,11 +59,13 @@ public final class Mirror implements RealmView {
       Broker broker,
       LoopScheduler scheduler,
       TaskQueue toProtocol,
+      ReadRoom readRoom,
       Update first,
       Function<Runnable, Publisher.Subscriber> subscribe) {
     this.broker = broker;
     this.scheduler = scheduler;
     this.toProtocol = toProtocol;
+    this.readRoom = readRoom;
     this.catalog = first.catalog();
     this.nodes = first.nodes();
     indexNodes();
@@ -100,20 +103,43 @@ public final class Mirror implements RealmView {
     return usualCallMs;
   }
 
-  /** See {@link Broker#read}. The arrays are asked for on the protocol loop. */
-  public void read(
-      PartitionId partition,
-      long offset,
-      int maxBytes,
-      IntFunction<byte[]> arrays,
-      Consumer<Reading> done) {
-    ask((core, answer) -> core.read(partition, offset, maxBytes, arrays, answer), done);
+  public ReadRoom readRoom() {
+    return readRoom;
   }
 
-  /** See {@link Broker#readByTime}. */
+  /** See {@link ReadRoom#lend}. */
+  public void awaitRoom(long bytes, boolean ahead, Consumer<Loan> granted) {
+    readRoom.lend(bytes, ahead, scheduler::fromAnyThread, granted);
+  }
+
+  /** See {@link Broker#read}. The payloads last until the caller releases the loan. */
+  public void read(
+      PartitionId partition, long offset, int maxBytes, Loan loan, Consumer<Reading> done) {
+    ask((core, answer) -> core.read(partition, offset, maxBytes, loan, answer), done);
+  }
+
+  /**
+   * The same for a search, which waits for room ahead of consumers. So few may run at a time. The
+   * payloads last only until {@code done} returns.
+   */
+  public void read(PartitionId partition, long offset, int maxBytes, Consumer<Reading> done) {
+    search(
+        maxBytes,
+        true,
+        loan -> (core, answer) -> core.read(partition, offset, maxBytes, loan, answer),
+        done);
+  }
+
+  /** As {@link #readByTimeInTurn}, but ahead of consumers. */
   public void readByTime(
       PartitionId partition, long offset, long timestamp, Consumer<Reading> done) {
-    ask((core, answer) -> core.readByTime(partition, offset, timestamp, answer), done);
+    search(ReadRoom.USUAL_READ_BYTES, true, byTime(partition, offset, timestamp), done);
+  }
+
+  /** See {@link Broker#readByTime}. The payload lasts only until {@code done} returns. */
+  public void readByTimeInTurn(
+      PartitionId partition, long offset, long timestamp, Consumer<Reading> done) {
+    search(ReadRoom.USUAL_READ_BYTES, false, byTime(partition, offset, timestamp), done);
   }
 
   /** See {@link Broker#watch}. The watcher first hears the bounds as they are. */
@@ -219,6 +245,29 @@ public final class Mirror implements RealmView {
   public Watch watchRoutes(Consumer<PartitionId> listener) {
     routeListeners.add(listener);
     return () -> routeListeners.remove(listener);
+  }
+
+  private static Function<Loan, Question<Reading>> byTime(
+      PartitionId partition, long offset, long timestamp) {
+    return loan -> (core, answer) -> core.readByTime(partition, offset, timestamp, loan, answer);
+  }
+
+  private void search(
+      long bytes, boolean ahead, Function<Loan, Question<Reading>> read, Consumer<Reading> done) {
+    awaitRoom(
+        bytes,
+        ahead,
+        loan ->
+            ask(
+                read.apply(loan),
+                reading -> {
+                  if (reading.batches().isEmpty() && loan.refusedCost() > 0) {
+                    search(loan.refusedCost(), true, read, done);
+                  } else {
+                    done.accept(reading);
+                  }
+                  loan.release();
+                }));
   }
 
   @SuppressWarnings("ReferenceEquality") // The publisher keeps a snapshot until something changes.

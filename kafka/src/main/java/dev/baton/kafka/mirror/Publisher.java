@@ -7,6 +7,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Route;
+import dev.baton.kafka.wire.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -107,6 +108,7 @@ public final class Publisher implements AutoCloseable {
 
   private final Broker broker;
   private final Executor protocolLoop;
+  private final ReadRoom readRoom = new ReadRoom(Limits.NODE_READ_BYTES);
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Subscriber> toWake = new ArrayList<>();
   private final Map<Integer, Long> suspectedAtMs = new HashMap<>();
@@ -142,6 +144,7 @@ public final class Publisher implements AutoCloseable {
         broker,
         scheduler,
         toProtocol,
+        readRoom,
         new Update(published, catalog, nodes, List.copyOf(broker.routes()), List.of(), 0),
         catchUp -> subscribe(() -> TaskQueue.offer(loop, catchUp)));
   }

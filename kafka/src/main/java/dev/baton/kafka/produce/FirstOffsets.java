@@ -170,14 +170,7 @@ final class FirstOffsets {
       readFrom = offset;
       broker
           .scheduler()
-          .soon(
-              () ->
-                  broker.read(
-                      partition,
-                      offset,
-                      READ_BYTES,
-                      byte[]::new,
-                      it -> scan(it, until, otherwise)));
+          .soon(() -> broker.read(partition, offset, READ_BYTES, it -> scan(it, until, otherwise)));
     }
 
     void scan(Broker.Reading reading, long until, Runnable otherwise) {

@@ -24,6 +24,7 @@ final class SendQueue {
   void add(ByteBuf buffer) {
     buffers.add(buffer);
     bytes += buffer.readableBytes();
+    shrinkFirst();
   }
 
   void copy(ByteBuffer more) {
@@ -42,12 +43,23 @@ final class SendQueue {
       ByteBuffer view = first.nioBuffer();
       int sent = socket.send(view, view.position(), view.limit());
       if (sent == 0) {
+        shrinkFirst();
         return;
       }
       bytes -= sent;
       if (!first.skipBytes(sent).isReadable()) {
         buffers.removeFirst().release();
       }
+    }
+  }
+
+  /** Only unsent bytes are counted, so their buffer must not be far larger. */
+  private void shrinkFirst() {
+    ByteBuf first = buffers.getFirst();
+    if (first.capacity() > 2 * Math.max(first.readableBytes(), MIN_BUFFER_BYTES)) {
+      ByteBuf rest = ByteBufAllocator.DEFAULT.directBuffer(first.readableBytes()).writeBytes(first);
+      buffers.removeFirst().release();
+      buffers.addFirst(rest);
     }
   }
 

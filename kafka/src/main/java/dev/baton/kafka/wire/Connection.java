@@ -59,6 +59,7 @@ final class Connection implements ClientSocket.Owner {
   private final TaskQueue toHandlers;
   private final Admission admission;
   private final Runnable resume = this::startRequests;
+  private final Runnable resumeAnswers = this::writeAnswers;
   private final Admission.Flow flow = new Admission.Flow(resume);
   private final Client client;
   private final Arrivals arrivals;
@@ -71,6 +72,9 @@ final class Connection implements ClientSocket.Owner {
 
   /** What has been read, and could not start at once. */
   private @Nullable ByteBuf unread;
+
+  /** The oldest request's answer, while it waits for the node to have room for it. */
+  private @Nullable Response heldAnswer;
 
   /** Most connections never need it. */
   private @Nullable SlowTransfers slowTransfers;
@@ -149,28 +153,25 @@ final class Connection implements ClientSocket.Owner {
     if (oldest == null || !oldest.isFinished()) {
       return;
     }
-    long gatheredBytes = 0;
-    while (oldest != null && oldest.isFinished()) {
+    while (oldest != null && oldest.isFinished() && write(oldest)) {
       Exchange exchange = oldest;
       oldest = exchange.next;
       exchange.next = null;
       newest = oldest == null ? null : newest;
-      budget.answered(exchange.header().apiKey());
+      if (oldest != null) {
+        oldest.becomeNextToBeAnswered();
+      }
+      budget.answered(exchange);
       budget.release(exchange.requestBytes);
       if (exchange.writingWork > 0) {
         admission.writeAnswered(exchange.writingWork);
       }
-      gatheredBytes += exchange.gatheredBytes;
-      write(exchange);
       if (exchange.response() instanceof Response own) {
         own.release();
       }
     }
     socket.flush();
     countUnsent();
-    if (gatheredBytes > 0) {
-      room.gatheredBytes.addAndGet(-gatheredBytes);
-    }
     if (state == State.FINISHING && oldest == null) {
       shutOutput();
     }
@@ -219,7 +220,10 @@ final class Connection implements ClientSocket.Owner {
 
   private void forget() {
     state = State.GONE;
-    budget.stopWaiting();
+    budget.skipNext();
+    if (heldAnswer != null) {
+      loop.toSockets().execute(resumeAnswers);
+    }
     if (reservedBytes > 0) {
       budget.release(takeReservation());
     }
@@ -283,7 +287,7 @@ final class Connection implements ClientSocket.Owner {
       unread.skipBytes(bytes.position() - start);
     }
     if (reservedBytes > 0 && missingBytes() > 0 && !slowTransfers().isWatchingArrival()) {
-      slowTransfers().watchArrival(reservedBytes, this::missingBytes);
+      slowTransfers().watchArrival(reservedBytes, budget, this::missingBytes);
     }
   }
 
@@ -363,6 +367,7 @@ final class Connection implements ClientSocket.Owner {
       clientId = request.header().clientId();
       if (state == State.MUTE && !request.isSentOnce()) {
         budget.release(size);
+        budget.skipNext();
         return;
       }
       exchange = new Exchange(client, request.header(), size, room);
@@ -381,9 +386,10 @@ final class Connection implements ClientSocket.Owner {
     if (exchange.requestBytes > size) {
       budget.overdraw(exchange.requestBytes - size);
     }
-    budget.expectAnswer(exchange.header().apiKey());
+    budget.expectAnswer(exchange);
     if (newest == null) {
       oldest = exchange;
+      exchange.becomeNextToBeAnswered();
     } else {
       newest.next = exchange;
     }
@@ -397,18 +403,34 @@ final class Connection implements ClientSocket.Owner {
     }
   }
 
-  private void write(Exchange exchange) {
+  /** False if the answer must wait, as clients have too much unread. It is then tried again. */
+  private boolean write(Exchange exchange) {
     Object response = exchange.response();
-    if (response == null || state == State.MUTE || state == State.GONE) {
-      return;
+    Response layout = heldAnswer;
+    heldAnswer = null;
+    if (response != null && state != State.MUTE && state != State.GONE) {
+      try {
+        if (layout == null) {
+          layout = RequestCodec.layOut(exchange.header(), exchange.layOut(response));
+        }
+        int bytes = RequestCodec.maxBytes(layout);
+        boolean large = bytes > Limits.SMALL_ANSWER_BYTES;
+        if (large && (room.unsent.isFull() || !loop.forAnswerRoom().claimFront())) {
+          heldAnswer = layout;
+          loop.forAnswerRoom().join(resumeAnswers);
+          return false;
+        }
+        RequestCodec.encode(exchange.header(), layout, socket.outgoing(bytes));
+        if (large) {
+          socket.flush();
+          countUnsent();
+        }
+      } catch (RuntimeException | Error e) {
+        drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
+      }
     }
-    try {
-      Response layout = RequestCodec.layOut(exchange.header(), exchange.layOut(response));
-      RequestCodec.encode(
-          exchange.header(), layout, socket.outgoing(RequestCodec.maxBytes(layout)));
-    } catch (RuntimeException | Error e) {
-      drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
-    }
+    loop.forAnswerRoom().leave(resumeAnswers);
+    return true;
   }
 
   private void shutOutput() {

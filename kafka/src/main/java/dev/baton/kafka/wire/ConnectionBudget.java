@@ -12,14 +12,19 @@ final class ConnectionBudget {
 
   private final NodeRoom room;
   private final ClientLoop loop;
+  private final SharedBytes.Line forPartitionRoom;
   private final Runnable resume;
   private double owedRestMs;
   private int requests;
   private long bytes;
 
+  /** The next request's part of {@link NodeRoom#partitions}. */
+  private int reservedPartitionBytes;
+
   ConnectionBudget(NodeRoom room, ClientLoop loop, Runnable resume) {
     this.room = room;
     this.loop = loop;
+    this.forPartitionRoom = room.partitions.lineOf(loop.events());
     this.resume = resume;
   }
 
@@ -30,8 +35,12 @@ final class ConnectionBudget {
 
   /** False while the node has no room for the request. The connection is resumed when it has. */
   boolean reserve(int requestBytes, short apiKey) {
-    if (apiKey == ApiKeys.FETCH.id && room.unsent.isFull()) {
+    if (room.unsent.isFull() && ApiKeys.hasId(apiKey) && answerBytes(ApiKeys.forId(apiKey)) > 0) {
       loop.forAnswerRoom().join(resume);
+      return false;
+    }
+    if (!reservePartitions(requestBytes, apiKey)) {
+      forPartitionRoom.join(resume);
       return false;
     }
     if (requests == 0 && requestBytes <= Limits.SMALL_REQUEST_BYTES) {
@@ -46,7 +55,36 @@ final class ConnectionBudget {
     return true;
   }
 
-  void stopWaiting() {
+  boolean hasReservedPartitions() {
+    return reservedPartitionBytes > 0;
+  }
+
+  /** The next request will not start. */
+  void skipNext() {
+    stopWaiting();
+    room.partitions.add(-reservedPartitionBytes);
+    reservedPartitionBytes = 0;
+  }
+
+  private boolean reservePartitions(int requestBytes, short apiKey) {
+    boolean namesPartitions =
+        apiKey == ApiKeys.FETCH.id
+            || apiKey == ApiKeys.LIST_OFFSETS.id
+            || apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH.id;
+    if (!namesPartitions
+        || requestBytes <= Limits.FEW_PARTITIONS_BYTES
+        || hasReservedPartitions()) {
+      return true;
+    }
+    int wanted = Limits.PARTITION_EXPANSION * requestBytes;
+    if (forPartitionRoom.claimFront() && room.partitions.take(wanted)) {
+      reservedPartitionBytes = wanted;
+    }
+    return hasReservedPartitions();
+  }
+
+  private void stopWaiting() {
+    forPartitionRoom.leave(resume);
     loop.forRequestRoom().leave(resume);
     loop.forAnswerRoom().leave(resume);
   }
@@ -79,19 +117,33 @@ final class ConnectionBudget {
     return restMs;
   }
 
-  void expectAnswer(ApiKeys api) {
-    bytes += answerBytes(api);
+  void expectAnswer(Exchange exchange) {
+    bytes += answerBytes(exchange.header().apiKey());
+    exchange.partitionBytes = reservedPartitionBytes;
+    reservedPartitionBytes = 0;
   }
 
-  void answered(ApiKeys api) {
-    bytes -= answerBytes(api);
+  void answered(Exchange exchange) {
+    bytes -= answerBytes(exchange.header().apiKey());
+    if (exchange.partitionBytes > 0) {
+      room.partitions.add(-exchange.partitionBytes);
+    }
   }
 
   /** These requests are small, but a client that pipelines them could pile up huge answers. */
   private static int answerBytes(ApiKeys api) {
     return switch (api) {
       case FETCH -> Limits.FETCH_BYTES;
-      case METADATA -> 1 << 20;
+      case METADATA,
+          DESCRIBE_CONFIGS,
+          DESCRIBE_ACLS,
+          DESCRIBE_LOG_DIRS,
+          DESCRIBE_USER_SCRAM_CREDENTIALS,
+          DESCRIBE_GROUPS,
+          CONSUMER_GROUP_DESCRIBE,
+          LIST_GROUPS,
+          OFFSET_FETCH ->
+          1 << 20;
       default -> 0;
     };
   }

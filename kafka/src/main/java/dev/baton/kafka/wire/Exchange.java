@@ -26,7 +26,7 @@ public final class Exchange implements Sender {
   private final NodeRoom room;
   int requestBytes;
   long expandedBytes;
-  int gatheredBytes;
+  int partitionBytes;
   int writingWork;
   long arrivedAfterMs;
   Runnable work = () -> {};
@@ -44,6 +44,8 @@ public final class Exchange implements Sender {
 
   private boolean change;
   private boolean finished;
+  private boolean nextToBeAnswered;
+  private @Nullable Runnable whenNext;
 
   Exchange(Client client, Header header, int requestBytes, NodeRoom room) {
     this.room = room;
@@ -74,12 +76,22 @@ public final class Exchange implements Sender {
     expandedBytes = bytes;
   }
 
-  /** Counts the answer so far against the node, until it is written. Small ones are free. */
-  public void setGatheredBytes(int bytes) {
-    if (bytes > Limits.CROWDED_FETCH_BYTES) {
-      room.gatheredBytes.addAndGet(bytes - gatheredBytes);
-      gatheredBytes = bytes;
-    }
+  /** Whether all earlier requests of its connection have had their answers written. */
+  public boolean isNextToBeAnswered() {
+    return nextToBeAnswered;
+  }
+
+  public void whenNextToBeAnswered(Runnable action) {
+    whenNext = action;
+  }
+
+  /** Whether it names so many partitions that they count against the node. */
+  public boolean holdsPartitionRoom() {
+    return partitionBytes > 0;
+  }
+
+  public boolean isPartitionRoomAwaited() {
+    return room.partitions.isAwaited();
   }
 
   public boolean isNodeCrowdedWithAnswers() {
@@ -189,6 +201,13 @@ public final class Exchange implements Sender {
 
   void catalogChecked(boolean confirmed) {
     catalogCheck = confirmed ? CatalogCheck.CONFIRMED : CatalogCheck.FAILED;
+  }
+
+  void becomeNextToBeAnswered() {
+    nextToBeAnswered = true;
+    if (whenNext != null) {
+      whenNext.run();
+    }
   }
 
   boolean isFinished() {

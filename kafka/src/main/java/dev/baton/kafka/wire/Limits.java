@@ -2,6 +2,9 @@ package dev.baton.kafka.wire;
 
 /** What clients may cost a node. docs/limits.md says what happens at each limit. */
 public final class Limits {
+  /** The JVM allows as much outside the heap, where requests and unsent answers are. */
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   /** The most connections, however many open files and however much heap the process has. */
   public static final int CONNECTIONS = 100_000;
 
@@ -42,7 +45,16 @@ public final class Limits {
 
   public static final int CONNECTION_REQUESTS_IN_FLIGHT = 256;
   public static final int CONNECTION_BYTES_IN_FLIGHT = 32 << 20;
-  public static final int NODE_BYTES_IN_FLIGHT = 128 << 20;
+  public static final int NODE_BYTES_IN_FLIGHT = partOfHeap(8, 128 << 20);
+
+  /** The objects for the partitions that fetches and look-ups of offsets name, until answered. */
+  public static final int NODE_PARTITION_BYTES = partOfHeap(8, 512 << 20);
+
+  /** They take about this many times the request's size. */
+  public static final int PARTITION_EXPANSION = 16;
+
+  /** A request up to this size is within its connection's own share of the heap. */
+  public static final int FEW_PARTITIONS_BYTES = 512;
 
   /** A request is one unit of work, and one more for each so many bytes and so many fields. */
   public static final int BYTES_PER_WORK = 2 << 10;
@@ -64,10 +76,20 @@ public final class Limits {
   /** Client loops split each limit evenly. Beyond this many loops, each still gets such a share. */
   public static final int WORK_SHARES = 4;
 
-  /** Answers that clients have yet to read. Past it, fetches wait. */
-  public static final int NODE_UNSENT_BYTES = 256 << 20;
+  /**
+   * Records that are read for clients, and not yet written. A large array may take twice its size.
+   */
+  public static final int NODE_READ_BYTES = partOfHeap(16, 256 << 20);
 
-  /** The same, with those being gathered. Past it, fetches get small answers, and need not wait. */
+  /** A fetch that has waited this long for that room, and its own time, is answered empty. */
+  public static final int READ_ROOM_WAIT_MS = 2_000;
+
+  /** Answers that clients have yet to read. Past it, large ones wait. */
+  public static final int NODE_UNSENT_BYTES = partOfHeap(8, 256 << 20);
+
+  public static final int SMALL_ANSWER_BYTES = 16 << 10;
+
+  /** Past this many of them, fetches get small answers, and need not wait. */
   public static final int CROWDED_ANSWER_BYTES = NODE_UNSENT_BYTES / 2;
 
   /** The records in such an answer. A first batch that is larger still goes out whole. */
@@ -85,7 +107,10 @@ public final class Limits {
   public static final int FETCH_WAIT_MS = 30_000;
 
   /** The partitions in all of a node's fetch sessions. */
-  public static final int SESSION_PARTITIONS = 500_000;
+  public static final int SESSION_PARTITIONS = partOfHeap(2 << 10, 500_000);
+
+  /** What a session may keep for partitions that do not exist, all of which each answer names. */
+  public static final int SESSION_MISSING_BYTES = 64 << 10;
 
   /** How long a request may take to arrive, since it holds its share of the node's limit. */
   public static final int REQUEST_ARRIVAL_MS = 30_000;
@@ -93,4 +118,8 @@ public final class Limits {
   public static final int IDLE_MS = 600_000;
 
   private Limits() {}
+
+  private static int partOfHeap(int divisor, int most) {
+    return (int) Math.min(HEAP_BYTES / divisor, most);
+  }
 }

@@ -1,7 +1,5 @@
 package dev.baton.kafka.wire;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
  * What all of a node's connections share: their number, and memory in each direction. Any loop may
  * use it.
@@ -13,10 +11,10 @@ final class NodeRoom {
   /** Answers that wait for their clients to read them. */
   final SharedBytes unsent = new SharedBytes(Limits.NODE_UNSENT_BYTES);
 
-  /** Large answers that are being gathered, or are on their way to their sockets. */
-  final AtomicLong gatheredBytes = new AtomicLong();
+  /** See {@link Limits#NODE_PARTITION_BYTES}. */
+  final SharedBytes partitions = new SharedBytes(Limits.NODE_PARTITION_BYTES);
 
   boolean isCrowdedWithAnswers() {
-    return gatheredBytes.get() + unsent.used() > Limits.CROWDED_ANSWER_BYTES;
+    return unsent.used() > Limits.CROWDED_ANSWER_BYTES;
   }
 }

@@ -55,6 +55,14 @@ final class SharedBytes {
     }
   }
 
+  /** For that loop only. */
+  Line lineOf(Executor loop) {
+    return lines.stream()
+        .filter(line -> line.loop.equals(loop))
+        .findAny()
+        .orElseGet(() -> newLine(loop));
+  }
+
   Line newLine(Executor loop) {
     var line = new Line(loop);
     lines.add(line);

@@ -35,7 +35,7 @@ final class SlowTransfers {
     return arrivalCheck != null;
   }
 
-  void watchArrival(int requestBytes, LongSupplier missingBytes) {
+  void watchArrival(int requestBytes, ConnectionBudget budget, LongSupplier missingBytes) {
     arrivalCheck =
         repeat(
             new Runnable() {
@@ -46,7 +46,8 @@ final class SlowTransfers {
               public void run() {
                 long missing = missingBytes.getAsLong();
                 boolean inTheWay =
-                    room.requests.isAwaited() && requestBytes > Limits.SMALL_REQUEST_BYTES;
+                    (room.requests.isAwaited() && requestBytes > Limits.SMALL_REQUEST_BYTES)
+                        || (room.partitions.isAwaited() && budget.hasReservedPartitions());
                 waitedMs += CHECK_MS;
                 if (waitedMs >= Limits.REQUEST_ARRIVAL_MS) {
                   drop.accept("a request took over " + Limits.REQUEST_ARRIVAL_MS + " ms");
@@ -84,7 +85,7 @@ final class SlowTransfers {
   private void checkUnsent() {
     long before = countedUnsentBytes;
     countUnsent();
-    if (room.isCrowdedWithAnswers() && isTooSlow(before, countedUnsentBytes)) {
+    if (room.unsent.isAwaited() && isTooSlow(before, countedUnsentBytes)) {
       drop.accept("it reads its answers too slowly, and others wait for their room");
     }
   }

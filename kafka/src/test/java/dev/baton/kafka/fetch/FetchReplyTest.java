@@ -3,7 +3,6 @@ package dev.baton.kafka.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Batch;
 import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.shedding.Redirects.Redirect;
@@ -29,7 +28,7 @@ class FetchReplyTest {
   void writesWhatKafkasClassesDoInEveryVersion() {
     for (int round = 0; round < 2_000; round++) {
       short version = (short) random.nextInt(4, 19);
-      var answer = new FetchAnswer(new WriterPool(0));
+      var answer = new FetchAnswer();
       var expected = new FetchResponseData().setSessionId(version >= 7 ? random.nextInt() : 0);
       Map<Cursor.TopicKey, FetchableTopicResponse> topics = new LinkedHashMap<>();
       for (int left = random.nextInt(6); left > 0; left--) {

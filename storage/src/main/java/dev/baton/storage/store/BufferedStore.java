@@ -5,6 +5,7 @@ import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.host.Backlog;
@@ -21,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -179,9 +179,9 @@ public final class BufferedStore implements RecordStore {
       PartitionId partition,
       long offset,
       int maxBytes,
-      IntFunction<byte[]> arrays,
+      ReadMemory memory,
       Consumer<List<Batch>> done) {
-    var answer = new ReadAnswer.Listed(maxBytes, arrays);
+    var answer = new ReadAnswer.Listed(maxBytes, memory);
     read(partition, offset, answer, () -> done.accept(answer.batches));
   }
 

@@ -2,10 +2,10 @@ package dev.baton.storage.store;
 
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.proto.Batch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 
 /** Gathers what a read gives: one batch, and then as many as fit. */
 abstract class ReadAnswer {
@@ -21,7 +21,7 @@ abstract class ReadAnswer {
   }
 
   /** Returns whether it has kept the batch. */
-  abstract boolean keep(BatchCursor batch, boolean onLoop);
+  abstract boolean keep(BatchCursor batch);
 
   void clear() {
     bytesLeft = maxBytes;
@@ -34,38 +34,37 @@ abstract class ReadAnswer {
 
   /** Returns whether there may be room for another. */
   final boolean offerFromMemory(BatchCursor batch) {
-    return offer(batch, true);
+    return offer(batch);
   }
 
   /**
    * Also stops if the next batch is likely to be too large, and costly to read to find that out.
    */
   final boolean offerFromFile(BatchCursor batch) {
-    return offer(batch, false) && (lastBytes < LARGE_BATCH_BYTES || lastBytes <= bytesLeft);
+    return offer(batch) && (lastBytes < LARGE_BATCH_BYTES || lastBytes <= bytesLeft);
   }
 
-  private boolean offer(BatchCursor batch, boolean onLoop) {
+  private boolean offer(BatchCursor batch) {
     boolean first = !wasOffered();
     lastBytes = batch.payloadBytes();
     bytesLeft -= lastBytes;
-    return (first || bytesLeft >= 0) && keep(batch, onLoop) && bytesLeft > 0;
+    return (first || bytesLeft >= 0) && keep(batch) && bytesLeft > 0;
   }
 
   static final class Listed extends ReadAnswer {
     final List<Batch> batches = new ArrayList<>(2);
 
-    /** For use on the protocol loop only. */
-    private final IntFunction<byte[]> arrays;
+    private final ReadMemory memory;
 
-    Listed(int maxBytes, IntFunction<byte[]> arrays) {
+    Listed(int maxBytes, ReadMemory memory) {
       super(maxBytes);
-      this.arrays = arrays;
+      this.memory = memory;
     }
 
     @Override
-    boolean keep(BatchCursor batch, boolean onLoop) {
-      int bytes = batch.payloadBytes();
-      return batches.add(batch.copy(onLoop ? arrays.apply(bytes) : new byte[bytes]));
+    boolean keep(BatchCursor batch) {
+      byte[] payload = memory.take(batch.payloadBytes());
+      return payload != null && batches.add(batch.copy(payload));
     }
 
     @Override
@@ -84,7 +83,7 @@ abstract class ReadAnswer {
     }
 
     @Override
-    boolean keep(BatchCursor batch, boolean onLoop) {
+    boolean keep(BatchCursor batch) {
       return batch.isIntact() && batches.offer(batch);
     }
 

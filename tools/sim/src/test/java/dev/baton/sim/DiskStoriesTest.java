@@ -178,12 +178,29 @@ class DiskStoriesTest extends Stories {
     victim.drive().garbleNext(partition::equals);
     scenario.write(partition, 5);
     scenario.runFor(1_000);
-    assertThat(readFrom(victim)).anyMatch(Garbling::isGarbled);
+    assertThat(count(Event.DIGEST_MISMATCH)).isZero();
 
     scenario.runFor(11_000);
 
     assertThat(count(Event.DIGEST_MISMATCH)).isEqualTo(1);
     assertThat(readFrom(victim)).hasSize(5).noneMatch(Garbling::isGarbled);
+    assertThat(count(Event.HISTORY_PROXIED)).as("the copy that was read is its own").isZero();
+  }
+
+  @Test
+  void aRecordThatWasStoredWrongIsReadFromAnotherNodeAndRepairedAtOnce() {
+    start(3, 0);
+    Machine victim = follower(0);
+    victim.drive().garbleNext(partition::equals);
+    scenario.write(partition, 5);
+    scenario.runFor(1_000);
+
+    assertThat(readFrom(victim)).hasSize(5).noneMatch(Garbling::isGarbled);
+
+    scenario.runFor(1_000);
+    long proxied = count(Event.HISTORY_PROXIED);
+    assertThat(readFrom(victim)).hasSize(5).noneMatch(Garbling::isGarbled);
+    assertThat(count(Event.HISTORY_PROXIED)).isEqualTo(proxied);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.baton.sim.client;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Broker.Reading;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
@@ -72,7 +73,10 @@ public final class Errands {
         (server, done) ->
             through.ifKnown(
                 partition,
-                () -> server.broker().readByTime(partition, 0, timestamp, done),
+                () ->
+                    server
+                        .broker()
+                        .readByTime(partition, 0, timestamp, ReadMemory.unlimited(), done),
                 status -> done.accept(new Reading(status, List.of(), 0, 0))),
         reading -> {
           if (!reading.batches().isEmpty()) {

@@ -3,6 +3,7 @@ package dev.baton.sim.world;
 import dev.baton.core.codec.BatchCursor;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Member;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -93,12 +93,8 @@ final class TappedStore implements RecordStore {
 
   @Override
   public void read(
-      PartitionId key,
-      long offset,
-      int maxBytes,
-      IntFunction<byte[]> arrays,
-      Consumer<List<Batch>> done) {
-    store.read(key, offset, maxBytes, arrays, done);
+      PartitionId key, long offset, int maxBytes, ReadMemory memory, Consumer<List<Batch>> done) {
+    store.read(key, offset, maxBytes, memory, done);
   }
 
   @Override

@@ -1,0 +1,128 @@
+package dev.baton.core.history;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.HistoryReply;
+import dev.baton.core.proto.HistoryRequest;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Reads records for other nodes, which may ask for far more than their links can carry. Requests
+ * wait, and not answers: a read counts from its start until its answer has left, against its peer's
+ * share and the node's. Peers take turns.
+ */
+final class PeerReads {
+  /** Enough to keep a link busy, and little enough that a slow one leaves room for the others. */
+  private static final long PEER_BYTES = 6 << 20;
+
+  private static final int MIN_READ_BYTES = 64 << 10;
+  private static final int MAX_READ_BYTES = 2 << 20;
+
+  private record Read(Member from, PartitionId key, HistoryRequest request, long bytes) {}
+
+  private static final class Peer {
+    final Deque<Read> urgent = new ArrayDeque<>();
+    final Deque<Read> others = new ArrayDeque<>();
+    long heldBytes;
+
+    boolean isReady() {
+      return heldBytes < PEER_BYTES && !(urgent.isEmpty() && others.isEmpty());
+    }
+  }
+
+  private final Host host;
+  private final long limitBytes;
+  private final Map<Integer, Peer> peers = new HashMap<>();
+  private final SequencedSet<Peer> turns = new LinkedHashSet<>();
+  private long heldBytes;
+  private boolean starting;
+
+  PeerReads(Host host, long limitBytes) {
+    this.host = host;
+    this.limitBytes = limitBytes;
+  }
+
+  void add(Member from, PartitionId key, HistoryRequest request) {
+    Peer peer = peers.computeIfAbsent(from.getNode(), _ -> new Peer());
+    int bytes = Math.clamp(request.getMaxBytes(), MIN_READ_BYTES, MAX_READ_BYTES);
+    (request.getUrgent() ? peer.urgent : peer.others).add(new Read(from, key, request, bytes));
+    startSome(peer);
+  }
+
+  /** The peer asks again for what it still wants. */
+  void onReset(int node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.urgent.clear();
+      peer.others.clear();
+    }
+  }
+
+  private void startSome(Peer changed) {
+    turns.add(changed);
+    if (starting) {
+      return;
+    }
+    starting = true;
+    while (heldBytes < limitBytes && !turns.isEmpty()) {
+      Peer peer = turns.removeFirst();
+      if (peer.isReady()) {
+        turns.add(peer);
+        start(peer, (peer.urgent.isEmpty() ? peer.others : peer.urgent).remove());
+      }
+    }
+    starting = false;
+  }
+
+  private void start(Peer peer, Read read) {
+    hold(peer, read.bytes());
+    var memory = new ReadMemory(read.bytes());
+    HistoryRequest request = read.request();
+    host.store()
+        .read(
+            read.key(),
+            request.getOffset(),
+            request.getMaxBytes(),
+            memory,
+            batches -> {
+              if (batches.isEmpty() && memory.refusedCost() > 0) {
+                peer.urgent.addFirst(
+                    new Read(read.from(), read.key(), request, memory.refusedCost()));
+              } else {
+                answer(peer, read, batches, memory.usedBytes());
+              }
+              release(peer, read.bytes());
+            });
+  }
+
+  private void answer(Peer peer, Read read, List<Batch> batches, long bytes) {
+    HistoryReply.Builder reply =
+        HistoryReply.newBuilder()
+            .setId(read.request().getId())
+            .addAllBatches(Digests.intactPrefix(batches));
+    hold(peer, bytes);
+    host.peers().send(read.from(), PeerMessage.newBuilder().setHistoryReply(reply).build());
+    host.peers().whenBulkSent(read.from().getNode(), () -> release(peer, bytes));
+  }
+
+  private void hold(Peer peer, long bytes) {
+    peer.heldBytes += bytes;
+    heldBytes += bytes;
+  }
+
+  private void release(Peer peer, long bytes) {
+    hold(peer, -bytes);
+    startSome(peer);
+  }
+}

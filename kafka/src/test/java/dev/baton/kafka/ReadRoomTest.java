@@ -1,0 +1,164 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.listOffsets;
+import static dev.baton.kafka.Samples.records;
+import static dev.baton.kafka.Samples.write;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.kafka.wire.Limits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads that together want more than the node's room for them take turns, and all end well. */
+class ReadRoomTest extends OnFakeRealm {
+  private static final int BATCH_BYTES = 8_000_000;
+  private static final int BATCHES_THAT_FIT = Limits.NODE_READ_BYTES / BATCH_BYTES + 1;
+
+  private final List<RawClient> crowd = new ArrayList<>();
+
+  @BeforeEach
+  void allowLargeBatches() {
+    realm.run(
+        () -> {
+          realm.create(TOPIC, 2, Map.of("max.message.bytes", "16777216"));
+          realm.old.showsBatches = false;
+        });
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    for (RawClient each : crowd) {
+      each.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1 << 20})
+  void consumersOfOneLargeBatchGetItInTurnWhateverLimitTheyGive(int limit) throws Exception {
+    write(client, 1, batch(BATCH_BYTES));
+    FetchRequestData request = fetch(0, 0);
+    request.topics().getFirst().partitions().getLast().setPartitionMaxBytes(limit);
+    holdReads();
+    for (int i = 0; i < 2 * BATCHES_THAT_FIT; i++) {
+      join().send(request, BY_NAME);
+    }
+
+    assertThat(bytesReadWhileNoneIsAnswered()).isLessThan(Limits.NODE_READ_BYTES + BATCH_BYTES);
+
+    assertThat(receiveAll(FetchResponseData.class))
+        .allSatisfy(answer -> assertThat(records(answer)).containsExactly("1@0"));
+  }
+
+  @Test
+  void lookUpsByTimeTakeTurns() throws Exception {
+    write(client, 1, batch(BATCH_BYTES));
+    holdReads();
+    for (int i = 0; i < 2 * BATCHES_THAT_FIT; i++) {
+      join().send(listOffsets(1, MAX_TIMESTAMP), 7);
+    }
+
+    assertThat(bytesReadWhileNoneIsAnswered()).isLessThan(Limits.NODE_READ_BYTES + BATCH_BYTES);
+
+    assertThat(receiveAll(ListOffsetsResponseData.class))
+        .extracting(answer -> answer.topics().getFirst().partitions().getFirst().offset())
+        .containsOnly(0L);
+  }
+
+  @Test
+  void pollsThatWaitForMoreRecordsGiveWayToOneThatNeedsTheirRoom() throws Exception {
+    write(client, 0, batch(BATCH_BYTES));
+    FetchRequestData patient = fetch(0).setMinBytes(Limits.FETCH_BYTES);
+    for (int i = 0; i <= BATCHES_THAT_FIT; i++) {
+      join().send(patient, BY_NAME);
+    }
+    realm.await(() -> realm.old.reads >= crowd.size());
+
+    assertThat(records(client.call(fetch(0), BY_NAME, FetchResponseData.class))).hasSize(1);
+  }
+
+  @Test
+  void aFetchReadsNothingWhileItsAnswerWouldWaitBehindAnother() throws Exception {
+    write(client, 0, batch(100_000));
+    List<Runnable> replies = new ArrayList<>();
+    realm.run(() -> realm.old.heldReplies = replies);
+    client.send(listOffsets(0, LATEST_TIMESTAMP), 7);
+    client.send(fetch(0), BY_NAME);
+    realm.await(() -> !replies.isEmpty() && !realm.log(TOPIC, 0).watchers.isEmpty());
+    realm.run(() -> {});
+
+    assertThat(realm.get(() -> realm.old.reads)).isZero();
+
+    realm.run(() -> replies.forEach(Runnable::run));
+    client.receive(ListOffsetsResponseData.class);
+    assertThat(records(client.receive(FetchResponseData.class))).containsExactly("0@0");
+  }
+
+  @Test
+  void aSessionDoesNotGatherNamesOfTopicsThatDoNotExist() throws IOException {
+    FetchRequestData opening = fetch(0).setSessionEpoch(0).setMaxWaitMs(0);
+    int session = client.call(opening, BY_NAME, FetchResponseData.class).sessionId();
+
+    List<Errors> errors = new ArrayList<>();
+    for (int epoch = 1; epoch <= 3; epoch++) {
+      FetchRequestData next = fetch(0).setSessionId(session).setSessionEpoch(epoch);
+      next.topics().getFirst().setTopic(String.valueOf(epoch).repeat(30_000));
+      errors.add(Errors.forCode(client.call(next, BY_NAME, FetchResponseData.class).errorCode()));
+    }
+
+    assertThat(errors).containsExactly(Errors.NONE, Errors.NONE, Errors.FETCH_SESSION_ID_NOT_FOUND);
+  }
+
+  private void holdReads() {
+    realm.run(() -> realm.old.heldReads = new ArrayList<>());
+  }
+
+  private long bytesReadWhileNoneIsAnswered() throws InterruptedException {
+    realm.await(
+        () -> realm.old.bytesRead >= Math.min(BATCHES_THAT_FIT / 2, 8) * (long) BATCH_BYTES);
+    Thread.sleep(300);
+    return realm.get(
+        () -> {
+          List<Runnable> held = realm.old.heldReads;
+          realm.old.heldReads = null;
+          held.forEach(Runnable::run);
+          return realm.old.bytesRead;
+        });
+  }
+
+  /** Each reads on a thread of its own, as one that left its answer unread would be closed. */
+  private <T extends ApiMessage> List<T> receiveAll(Class<T> type) throws Exception {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      return threads
+          .invokeAll(crowd.stream().<Callable<T>>map(it -> () -> it.receive(type)).toList())
+          .stream()
+          .map(Future::resultNow)
+          .toList();
+    }
+  }
+
+  private RawClient join() throws IOException {
+    crowd.add(new RawClient(realm.old));
+    return crowd.getLast();
+  }
+}
