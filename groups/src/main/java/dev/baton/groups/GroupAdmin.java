@@ -2,19 +2,28 @@ package dev.baton.groups;
 
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.offsets.Committers;
 import dev.baton.groups.offsets.GroupTopicIndex;
 import dev.baton.groups.offsets.OffsetCleaner;
+import dev.baton.groups.offsets.OffsetStore;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.RequestContext;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -26,12 +35,18 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Which groups exist: listing, describing and deleting them, and sweeping up unused ones. */
 final class GroupAdmin {
   static final long SWEEP_INTERVAL_MS = 600_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(GroupAdmin.class);
 
   private final Broker broker;
   private final Scheduler scheduler;
@@ -40,6 +55,11 @@ final class GroupAdmin {
   private final GroupTopicIndex topicIndex;
   private final OffsetCleaner cleaner;
   private final Committers committers;
+  private final OffsetStore store;
+
+  /** The groups without members that the sweep has yet to look for offsets of, one at a time. */
+  private final Queue<String> unchecked = new ArrayDeque<>();
+
   private Scheduler.Timer sweeper;
 
   GroupAdmin(
@@ -48,7 +68,9 @@ final class GroupAdmin {
       KafkaShard kafka,
       GroupTopicIndex topicIndex,
       OffsetCleaner cleaner,
-      Committers committers) {
+      Committers committers,
+      OffsetStore store) {
+    this.store = store;
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.log = log;
@@ -61,8 +83,25 @@ final class GroupAdmin {
 
   /** Once the groups have loaded. */
   void start() {
+    dropUnwritableGroups();
     restoreGroupsWithOnlyOffsets();
     cleaner.dropAll();
+  }
+
+  /**
+   * Earlier builds took commits under ids that are too long for the wire once they are decoded. No
+   * request could read or delete them, and they failed every listing.
+   */
+  private void dropUnwritableGroups() {
+    for (String group : List.copyOf(topicIndex.groups())) {
+      if (Utils.utf8Length(group) > Short.MAX_VALUE) {
+        GroupTopics entry = topicIndex.of(group);
+        var write = KeyedWrite.newBuilder();
+        cleaner.note(group, write);
+        topicIndex.remove(group, write);
+        log.append(write, () -> cleaner.drop(group, entry));
+      }
+    }
   }
 
   /**
@@ -85,7 +124,7 @@ final class GroupAdmin {
             groups ->
                 groups.listGroups(
                     request.statesFilter(), request.typesFilter(), KafkaShard.LATEST));
-    log.answerProven(pending, new ListGroupsResponseData().setGroups(listed));
+    answerIfRoom(pending, new ListGroupsResponseData().setGroups(listed));
   }
 
   void describe(PendingRequest pending, DescribeGroupsRequestData request) {
@@ -93,7 +132,7 @@ final class GroupAdmin {
         kafka.read(
             groups ->
                 groups.describeGroups(pending.context(), request.groups(), KafkaShard.LATEST));
-    log.answerProven(pending, new DescribeGroupsResponseData().setGroups(described));
+    answerIfRoom(pending, new DescribeGroupsResponseData().setGroups(described));
   }
 
   void describe(PendingRequest pending, ConsumerGroupDescribeRequestData request) {
@@ -102,7 +141,15 @@ final class GroupAdmin {
     described.stream()
         .filter(group -> group.groupId().isEmpty())
         .forEach(group -> group.setErrorCode(Errors.INVALID_GROUP_ID.code()).setErrorMessage(null));
-    log.answerProven(pending, new ConsumerGroupDescribeResponseData().setGroups(described));
+    answerIfRoom(pending, new ConsumerGroupDescribeResponseData().setGroups(described));
+  }
+
+  private void answerIfRoom(PendingRequest pending, ApiMessage response) {
+    if (pending.hasRoomFor(response)) {
+      log.answerProven(pending, response);
+    } else {
+      pending.refuseAsTooLarge();
+    }
   }
 
   /**
@@ -122,6 +169,12 @@ final class GroupAdmin {
   }
 
   private void deleteFenced(PendingRequest pending, DeleteGroupsRequestData request) {
+    if (pending.origin().getCanConfirm()
+        && request.groupsNames().stream()
+            .anyMatch(group -> committers.mayBeLateFor(pending, group))) {
+      committers.doubt(pending);
+      return;
+    }
     var response = new DeleteGroupsResponseData();
     var deleted = new LinkedHashMap<String, GroupTopics>();
     for (String group : request.groupsNames()) {
@@ -129,7 +182,7 @@ final class GroupAdmin {
       Errors doubt = committers.judgeDeletion(pending, group);
       var result =
           doubt == Errors.NONE
-              ? deleteIfEmpty(pending.context(), group)
+              ? deleteIfEmpty(pending, group)
               : new DeletableGroupResult().setGroupId(group).setErrorCode(doubt.code());
       response.results().add(result);
       if (result.errorCode() == Errors.NONE.code()) {
@@ -149,20 +202,24 @@ final class GroupAdmin {
         });
   }
 
-  private DeletableGroupResult deleteIfEmpty(AuthorizableRequestContext context, String group) {
+  private DeletableGroupResult deleteIfEmpty(@Nullable PendingRequest pending, String group) {
+    var context =
+        pending == null
+            ? RequestContext.internal(new DeleteGroupsRequestData())
+            : pending.context();
     var deletion = kafka.read(groups -> groups.deleteGroups(context, List.of(group)));
     var result = deletion.response().find(group).duplicate();
     if (result.errorCode() == Errors.NONE.code()) {
       var write = KeyedWrite.newBuilder();
       cleaner.note(group, write);
+      committers.onDeleted(group, pending, scheduler.nowMs());
       topicIndex.remove(group, write);
-      committers.forget(group);
       kafka.commit(deletion, write);
     }
     return result;
   }
 
-  /** Deletes the groups that have neither members nor a topic with offsets. */
+  /** Deletes the groups that have neither members nor offsets. */
   private void sweep() {
     sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
     if (log.isEnded() || log.isCatalogBehind()) {
@@ -170,11 +227,72 @@ final class GroupAdmin {
     }
     cleaner.dropAll();
     committers.forgetDeletedTopics(broker.catalog());
-    var context = RequestContext.internal(new DeleteGroupsRequestData());
+    boolean idle = unchecked.isEmpty();
     for (String group : groupsIn(List.of("Empty"))) {
       if (topicIndex.liveTopics(topicIndex.of(group)).isEmpty()) {
-        deleteIfEmpty(context, group);
+        sweepUp(group);
+      } else if (idle) {
+        unchecked.add(group);
       }
+    }
+    if (idle) {
+      checkNext();
+    }
+  }
+
+  /** OffsetDelete leaves a topic in the index, so only the partitions know what is left. */
+  private void checkNext() {
+    String group = unchecked.peek();
+    if (group == null) {
+      return;
+    }
+    GroupTopics entry = topicIndex.of(group);
+    BooleanSupplier untouched = committers.watch(group);
+    Consumer<Boolean> then =
+        none -> {
+          if (none
+              && untouched.getAsBoolean()
+              && !log.isEnded()
+              && entry.equals(topicIndex.of(group))) {
+            sweepUp(group);
+          }
+          unchecked.remove();
+          scheduler.after(1, this::checkNext);
+        };
+    Iterator<PartitionId> partitions = topicIndex.livePartitions(entry).iterator();
+    log.afterWrites(
+        null, () -> store.afterCommits(group, () -> hasNoOffsets(group, entry, partitions, then)));
+  }
+
+  private void hasNoOffsets(
+      String group, GroupTopics entry, Iterator<PartitionId> partitions, Consumer<Boolean> done) {
+    if (!partitions.hasNext()) {
+      done.accept(true);
+      return;
+    }
+    store.read(
+        partitions.next(),
+        group,
+        reply -> {
+          Commit commit = reply.getCommit();
+          if (!Replies.isOk(reply)
+              || (commit.hasOffset() && commit.getGroupCreation() == entry.getCreation())) {
+            done.accept(false);
+          } else {
+            scheduler.soon(() -> hasNoOffsets(group, entry, partitions, done));
+          }
+        });
+  }
+
+  /** Nobody is there to be refused, and one odd group must not stop the node. */
+  private void sweepUp(String group) {
+    GroupTopics entry = topicIndex.of(group);
+    try {
+      if (deleteIfEmpty(null, group).errorCode() == Errors.NONE.code()) {
+        log.afterWrites(null, () -> cleaner.drop(group, entry));
+      }
+    } catch (ApiException refusal) {
+      LOG.warn("Cannot delete an unused group: {}", refusal.getMessage());
     }
   }
 

@@ -4,14 +4,19 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.RealmView;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
+import dev.baton.groups.request.AnswerRoom;
+import dev.baton.groups.request.Asker;
 import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,6 +43,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +55,11 @@ import org.jspecify.annotations.Nullable;
 public final class GroupApi {
   public record Versions(short min, short max) {}
 
-  private record Sender(GroupClient client, RequestHeader header) {}
+  private interface Merge<R> {
+    void add(R whole, PartitionId shard, ApiMessage part);
+  }
+
+  private record Sender(GroupClient client, Asker asker, RequestHeader header) {}
 
   /** Spelled out, so that a newer Kafka library cannot advertise what nobody has looked at. */
   private static final Map<ApiKeys, Versions> SUPPORTED =
@@ -87,15 +97,10 @@ public final class GroupApi {
     return CoordinatorLocator.routeElsewhere(realm, PartitionId.shardOf(group)) != null;
   }
 
-  /**
-   * Takes a request of a {@link #supported} key and version. A connection's come in order.
-   *
-   * @param sparedMs for how long after a change of coordinator the client's heartbeats are
-   *     forwarded, as the caller has a better way to shed it
-   */
+  /** Takes a request of a {@link #supported} key and version. A connection's come in order. */
   public void handle(
       GroupClient client,
-      long sparedMs,
+      Asker asker,
       RequestHeader header,
       ApiMessage request,
       Consumer<ApiMessage> done) {
@@ -105,11 +110,9 @@ public final class GroupApi {
     }
     String group = soleGroup(request, header.apiVersion());
     if (group == null) {
-      split(new Sender(client, header), request, done);
+      split(new Sender(client, asker, header), request, done);
     } else {
-      client
-          .queue(PartitionId.shardOf(group), broker, locator)
-          .send(header, request, request instanceof HeartbeatRequestData ? sparedMs : 0, done);
+      client.queue(PartitionId.shardOf(group), broker, locator).send(header, request, asker, done);
     }
   }
 
@@ -138,7 +141,7 @@ public final class GroupApi {
                   OffsetFetchRequestGroup::groupId,
                   own -> new OffsetFetchRequestData().setGroups(own)),
               new OffsetFetchResponseData(),
-              (all, part) -> all.groups().addAll(((OffsetFetchResponseData) part).groups()),
+              (all, _, part) -> all.groups().addAll(((OffsetFetchResponseData) part).groups()),
               done);
       case DescribeGroupsRequestData describe ->
           scatter(
@@ -148,7 +151,7 @@ public final class GroupApi {
                   id -> id,
                   own -> new DescribeGroupsRequestData().setGroups(own)),
               new DescribeGroupsResponseData(),
-              (all, part) -> all.groups().addAll(((DescribeGroupsResponseData) part).groups()),
+              (all, _, part) -> all.groups().addAll(((DescribeGroupsResponseData) part).groups()),
               done);
       case ConsumerGroupDescribeRequestData describe ->
           scatter(
@@ -158,7 +161,7 @@ public final class GroupApi {
                   id -> id,
                   own -> new ConsumerGroupDescribeRequestData().setGroupIds(own)),
               new ConsumerGroupDescribeResponseData(),
-              (all, part) ->
+              (all, _, part) ->
                   all.groups().addAll(((ConsumerGroupDescribeResponseData) part).groups()),
               done);
       case DeleteGroupsRequestData delete ->
@@ -169,7 +172,7 @@ public final class GroupApi {
                   id -> id,
                   own -> new DeleteGroupsRequestData().setGroupsNames(own)),
               new DeleteGroupsResponseData(),
-              (all, part) ->
+              (all, _, part) ->
                   ((DeleteGroupsResponseData) part)
                       .results()
                       .forEach(result -> all.results().add(result.duplicate())),
@@ -182,14 +185,22 @@ public final class GroupApi {
 
   private void list(Sender sender, ListGroupsRequestData request, Consumer<ApiMessage> done) {
     var parts = new TreeMap<PartitionId, ApiMessage>();
-    locator.shardsToList().forEach(shard -> parts.put(shard, request));
+    var sure = new HashSet<PartitionId>();
+    for (PartitionId shard : locator.shardsToAsk()) {
+      parts.put(shard, request);
+      if (locator.lists(shard)) {
+        sure.add(shard);
+      }
+    }
     scatter(
         sender,
         parts,
         new ListGroupsResponseData(),
-        (all, response) -> {
+        (all, shard, response) -> {
           var part = (ListGroupsResponseData) response;
-          all.groups().addAll(part.groups());
+          if (sure.contains(shard) || locator.lists(shard)) {
+            all.groups().addAll(part.groups());
+          }
           if (part.errorCode() != Errors.NONE.code()) {
             all.setErrorCode(part.errorCode());
           }
@@ -201,20 +212,47 @@ public final class GroupApi {
       Sender sender,
       Map<PartitionId, ApiMessage> parts,
       R response,
-      BiConsumer<R, ApiMessage> merge,
+      Merge<R> merge,
       Consumer<ApiMessage> done) {
+    AnswerRoom room = sender.asker().room();
+    room.divideAmong(parts.size());
+    var left = new ArrayDeque<>(parts.entrySet());
     var gather = new Gather();
-    parts.forEach(
-        (shard, request) ->
-            sender
-                .client()
-                .queue(shard, broker, locator)
-                .send(
-                    sender.header(),
-                    request,
-                    /* sparedMs= */ 0,
-                    gather.part(part -> merge.accept(response, part))));
+    for (int lanes = room.isFilledInTurn() ? 1 : parts.size(); lanes > 0; lanes--) {
+      askNext(
+          sender,
+          left,
+          (shard, part) -> merge.add(response, shard, part),
+          gather.<Boolean>part(_ -> {}));
+    }
     gather.then(() -> done.accept(response));
+  }
+
+  private void askNext(
+      Sender sender,
+      Queue<Map.Entry<PartitionId, ApiMessage>> left,
+      BiConsumer<PartitionId, ApiMessage> merge,
+      Consumer<Boolean> done) {
+    var next = left.poll();
+    if (next == null) {
+      done.accept(true);
+      return;
+    }
+    AnswerRoom room = sender.asker().room();
+    sender
+        .client()
+        .queue(next.getKey(), broker, locator)
+        .send(
+            sender.header(),
+            next.getValue(),
+            sender.asker(),
+            part -> {
+              if (room.isFilledInTurn()) {
+                room.use(part.size(new ObjectSerializationCache(), sender.header().apiVersion()));
+              }
+              merge.accept(next.getKey(), part);
+              askNext(sender, left, merge, done);
+            });
   }
 
   /** Makes one request for each shard, from the distinct items that belong to it. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -72,7 +73,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     writer = new OffsetWriter(broker, log, kafka, topicIndex, store, sequencer, committers);
     reader = new OffsetReader(broker, log, kafka, topicIndex, store);
     var cleaner = new OffsetCleaner(shard, log, topicIndex, store);
-    admin = new GroupAdmin(broker, log, kafka, topicIndex, cleaner, committers);
+    admin = new GroupAdmin(broker, log, kafka, topicIndex, cleaner, committers, store);
     kafka.load(shard, this::start);
   }
 
@@ -119,8 +120,13 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
       }
     } catch (RuntimeException e) {
       // It may have left the term half changed, so it must cost more than the client's connection.
-      throw new IllegalStateException("A group coordinator failed: " + e, e);
+      throw new BrokenInvariant("A group coordinator failed: " + e, e);
     }
+  }
+
+  @Override
+  public long heapBytes() {
+    return kafka.budget().coordinatorBytes();
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.baton.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.AnswerRoom;
+import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
@@ -12,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -19,6 +23,8 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
@@ -51,6 +57,10 @@ final class Connection {
   }
 
   long sparedMs;
+  AnswerRoom room = new AnswerRoom(64 << 20, 64 << 20);
+
+  /** Whether its node can see that the client has given the connection up. */
+  boolean hungUp;
 
   private final FakeNode node;
   private final FakeClock clock;
@@ -94,7 +104,7 @@ final class Connection {
     var future = new CompletableFuture<R>();
     node.api.handle(
         client,
-        sparedMs,
+        new Asker(() -> !hungUp, sparedMs, room),
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,
         response -> {
@@ -175,6 +185,38 @@ final class Connection {
 
   Errors heartbeat(Member member) {
     return await(sendHeartbeat(member));
+  }
+
+  void leave(Member member) {
+    var identity = new LeaveGroupRequestData.MemberIdentity().setMemberId(member.id());
+    ask(
+        new LeaveGroupRequestData().setGroupId(GROUP).setMembers(List.of(identity)),
+        LeaveGroupResponseData.class);
+  }
+
+  /** Of a KIP-848 member that joins, and has yet to say what it subscribes to. */
+  static ConsumerGroupHeartbeatRequestData joining(String member) {
+    return new ConsumerGroupHeartbeatRequestData()
+        .setGroupId(GROUP)
+        .setMemberId(member)
+        .setRebalanceTimeoutMs(60_000)
+        .setTopicPartitions(List.of());
+  }
+
+  static ConsumerGroupHeartbeatRequestData staying(ConsumerGroupHeartbeatResponseData last) {
+    return new ConsumerGroupHeartbeatRequestData()
+        .setGroupId(GROUP)
+        .setMemberId(last.memberId())
+        .setMemberEpoch(last.memberEpoch());
+  }
+
+  ConsumerGroupHeartbeatResponseData beat(ConsumerGroupHeartbeatRequestData request) {
+    return ask(request, ConsumerGroupHeartbeatResponseData.class);
+  }
+
+  /** Joins by KIP-848. */
+  ConsumerGroupHeartbeatResponseData subscribe(String member, String... topics) {
+    return beat(joining(member).setSubscribedTopicNames(List.of(topics)));
   }
 
   static OffsetCommitRequestData commitRequest(Member member, int partition, long offset) {

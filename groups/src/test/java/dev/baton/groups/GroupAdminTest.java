@@ -126,14 +126,42 @@ final class GroupAdminTest extends RealmFixture {
   }
 
   @Test
-  void exactlyOneBrokerListsAGroupEvenIfItsCoordinatorIsNoBroker() {
+  void aGroupIsListedByItsCoordinatorAndByBrokersThatDoNotNameThat() {
     client.commit(Member.NONE, 7);
     shard.handOff(realm.three);
     assertThat(client.listGroups()).isEmpty();
     assertThat(new Connection(realm.three).listGroups()).containsExactly(GROUP);
     realm.serving.remove(realm.three);
     assertThat(client.listGroups()).containsExactly(GROUP);
-    assertThat(new Connection(realm.two).listGroups()).isEmpty();
+    assertThat(new Connection(realm.two).listGroups()).containsExactly(GROUP);
+  }
+
+  @Test
+  void theSweepDeletesAGroupOnceItsLastOffsetIsDeleted() {
+    client.commit(Member.NONE, 7);
+    client.await(client.sendCommit(Connection.commitRequest(Member.NONE, 1, 7)));
+    assertThat(deleteOffset()).isEqualTo(Errors.NONE);
+    realm.clock.advance(GroupAdmin.SWEEP_INTERVAL_MS + 1_000);
+    assertThat(client.committed(1)).isEqualTo(7);
+
+    assertThat(client.deleteGroup()).isEqualTo(Errors.NONE);
+    client.commit(Member.NONE, 8);
+    assertThat(deleteOffset()).isEqualTo(Errors.NONE);
+    realm.clock.advance(GroupAdmin.SWEEP_INTERVAL_MS);
+    assertThat(client.listGroups()).isEmpty();
+  }
+
+  @Test
+  void theSweepSparesACommitThatCrossesItsReads() {
+    realm.topic(TOPIC, 100);
+    client.commit(Member.NONE, 7);
+    assertThat(deleteOffset()).isEqualTo(Errors.NONE);
+    realm.clock.advance(GroupAdmin.SWEEP_INTERVAL_MS + 20 - realm.clock.nowMs());
+
+    assertThat(client.commit(Member.NONE, 8)).isEqualTo(Errors.NONE);
+
+    realm.clock.advance(1_000);
+    assertThat(client.committed()).isEqualTo(8);
   }
 
   private Errors deleteOffset() {

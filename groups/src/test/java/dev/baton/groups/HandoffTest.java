@@ -275,7 +275,7 @@ final class HandoffTest extends RealmFixture {
     assertThat(client.await(heartbeat)).isEqualTo(Errors.NONE);
     assertThat(client.await(fetch).topics().get(0).partitions().get(0).committedOffset())
         .isEqualTo(5);
-    assertThat(client.await(commit)).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(client.await(commit)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
   }
 
   @Test

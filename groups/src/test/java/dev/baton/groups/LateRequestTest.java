@@ -20,7 +20,9 @@ import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 1 reads a request from {@code client} long after that connection was given up. */
 final class LateRequestTest extends RealmFixture {
@@ -187,6 +189,7 @@ final class LateRequestTest extends RealmFixture {
     shard.handOff(realm.two);
     var admin = new Connection(realm.two);
     assertThat(admin.deleteGroup()).isEqualTo(Errors.NONE);
+    client.hungUp = true;
 
     assertThat(client.commit(Member.NONE, 100)).isEqualTo(Errors.NOT_COORDINATOR);
     assertThat(admin.listGroups()).isEmpty();
@@ -204,7 +207,11 @@ final class LateRequestTest extends RealmFixture {
                 .setName(TOPIC)
                 .setPartitions(List.of(new OffsetDeleteRequestPartition())));
 
-    var deleted = new Connection(realm.one).ask(delete, OffsetDeleteResponseData.class);
+    var abandoned = new Connection(realm.one);
+    abandoned.hungUp = true;
+    client.hungUp = true;
+
+    var deleted = abandoned.ask(delete, OffsetDeleteResponseData.class);
 
     assertThat(deleted.topics().find(TOPIC).partitions().find(0).errorCode())
         .isEqualTo(NOT_COORDINATOR);
@@ -276,5 +283,77 @@ final class LateRequestTest extends RealmFixture {
       assertThat((offset % 2 == 0 ? older : other).commit(Member.NONE, offset))
           .isEqualTo(Errors.NONE);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void aCommitDoesNotUndoADeletionOfThisTerm(boolean forwarded, boolean recreated) {
+    new Connection(realm.two).listGroups();
+    realm.clock.advance(1);
+    var abandoned = new Connection(forwarded ? realm.two : realm.one);
+    abandoned.commitPatiently(Member.NONE, 50);
+    abandoned = new Connection(forwarded ? realm.two : realm.one);
+    abandoned.hungUp = true;
+    var next = new Connection(realm.one);
+    next.commit(Member.NONE, 500);
+    assertThat(next.deleteGroup()).isEqualTo(Errors.NONE);
+    if (recreated) {
+      next.await(next.sendCommit(Connection.commitRequest(Member.NONE, 1, 7)));
+      shard.handOff(realm.three);
+    }
+
+    assertThat(abandoned.commit(Member.NONE, 100)).isNotEqualTo(Errors.NONE);
+    assertThat(next.committed()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeptAdminClientResetsAndDeletesAtTheFirstTry(boolean forwarded) {
+    var admin = Connection.ofLibrdkafka(forwarded ? realm.two : realm.one);
+    for (int run = 0; run < 4; run++) {
+      var consumer = Connection.ofLibrdkafka(realm.one);
+      Member member = consumer.join();
+      assertThat(consumer.commit(member, 100)).isEqualTo(Errors.NONE);
+      consumer.leave(member);
+
+      assertThat(run % 2 == 0 ? admin.commit(Member.NONE, 0) : admin.deleteGroup())
+          .isEqualTo(Errors.NONE);
+      assertThat(admin.committed()).isEqualTo(run % 2 == 0 ? 0 : -1);
+    }
+  }
+
+  @Test
+  void aSecondCommitOnAClosedConnectionDoesNotPassForARetry() {
+    client.commit(Member.NONE, 50);
+    new Connection(realm.one).commit(Member.NONE, 500);
+    client.hungUp = true;
+
+    assertThat(client.commit(Member.NONE, 100)).isNotEqualTo(Errors.NONE);
+    assertThat(client.commit(Member.NONE, 101)).isNotEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail("Without a leader epoch, a repeated commit is byte for byte a reset")
+  void aRepeatedCommitOfANonMemberWithNoLeaderEpochDoesNotRewind() {
+    Connection.ofLibrdkafka(realm.one).commit(Member.NONE, 50);
+    shard.elect(realm.two);
+    var next = Connection.ofLibrdkafka(realm.two);
+    next.commit(Member.NONE, 500);
+
+    next.commit(Member.NONE, 100);
+
+    assertThat(next.committed()).isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail("Just after a change, a seek back is byte for byte a repeated commit")
+  void aMemberSeeksBackJustAfterAChangeOfCoordinator() {
+    Member member = client.join();
+    shard.handOff(realm.two);
+    var next = Connection.ofLibrdkafka(realm.two);
+    next.commit(member, 500);
+
+    assertThat(next.commit(member, 100)).isEqualTo(Errors.NONE);
   }
 }

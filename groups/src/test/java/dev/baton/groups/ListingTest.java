@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.routing.CoordinatorLocator;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 final class ListingTest extends RealmFixture {
@@ -21,5 +24,18 @@ final class ListingTest extends RealmFixture {
     assertThat(client.listGroups()).containsExactly(GROUP);
     realm.clock.advance(CoordinatorLocator.KEEP_LISTING_MS);
     assertThat(client.listGroups()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatLeavesACoordinatorOutOfItsBrokersDoesNotLeaveItsGroupsOutSilently() {
+    client.commit(Member.NONE, 7);
+    shard.handOff(realm.three);
+    realm.serving.remove(realm.three);
+    realm.two.cutOff = true;
+
+    var listing =
+        new Connection(realm.two).ask(new ListGroupsRequestData(), ListGroupsResponseData.class);
+
+    assertThat(listing.errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
   }
 }

@@ -175,7 +175,7 @@ final class MembershipTest extends RealmFixture {
         new Connection(realm.three).ask(staying(joined), ConsumerGroupHeartbeatResponseData.class);
     assertThat(next.errorCode()).isZero();
     assertThat(next.memberEpoch()).isEqualTo(joined.memberEpoch());
-    assertThat(next.assignment()).isNull();
+    assertThat(partitions(next)).containsExactly(0, 1, 2);
     assertThat(beat(staying(joined)).errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
     realm.clock.advance(3_000); // This leave comes by the older connection, so it waits.
     assertThat(beat(staying(joined).setMemberEpoch(-1)).errorCode()).isZero();

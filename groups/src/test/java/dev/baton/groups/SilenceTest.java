@@ -82,7 +82,8 @@ final class SilenceTest extends RealmFixture {
     shard.elect(realm.one);
     realm.clock.advance(30_000);
 
-    assertThat(new Connection(realm.one).heartbeat(waiting)).isEqualTo(Errors.NONE);
+    assertThat(new Connection(realm.one).heartbeat(waiting))
+        .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
   @Test

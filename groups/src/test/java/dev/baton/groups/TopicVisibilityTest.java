@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Credential;
+import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.routing.GroupClient;
@@ -57,7 +58,7 @@ class TopicVisibilityTest extends RealmFixture {
             GroupClient.Kind.AWAITS_ANSWERS,
             new Moment(realm.clock.nowMs(), 0),
             0),
-        0,
+        new Asker(() -> true, 0, AnswerRooms.small()),
         new RequestHeader(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1, "app", 0),
         request,
         answer -> answers.add((ConsumerGroupHeartbeatResponseData) answer));

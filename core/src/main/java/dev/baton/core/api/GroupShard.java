@@ -17,6 +17,9 @@ public interface GroupShard {
      */
     void handle(ByteString request, Consumer<Reply> done);
 
+    /** About how much heap it takes beside the shard's state. */
+    long heapBytes();
+
     /**
      * The term is over: the shard was sealed, or its leader deposed. Every append and barrier has
      * been answered, and no request follows. Requests in progress must still be answered.

@@ -6,13 +6,13 @@ public final class Invariants {
 
   public static void check(boolean holds, String invariant) {
     if (!holds) {
-      throw new IllegalStateException(invariant);
+      throw new BrokenInvariant(invariant);
     }
   }
 
   public static void check(boolean holds, String invariant, Object subject) {
     if (!holds) {
-      throw new IllegalStateException(invariant + ": " + subject);
+      throw new BrokenInvariant(invariant + ": " + subject);
     }
   }
 }

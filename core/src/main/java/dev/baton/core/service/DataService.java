@@ -7,6 +7,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.TopicSetting;
@@ -23,6 +24,7 @@ import dev.baton.core.state.CommitTable;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.ProducerTable;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Serves a user's partition: records, offsets and groups' commits. */
 final class DataService implements Service {
@@ -166,6 +168,12 @@ final class DataService implements Service {
   }
 
   private void commit(Request request, Consumer<Reply> done) {
+    if (isOfDeletedTopic(request.getWrite().getCommit())) {
+      // Only a leader that has not been deposed knows the latest epoch.
+      Reply refusal = Replies.refused("the offset was read from a deleted topic of this name");
+      term.barrier(Replies.then(_ -> done.accept(refusal), done));
+      return;
+    }
     Reply refusal =
         term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES
             ? Replies.of(Status.OVERLOADED, "the partition's members cannot keep up")
@@ -175,6 +183,16 @@ final class DataService implements Service {
     } else {
       done.accept(refusal);
     }
+  }
+
+  /**
+   * A consumer that runs while its topic is created anew commits the old topic's position, with an
+   * epoch that this partition has not reached. Java would then drop all Metadata as out of date.
+   */
+  private boolean isOfDeletedTopic(Commit commit) {
+    return commit.getLeaderEpoch() > replica.route().getLeaderEpoch()
+        && IntStream.range(PartitionId.FIRST_USER_TOPIC, replica.id().topic())
+            .anyMatch(topic -> host.routes().isPurged(new PartitionId(topic, 0)));
   }
 
   private Reply withBounds(Reply reply) {
@@ -193,6 +211,10 @@ final class DataService implements Service {
             done.accept(reply);
           } else if (commits.fence(fence.getShard()) > fence.getShardEpoch()) {
             done.accept(Replies.of(Status.FENCED));
+          } else if (commit != null && isOfDeletedTopic(commit)) {
+            // Earlier builds stored those.
+            done.accept(
+                Reply.newBuilder().setCommit(commit.toBuilder().setLeaderEpoch(-1)).build());
           } else {
             done.accept(commit == null ? Replies.OK : Reply.newBuilder().setCommit(commit).build());
           }

@@ -1,6 +1,8 @@
 package dev.baton.core.service;
 
+import dev.baton.core.api.GroupShard;
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.Replies;
@@ -11,11 +13,13 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.state.CommitTable;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.KeyedContent;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that groups take in all of a node's replicas together: committed offsets get an
- * eighth of it, and group shards a sixteenth, as their coordinators need about as much again.
+ * eighth of it, group shards a sixteenth, and the coordinators of those that it leads an eighth.
  *
  * <p>Past a limit, each replica is held to an equal {@linkplain Shares share}, so one crowded topic
  * shuts no other out. Past one and a half times the limit, nothing grows. Shares take a second or
@@ -29,6 +33,8 @@ final class GroupBudget {
   private final Replicas replicas;
   private final long commitLimit;
   private final long shardLimit;
+  private final long coordinatorLimit;
+  private final List<GroupShard.Coordinator> coordinators = new ArrayList<>();
   private long grownBytes;
 
   GroupBudget(Host host, Replicas replicas, long heapBytes) {
@@ -36,6 +42,7 @@ final class GroupBudget {
     this.replicas = replicas;
     commitLimit = heapBytes / 8;
     shardLimit = heapBytes / 16;
+    coordinatorLimit = heapBytes / 8;
     host.scheduler().after(RECOUNT_MS, this::recount);
   }
 
@@ -56,9 +63,19 @@ final class GroupBudget {
     return null;
   }
 
+  void count(GroupShard.Coordinator coordinator, Leadership term) {
+    coordinators.add(coordinator);
+    term.whenEnded(() -> coordinators.remove(coordinator));
+  }
+
   /** One shard never gets more than a quarter, which also bounds it until the shares spread. */
   long shareOf(Replica shard) {
-    return Math.min(shardLimit / 4, Shares.least(host, shard.route(), NodeState::getShardShare));
+    long share =
+        Math.min(shardLimit / 4, Shares.least(host, shard.route(), NodeState::getShardShare));
+    // Coordinators can grow by far more than was sent to them, so their count cannot wait.
+    long bytes = coordinators.stream().mapToLong(GroupShard.Coordinator::heapBytes).sum();
+    long own = share(bytes, coordinatorLimit, Math.max(1, coordinators.size()));
+    return own == 0 ? share : Math.min(share, own);
   }
 
   private void recount() {

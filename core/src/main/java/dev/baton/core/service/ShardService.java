@@ -47,6 +47,7 @@ public final class ShardService implements Service, GroupShard {
   void open(CoordinatorFactory coordinators) {
     epoch = replica.route().getLeaderEpoch();
     coordinator = coordinators.open(this);
+    budget.count(coordinator, term);
     term.whenEnded(coordinator::close);
   }
 

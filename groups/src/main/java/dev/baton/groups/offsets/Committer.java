@@ -41,6 +41,12 @@ public final class Committer {
   /** The partition's leader epoch as the last write was sent, once that has been acknowledged. */
   private int storedInEpoch = NOT_STORED;
 
+  /** Of the last write, but for those that the guard is there to refuse. */
+  private long offset;
+
+  /** A position that was reached by reading has a leader epoch, and a reset has none. */
+  boolean isPosition;
+
   private long storedOffset;
   private int storedLeaderEpoch;
 
@@ -52,8 +58,15 @@ public final class Committer {
     connection = stored.getConnection();
     generation = stored.getGeneration();
     identity = stored.getCommitter();
+    offset = stored.getOffset();
+    isPosition = stored.hasOffset() && stored.getLeaderEpoch() >= 0;
     epoch = stored.getToken().getShardEpoch();
     counter = stored.getToken().getCounter();
+  }
+
+  /** When a connection opened, at the latest, by this node's clock. */
+  static Moment openingOf(Origin origin, boolean local, long nowMs) {
+    return local ? new Moment(origin.getOpenedAtMs(), origin.getNumber()) : Moment.endOf(nowMs);
   }
 
   static long identity(HashStream64 stream, int generation, String member, Origin origin) {
@@ -67,31 +80,40 @@ public final class Committer {
   }
 
   /**
-   * Notes a write that is on its way.
+   * Notes a write that is on its way, and has it refused if it must not lower the offset.
    *
-   * @return whether it must not lower the offset
+   * @param sameSender whether the last write was its sender's too, perhaps in another epoch
    */
-  boolean note(Commit.Builder commit, Origin origin, boolean local, long nowMs, long termSinceMs) {
+  void note(
+      Commit.Builder commit,
+      boolean sameSender,
+      Origin origin,
+      boolean local,
+      long nowMs,
+      long termSinceMs) {
     boolean member = commit.getGeneration() > 0;
     boolean moved = connection != origin.getConnection();
     boolean newTerm = epoch != commit.getToken().getShardEpoch();
-    // A position that was reached by reading has a leader epoch, and a reset has none.
-    mayReplay = member || (!origin.getJava() && commit.getLeaderEpoch() >= 0 && commit.hasOffset());
+    isPosition = commit.hasOffset() && commit.getLeaderEpoch() >= 0;
+    mayReplay = member || (!origin.getJava() && isPosition);
     boolean failedOver = mayReplay && newTerm && nowMs - termSinceMs < REPLAY_MS;
-    if (identity != commit.getCommitter() || newTerm) {
+    if (!sameSender || newTerm) {
       guardedUntilMs = member ? termSinceMs + GUARD_MS : Long.MIN_VALUE;
     }
     // An admin's resets must apply, so a non-member is suspected only when it has changed nodes.
     // Java's never is: without a heartbeat thread, its commits cannot pass each other.
-    if (moved
-        && identity == commit.getCommitter()
-        && (member || failedOver || (forwarded && !origin.getJava()))) {
+    if (moved && sameSender && (member || failedOver || (forwarded && !origin.getJava()))) {
       guardedUntilMs = nowMs + GUARD_MS;
     }
     if (moved) {
-      Moment opened =
-          local ? new Moment(origin.getOpenedAtMs(), origin.getNumber()) : Moment.endOf(nowMs);
-      since = since.isBefore(opened) ? opened : since;
+      since = since.orLater(openingOf(origin, local, nowMs));
+    }
+    commit.setForbidRewind(nowMs < guardedUntilMs);
+    if (commit.getForbidRewind() && sameSender && commit.getOffset() < offset) {
+      // A partition compares only the commits of one epoch.
+      commit.setCommitter(identity).setGeneration(generation);
+    } else {
+      offset = commit.getOffset();
     }
     connection = origin.getConnection();
     generation = commit.getGeneration();
@@ -100,7 +122,6 @@ public final class Committer {
     counter = commit.getToken().getCounter();
     forwarded = !local;
     storedInEpoch = NOT_STORED;
-    return nowMs < guardedUntilMs;
   }
 
   /**

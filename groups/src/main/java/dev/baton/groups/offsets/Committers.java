@@ -6,8 +6,10 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.Moment;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.shard.Sequencer;
 import dev.baton.groups.shard.ShardLog;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +44,9 @@ import org.jspecify.annotations.Nullable;
  *       So clients that share an offset take turns at it, as in Kafka.
  * </ul>
  *
- * Any other is refused with an error that makes a living client try again. Memory holds only what
- * the partitions say and what this term has sent them since, and the read shuts earlier terms out.
+ * A reset or deletion also passes once its node has seen that its client still waits. Any other
+ * request is refused with an error that makes a living client try again. Memory holds only what the
+ * partitions say and what this term has sent them since, and the read shuts earlier terms out.
  */
 public final class Committers {
   /** The last committers of one group. */
@@ -65,12 +69,7 @@ public final class Committers {
       if (last != null || GroupTopicIndex.has(inherited, partition.topic())) {
         return last;
       }
-      var nobody = new Committer(Commit.getDefaultInstance());
-      if (inherited.getTopicsCount() == 0) {
-        // An earlier term may have deleted the group, and a late commit must not bring it back.
-        nobody.epoch = sequencer.term().epoch();
-      }
-      return nobody;
+      return new Committer(Commit.getDefaultInstance());
     }
 
     /** Call it before the group's entry in the topic index changes for the write. */
@@ -96,6 +95,7 @@ public final class Committers {
   private final OffsetStore store;
   private final Sequencer sequencer;
   private final Map<String, Group> groups = new HashMap<>();
+  private final Deletions deletions = new Deletions();
 
   public Committers(
       ShardLog log, GroupTopicIndex topicIndex, OffsetStore store, Sequencer sequencer) {
@@ -141,7 +141,11 @@ public final class Committers {
   }
 
   /** Whether the request is known not to be older than the last change. */
-  boolean mayReplace(Committer last, PendingRequest pending, int generation, long identity) {
+  boolean mayReplace(
+      String group, Committer last, PendingRequest pending, int generation, long identity) {
+    if (last.counter == 0 && generation == 0) {
+      return followsDeletion(group, pending);
+    }
     Origin origin = pending.origin();
     return last.connection == origin.getConnection()
         || generation > last.generation
@@ -151,20 +155,53 @@ public final class Committers {
         || (last.connection == 0 && last.identity == identity && identity != 0);
   }
 
+  /** Where a group has no offset, a deletion of its namesake may have been the last change. */
+  private boolean followsDeletion(String group, PendingRequest pending) {
+    Deletions.Deletion recent = deletions.of(group);
+    Token token = deletedBy(group);
+    return recent.connection() == pending.origin().getConnection()
+        || sequencer.wasSentHereSince(pending, recent.since())
+        || Sequencer.wasSentAfter(pending, token.getShardEpoch(), token.getCounter())
+        || hasWrittenLast(group, pending.origin().getConnection());
+  }
+
+  private boolean hasWrittenLast(String group, long connection) {
+    return of(group).partitions.values().stream().anyMatch(last -> last.connection == connection);
+  }
+
+  /** A token after which no group of this name was deleted. */
+  Token deletedBy(String group) {
+    GroupTopics entry = topicIndex.of(group);
+    boolean exists = entry.getTopicsCount() > 0;
+    return Token.newBuilder()
+        .setShardEpoch(exists ? entry.getDeletedByEpoch() : sequencer.term().epoch())
+        .setCounter(exists ? entry.getDeletedByCounter() : deletions.of(group).counter())
+        .build();
+  }
+
   /**
    * Whether a group may be deleted, once all its partitions have been {@linkplain #learn asked}.
    */
   public Errors judgeDeletion(PendingRequest pending, String name) {
     Group group = of(name);
-    for (PartitionId partition : topicIndex.livePartitions(topicIndex.of(name))) {
-      Committer last = group.last(partition);
-      if (last == null) {
-        return Errors.COORDINATOR_LOAD_IN_PROGRESS;
-      } else if (last.counter > 0 && !mayReplace(last, pending, 0, 0)) {
-        return sequencer.refuseAsLate(pending);
-      }
+    if (topicIndex.livePartitions(topicIndex.of(name)).stream()
+        .anyMatch(partition -> group.last(partition) == null)) {
+      return Errors.COORDINATOR_LOAD_IN_PROGRESS;
     }
-    return Errors.NONE;
+    return mayBeLateFor(pending, name) ? sequencer.refuseAsLate(pending) : Errors.NONE;
+  }
+
+  /** Whether a deletion may be older than one of the group's offsets. */
+  public boolean mayBeLateFor(PendingRequest pending, String name) {
+    return topicIndex.livePartitions(topicIndex.of(name)).stream()
+        .map(of(name)::last)
+        .anyMatch(
+            last -> last != null && last.counter > 0 && !mayReplace(name, last, pending, 0, 0));
+  }
+
+  /** Has the request's origin find out whether its client still waits. */
+  public void doubt(PendingRequest pending) {
+    pending.doubt(sequencer.next());
   }
 
   public void forgetDeletedTopics(Catalog catalog) {
@@ -173,8 +210,33 @@ public final class Committers {
     }
   }
 
-  public void forget(String name) {
+  /**
+   * Call it before the group leaves the topic index.
+   *
+   * @param pending null for the sweep
+   */
+  public void onDeleted(String name, @Nullable PendingRequest pending, long nowMs) {
+    Moment since =
+        pending == null
+            ? Moment.endOf(nowMs)
+            : Committer.openingOf(pending.origin(), pending.isLocal(), nowMs);
+    for (Committer last : of(name).partitions.values()) {
+      since = since.orLater(last.since);
+    }
+    if (pending != null || !topicIndex.liveTopics(topicIndex.of(name)).isEmpty()) {
+      long connection = pending == null ? 0 : pending.origin().getConnection();
+      deletions.add(name, new Deletions.Deletion(sequencer.next().getCounter(), connection, since));
+    }
     groups.remove(name);
+  }
+
+  /** Returns a test of whether the group's offsets have been left alone since this call. */
+  public BooleanSupplier watch(String name) {
+    Token now = sequencer.next();
+    return () ->
+        of(name).partitions.values().stream()
+            .noneMatch(
+                last -> last.epoch == now.getShardEpoch() && last.counter > now.getCounter());
   }
 
   private void read(Group group, PartitionId partition, Consumer<Status> done) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Token;
 import dev.baton.core.proto.Topic;
 import dev.baton.groups.proto.GroupTopics;
 import dev.baton.groups.shard.ShardLog;
@@ -73,18 +74,23 @@ public final class GroupTopicIndex {
   }
 
   /** Logs topics that are new to the group, and returns its creation id. */
-  long enter(String group, List<Integer> topics) {
+  long enter(String group, List<Integer> topics, Token deletedBy) {
     GroupTopics old = of(group);
     var all = new LinkedHashSet<Integer>();
     liveTopics(old).forEach(topic -> all.add(topic.getNumber()));
     all.addAll(topics);
-    long creation = entries.containsKey(group) ? old.getCreation() : shard.random().nextLong();
-    var entry = GroupTopics.newBuilder().setCreation(creation).addAllTopics(all).build();
+    GroupTopics.Builder next = old.toBuilder().clearTopics().addAllTopics(all);
+    if (!entries.containsKey(group)) {
+      next.setCreation(shard.random().nextLong())
+          .setDeletedByEpoch(deletedBy.getShardEpoch())
+          .setDeletedByCounter(deletedBy.getCounter());
+    }
+    GroupTopics entry = next.build();
     entries.put(group, entry);
     var write = KeyedWrite.newBuilder();
     write.addPairsBuilder().setKey(key(group)).setValue(entry.toByteString());
     log.append(write, () -> {});
-    return creation;
+    return entry.getCreation();
   }
 
   /** Voids the group's offsets, by a pair that the caller must log at once. */

@@ -13,10 +13,12 @@ import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.TopicIds;
 import dev.baton.groups.shard.KafkaShard;
 import dev.baton.groups.shard.ShardLog;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,6 +38,14 @@ import org.jspecify.annotations.Nullable;
  * a fact. Any doubt fails the whole group with the one code that every client retries.
  */
 public final class OffsetReader {
+  /** What a partition or a topic takes of the answer's room, beside its metadata or name. */
+  private static final int BYTES_PER_ITEM = 64;
+
+  /** An offset's size is known only once it has been read, so few reads are under way at a time. */
+  private static final int LEAST_READS = 32;
+
+  private static final int MOST_READS = 512;
+
   private final Broker broker;
   private final ShardLog log;
   private final KafkaShard kafka;
@@ -65,7 +75,15 @@ public final class OffsetReader {
   }
 
   private void fetchKnown(PendingRequest pending, List<OffsetFetchRequestGroup> asked) {
-    var reads = asked.stream().map(group -> new GroupRead(pending, group)).toList();
+    var fetch = new Fetch(pending);
+    var reads = new ArrayList<GroupRead>();
+    for (var group : asked) {
+      reads.add(new GroupRead(fetch, group));
+      if (fetch.isTooLarge()) {
+        pending.refuseAsTooLarge();
+        return;
+      }
+    }
     log.afterProof(
         pending,
         () -> {
@@ -76,6 +94,8 @@ public final class OffsetReader {
               () -> {
                 if (reads.stream().anyMatch(read -> read.fenced)) {
                   pending.handBack();
+                } else if (fetch.isTooLarge()) {
+                  pending.refuseAsTooLarge();
                 } else {
                   var response = new OffsetFetchResponse.Builder(results);
                   pending.answer(response.build(pending.version()).data());
@@ -104,10 +124,55 @@ public final class OffsetReader {
         : broker.catalog().topic(asked.name());
   }
 
+  /** One request's room and reads. */
+  private static final class Fetch {
+    final PendingRequest pending;
+    private final Queue<Consumer<Runnable>> waiting = new ArrayDeque<>();
+    private int freeReads;
+    private long bytes;
+    private boolean starting;
+
+    Fetch(PendingRequest pending) {
+      this.pending = pending;
+      freeReads =
+          Math.clamp(
+              pending.answerLimitBytes() / KafkaShard.MAX_METADATA_CHARS, LEAST_READS, MOST_READS);
+    }
+
+    boolean isTooLarge() {
+      return bytes > pending.answerLimitBytes();
+    }
+
+    /** The read runs what it is given once it has ended, which may be at once. */
+    void read(Consumer<Runnable> read) {
+      waiting.add(read);
+      startReads();
+    }
+
+    private void startReads() {
+      if (starting) {
+        return;
+      }
+      starting = true;
+      while (freeReads > 0 && !waiting.isEmpty()) {
+        freeReads--;
+        waiting
+            .remove()
+            .accept(
+                () -> {
+                  freeReads++;
+                  startReads();
+                });
+      }
+      starting = false;
+    }
+  }
+
   /** One group's part. It takes what it needs from memory at once, for the proof to cover. */
   private final class GroupRead {
     private record Slot(PartitionId partition, OffsetFetchResponsePartitions result) {}
 
+    private final Fetch fetch;
     private final PendingRequest pending;
     private final OffsetFetchRequestGroup asked;
     private final GroupTopics entry;
@@ -118,8 +183,9 @@ public final class OffsetReader {
     private Errors error = Errors.NONE;
     private boolean fenced;
 
-    GroupRead(PendingRequest pending, OffsetFetchRequestGroup asked) {
-      this.pending = pending;
+    GroupRead(Fetch fetch, OffsetFetchRequestGroup asked) {
+      this.fetch = fetch;
+      pending = fetch.pending;
       this.asked = asked;
       entry = topicIndex.of(asked.groupId());
       response = new OffsetFetchResponseGroup().setGroupId(asked.groupId());
@@ -145,6 +211,11 @@ public final class OffsetReader {
     }
 
     private void plan(@Nullable Topic topic, OffsetFetchRequestTopics named) {
+      fetch.bytes +=
+          named.name().length() + BYTES_PER_ITEM * (1L + named.partitionIndexes().size());
+      if (fetch.isTooLarge()) {
+        return;
+      }
       var results =
           new OffsetFetchResponseTopics().setName(named.name()).setTopicId(named.topicId());
       response.topics().add(results);
@@ -169,10 +240,31 @@ public final class OffsetReader {
           () -> {
             var gather = new Gather();
             for (Slot slot : slots) {
-              store.read(
-                  slot.partition(), asked.groupId(), gather.part(reply -> fill(slot, reply)));
+              Consumer<Boolean> part = gather.part(_ -> {});
+              fetch.read(
+                  ended ->
+                      read(
+                          slot,
+                          () -> {
+                            ended.run();
+                            part.accept(true);
+                          }));
             }
             gather.then(() -> done.accept(result()));
+          });
+    }
+
+    private void read(Slot slot, Runnable done) {
+      if (error != Errors.NONE || fetch.isTooLarge()) {
+        done.run();
+        return;
+      }
+      store.read(
+          slot.partition(),
+          asked.groupId(),
+          reply -> {
+            fill(slot, reply);
+            done.run();
           });
     }
 
@@ -183,6 +275,7 @@ public final class OffsetReader {
         error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
       } else if (commit.hasOffset() && commit.getGroupCreation() == entry.getCreation()) {
         found.add(slot.result());
+        fetch.bytes += commit.getMetadataBytes().size();
         slot.result()
             .setCommittedOffset(commit.getOffset())
             .setCommittedLeaderEpoch(commit.getLeaderEpoch())

@@ -82,7 +82,7 @@ public final class OffsetStore {
    * Runs the action once the group's writes so far have been answered. Call it after the log's
    * writes so far, since commits wait for those before they are sent.
    */
-  void afterCommits(String group, Runnable action) {
+  public void afterCommits(String group, Runnable action) {
     Flight latest = inFlight.get(group);
     if (latest == null) {
       action.run();

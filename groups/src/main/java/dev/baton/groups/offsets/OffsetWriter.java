@@ -227,7 +227,11 @@ public final class OffsetWriter {
         write.last = known.last(write.partition);
         if (write.last == null) {
           write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-        } else if (!committers.mayReplace(write.last, pending, generation(), identity)) {
+        } else if (!committers.mayReplace(group, write.last, pending, generation(), identity)) {
+          if (pending.origin().getCanConfirm() && isByAdmin(write, write.last, identity)) {
+            committers.doubt(pending);
+            return;
+          }
           write.refuse(sequencer.refuseAsLate(pending));
         }
       }
@@ -236,6 +240,14 @@ public final class OffsetWriter {
         writes.forEach(write -> known.keep(write.partition, requireNonNull(write.last)));
         stampAndSend();
       }
+    }
+
+    /** A consumer may have left a commit behind on a connection whose close has yet to arrive. */
+    private boolean isByAdmin(Write write, Committer last, long identity) {
+      return request == null
+          || (request.generationIdOrMemberEpoch() < 0
+              && write.commit.getLeaderEpoch() < 0
+              && (last.identity != identity || last.isPosition));
     }
 
     void send() {
@@ -259,6 +271,10 @@ public final class OffsetWriter {
           Uuid id = TopicIds.of(broker.catalog(), write.topic);
           validator.validate(write.topic.getName(), id, write.partition.index());
         }
+        // Kafka has nothing to validate in the member's current epoch.
+        if (!CommitPartitionValidator.NO_OP.equals(validator)) {
+          refuseOvertaken();
+        }
         return true;
       } catch (ApiException refusal) {
         Errors error = Errors.forException(refusal);
@@ -267,6 +283,29 @@ public final class OffsetWriter {
         log.answerProven(pending, response);
         return false;
       }
+    }
+
+    /**
+     * A member made its commit of an old epoch before one of a later epoch, whenever it arrives.
+     */
+    private void refuseOvertaken() {
+      for (Write write : writes) {
+        Committer last = requireNonNull(write.last);
+        if (last.generation > generation() && isOwnOfAnotherEpoch(last)) {
+          write.refuse(REFUSED);
+        }
+      }
+      writes.removeIf(write -> write.last == null);
+    }
+
+    private boolean isOwnOfAnotherEpoch(Committer last) {
+      return request != null
+          && generation() > 0
+          && last.generation > 0
+          && last.generation != generation()
+          && kafka.hasMemberEpochs(group)
+          && last.identity
+              == Committer.identity(hasher, last.generation, request.memberId(), pending.origin());
     }
 
     /** Tokens are given in the order of validation. */
@@ -296,10 +335,15 @@ public final class OffsetWriter {
             .setConnection(origin.getConnection())
             .setGeneration(generation());
         write.isFirst = requireNonNull(write.last).counter == 0;
-        write.commit.setForbidRewind(
-            requireNonNull(write.last)
-                .note(
-                    write.commit, origin, pending.isLocal(), nowMs, sequencer.term().openedAtMs()));
+        Committer last = requireNonNull(write.last);
+        boolean sameSender = last.identity == identity || isOwnOfAnotherEpoch(last);
+        last.note(
+            write.commit,
+            sameSender,
+            origin,
+            pending.isLocal(),
+            nowMs,
+            sequencer.term().openedAtMs());
       }
       store.write(pending, group, writes, this::written);
     }
@@ -335,7 +379,10 @@ public final class OffsetWriter {
       GroupTopics entry = topicIndex.of(group);
       for (Write write : writes) {
         if (!GroupTopicIndex.has(entry, write.partition.topic())) {
-          return topicIndex.enter(group, partitions().stream().map(PartitionId::topic).toList());
+          return topicIndex.enter(
+              group,
+              partitions().stream().map(PartitionId::topic).toList(),
+              committers.deletedBy(group));
         }
       }
       return entry.getCreation();

@@ -37,6 +37,14 @@ public record ClientCall(Origin origin, short version, ApiMessage request, long 
         || (request instanceof ConsumerGroupHeartbeatRequestData beat && beat.memberEpoch() < 0);
   }
 
+  /** Whether the answer grows with what the coordinator holds, and not with the request. */
+  public static boolean mayHaveLargeAnswer(ApiMessage request) {
+    return switch (ApiKeys.forId(request.apiKey())) {
+      case OFFSET_FETCH, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE, LIST_GROUPS -> true;
+      default -> false;
+    };
+  }
+
   /** Named by its instance id alone, the member that leaves could be a later one. */
   public static boolean mayNameLaterMember(LeaveGroupRequestData leave) {
     return leave.members().stream().anyMatch(member -> member.memberId().isEmpty());

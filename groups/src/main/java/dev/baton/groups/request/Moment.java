@@ -15,4 +15,8 @@ public record Moment(long ms, long number) {
   public boolean isBefore(Moment other) {
     return ms == other.ms ? number < other.number : ms < other.ms;
   }
+
+  public Moment orLater(Moment other) {
+    return isBefore(other) ? other : this;
+  }
 }

@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,8 +39,20 @@ public final class PendingRequest {
     /** Gives the response, and the moment of a refusal if some of the request may have been old. */
     void answered(ApiMessage response, @Nullable Token refusedAsLate);
 
+    /** Nothing was done. The request may come again if its client still waits after this token. */
+    void doubted(Token now);
+
+    /** The answer is larger than the origin has room for. */
+    void tooLarge();
+
     void failed(Status status);
   }
+
+  /** The reason that tells this refusal from others. */
+  public static final String TOO_LARGE = "The answer is too large.";
+
+  /** For an origin that does not say. */
+  private static final int DEFAULT_ANSWER_BYTES = 32 << 20;
 
   /** A caller on another node. Each answer tells it how far the tokens have come. */
   private record Remote(Supplier<Token> tokens, Consumer<Reply> done) {}
@@ -110,6 +123,39 @@ public final class PendingRequest {
         : Errors.NOT_COORDINATOR;
   }
 
+  /** For a request that may be old, if its origin can confirm that it is not. */
+  public void doubt(Token now) {
+    if (caller != null) {
+      caller.doubted(now);
+    } else {
+      var reply = Reply.newBuilder().setStatus(Status.OVERLOADED).setRefusedAsLate(true);
+      reply.getCommitBuilder().setToken(now);
+      requireNonNull(remote).done().accept(reply.build());
+    }
+  }
+
+  public int answerLimitBytes() {
+    int limit = origin().getAnswerLimitBytes();
+    return limit == 0 ? DEFAULT_ANSWER_BYTES : limit;
+  }
+
+  public boolean hasRoomFor(ApiMessage response) {
+    try {
+      return response.size(new ObjectSerializationCache(), version()) <= answerLimitBytes();
+    } catch (RuntimeException unwritable) {
+      // It is answered with a small error.
+      return true;
+    }
+  }
+
+  public void refuseAsTooLarge() {
+    if (caller != null) {
+      caller.tooLarge();
+    } else {
+      requireNonNull(remote).done().accept(Replies.refused(TOO_LARGE));
+    }
+  }
+
   public RequestContext context() {
     return new RequestContext(call);
   }
@@ -138,7 +184,8 @@ public final class PendingRequest {
   public ApiMessage failure(ApiException cause) {
     ApiMessage response = request().getErrorResponse(cause).data();
     if (response instanceof ConsumerGroupHeartbeatResponseData beat) {
-      beat.setErrorMessage(cause.getMessage());
+      // Kafka's messages quote ids, which may be as long as a string can be.
+      beat.setErrorMessage("%.1000s".formatted(cause.getMessage()));
     }
     return response;
   }
@@ -170,8 +217,8 @@ public final class PendingRequest {
     try {
       return call.encode(response);
     } catch (RuntimeException e) {
-      // Clients can cause this, as with a client id that makes a member id too long for the wire.
-      LOG.warn("Cannot encode the response to {} v{}", call.key(), version(), e);
+      // Clients can cause this, as with a group id that makes an error message too long.
+      LOG.warn("Cannot encode the response to {} v{}: {}", call.key(), version(), e.getMessage());
       return call.encode(failure(Errors.UNKNOWN_SERVER_ERROR.exception()));
     }
   }

@@ -3,11 +3,11 @@ package dev.baton.groups.routing;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.RealmView;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.request.PendingRequest;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +30,9 @@ public final class CoordinatorLocator {
   /** Longer than a client takes to ask every broker. */
   public static final long KEEP_LISTING_MS = 2_000;
 
+  /** With the 2 s for which the first request was held, this is longer than a failover takes. */
+  public static final long OUT_OF_REACH_MS = 1_500;
+
   private static final short BATCHED_FIND_VERSION = 4;
 
   private static final List<PartitionId> SHARDS =
@@ -45,6 +48,9 @@ public final class CoordinatorLocator {
 
   /** For each shard that this node leads or has led, when it stops listing its groups. */
   private final Map<PartitionId, Long> listUntilMs = new HashMap<>();
+
+  /** Since when requests have found no coordinator under each shard's present route. */
+  private final Map<PartitionId, Long> missedSinceMs = new HashMap<>();
 
   private final List<KnownTokens> tokens = SHARDS.stream().map(_ -> new KnownTokens()).toList();
 
@@ -75,9 +81,16 @@ public final class CoordinatorLocator {
     } else if (type != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
       return refuse(key, Errors.INVALID_REQUEST, "Unknown coordinator type " + type + ".");
     }
+    PartitionId shard = PartitionId.shardOf(key);
     // A failed lookup makes some clients rejoin, so this node stands in for a missing leader.
     NodeInfo node =
-        Objects.requireNonNullElse(leaderToName(PartitionId.shardOf(key)), broker.self());
+        isOutOfReach(shard)
+            ? otherNodeToName(shard)
+            : Objects.requireNonNullElse(leaderToName(shard), broker.self());
+    if (node == null) {
+      return refuse(
+          key, Errors.COORDINATOR_NOT_AVAILABLE, "This node cannot reach the group's coordinator.");
+    }
     return new FindCoordinatorResponseData.Coordinator()
         .setKey(key)
         .setErrorMessage(null)
@@ -93,31 +106,91 @@ public final class CoordinatorLocator {
   }
 
   /**
-   * The shards whose groups this node lists. Clients ask every broker, so the first broker also
-   * answers for the shards whose leader they will not ask. A leader that has just handed over
-   * answers too, as the client may have asked its successor a moment too early.
+   * The shards whose groups this node may have to list. A client asks the brokers that one node
+   * named, that node among them. So each node answers for the shards whose leader it does not name.
+   * If it leaves out another member, that may be the leader by now.
    */
-  public List<PartitionId> shardsToList() {
-    int self = broker.self().getId();
-    int first = broker.brokers().stream().mapToInt(NodeInfo::getId).min().orElse(self);
-    var shards = new ArrayList<PartitionId>();
-    for (PartitionId shard : SHARDS) {
-      NodeInfo leader = servingLeader(shard);
-      if ((leader == null ? first : leader.getId()) == self
-          || broker.scheduler().nowMs() < listUntilMs.getOrDefault(shard, Long.MIN_VALUE)) {
-        shards.add(shard);
-      }
-    }
-    return shards;
+  public List<PartitionId> shardsToAsk() {
+    return SHARDS.stream().filter(shard -> lists(shard) || hasUnnamedMember(shard)).toList();
+  }
+
+  /**
+   * Whether this node lists the shard's groups. A leader that has just handed over does too, as the
+   * client may have asked its successor a moment too early.
+   */
+  public boolean lists(PartitionId shard) {
+    NodeInfo leader = servingLeader(shard);
+    Route route = broker.route(shard);
+    long nowMs = broker.scheduler().nowMs();
+    return leader == null
+        || route == null
+        || leader.getId() == broker.self().getId()
+        || tokens(shard).latestEpoch() > route.getLeaderEpoch()
+        || nowMs < listUntilMs.getOrDefault(shard, Long.MIN_VALUE);
+  }
+
+  private boolean hasUnnamedMember(PartitionId shard) {
+    Route route = broker.route(shard);
+    return route != null
+        && route.getLeg().getMembersList().stream()
+            .anyMatch(it -> broker.broker(it.getNode()) == null);
   }
 
   /** The shard's coordinator, if it is on this node and takes requests. */
   PendingRequest.@Nullable Handler localCoordinator(PartitionId shard) {
     if (broker.coordinator(shard) instanceof PendingRequest.Handler coordinator) {
       tokens(shard).runs(coordinator.term());
+      onReached(shard);
       return coordinator;
     }
     return null;
+  }
+
+  void onReached(PartitionId shard) {
+    if (!missedSinceMs.isEmpty()) {
+      missedSinceMs.remove(shard);
+    }
+  }
+
+  /** A request has waited for the shard's coordinator in vain. */
+  void onMissed(PartitionId shard) {
+    missedSinceMs.putIfAbsent(shard, broker.scheduler().nowMs());
+  }
+
+  /** Whether this node is no way to the coordinator, so that clients must not wait here. */
+  boolean isOutOfReach(PartitionId shard) {
+    Long sinceMs = missedSinceMs.get(shard);
+    return sinceMs != null
+        && broker.scheduler().nowMs() - sinceMs >= OUT_OF_REACH_MS
+        && broker.coordinator(shard) == null;
+  }
+
+  /**
+   * Clients may reach a leader that this node cannot. If the route is out of date, which it is if
+   * it names this node, another member knows better. They take turns, as any of them may be dead.
+   */
+  private @Nullable NodeInfo otherNodeToName(PartitionId shard) {
+    Route route = broker.route(shard);
+    if (route == null) {
+      return null;
+    }
+    NodeInfo serving = servingLeader(shard);
+    int self = broker.self().getId();
+    if (serving != null && serving.getId() != self) {
+      return serving;
+    }
+    List<NodeInfo> others =
+        IntStream.concat(
+                IntStream.of(route.getLeader()),
+                route.getLeg().getMembersList().stream().mapToInt(Member::getNode))
+            .filter(node -> node != self)
+            .distinct()
+            .mapToObj(broker::node)
+            .filter(Objects::nonNull)
+            .toList();
+    long turn =
+        (broker.scheduler().nowMs() - missedSinceMs.getOrDefault(shard, 0L)) / SHED_PATIENCE_MS;
+    return others.isEmpty() ? null : others.get((int) (turn % others.size()));
   }
 
   /** The latest token that this node knew of at that time. */
@@ -172,6 +245,7 @@ public final class CoordinatorLocator {
     if (route == null) {
       return;
     }
+    onReached(partition);
     Token termStart = Token.newBuilder().setShardEpoch(route.getLeaderEpoch()).build();
     tokens(partition).hear(termStart, broker.scheduler().nowMs());
     if (route.getLeader() == broker.self().getId()) {

@@ -39,6 +39,8 @@ public final class GroupClient {
             .setClientHost(host)
             .setUser(user)
             .setJava(kind == Kind.JAVA)
+            // Java repeats a refused reset or deletion by itself.
+            .setCanConfirm(kind != Kind.JAVA)
             .setOpenedAtMs(opened.ms())
             .setNumber(opened.number())
             .setAliveAtMs(opened.ms())

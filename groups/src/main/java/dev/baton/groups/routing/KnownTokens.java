@@ -32,6 +32,10 @@ final class KnownTokens {
     }
   }
 
+  int latestEpoch() {
+    return latest.getShardEpoch();
+  }
+
   void runs(Term term) {
     if (term.epoch() != lastOwnEpoch) {
       lastOwnEpoch = term.epoch();

@@ -11,6 +11,7 @@ import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import dev.baton.groups.proto.Origin;
+import dev.baton.groups.request.Asker;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.FencedCommits;
 import dev.baton.groups.request.PendingRequest;
@@ -48,9 +49,12 @@ public final class RequestQueue implements PendingRequest.Caller {
 
   private static final long REPEAT_PAUSE_MS = 10;
 
-  private record Job(ClientCall call, long sparedMs, Consumer<ApiMessage> done) {
-    Job(ClientCall call, Consumer<ApiMessage> done) {
-      this(call, 0, done);
+  /** If the network has held a request up, its client's close is a round trip behind it. */
+  private static final long CONFIRM_PAUSE_MS = 200;
+
+  private record Job(ClientCall call, Asker asker, Consumer<ApiMessage> done) {
+    Job with(ClientCall other) {
+      return new Job(other, asker, done);
     }
   }
 
@@ -100,11 +104,8 @@ public final class RequestQueue implements PendingRequest.Caller {
     return shed;
   }
 
-  /**
-   * A heartbeat sends its member on only once another node has coordinated for {@code sparedMs}.
-   */
   public void send(
-      RequestHeader header, ApiMessage request, long sparedMs, Consumer<ApiMessage> done) {
+      RequestHeader header, ApiMessage request, Asker asker, Consumer<ApiMessage> done) {
     String clientId = Objects.requireNonNullElse(header.clientId(), "");
     if (!clientId.equals(origin.getClientId())) {
       origin = origin.toBuilder().setClientId(clientId).build();
@@ -112,11 +113,15 @@ public final class RequestQueue implements PendingRequest.Caller {
     if (shed && locator.localCoordinator(shard) != null) {
       shed = false;
     }
-    if (refusal != null && refusal.key() == header.apiKey()) {
+    if (refusal != null && refusal.key() == header.apiKey() && asker.sender().isWaiting()) {
       takeForRetry(refusal);
     }
     var call = new ClientCall(origin, header.apiVersion(), request, broker.scheduler().nowMs());
-    var job = new Job(call, sparedMs, done);
+    if (ClientCall.mayHaveLargeAnswer(request)) {
+      call =
+          call.from(origin.toBuilder().setAnswerLimitBytes(asker.room().nextPartBytes()).build());
+    }
+    var job = new Job(call, asker, done);
     if (current == null) {
       start(job);
     } else {
@@ -141,8 +146,40 @@ public final class RequestQueue implements PendingRequest.Caller {
       finish(shedsByCommit(call) ? call.failure(Errors.NOT_COORDINATOR) : response);
     } else {
       Consumer<ApiMessage> done = part -> job.done().accept(fenced.complete(part));
-      repeat(new Job(call.with(fenced.request()), done));
+      repeat(new Job(call.with(fenced.request()), job.asker(), done));
     }
+  }
+
+  /**
+   * Admin clients keep their connections for long, and most do not repeat a refused request. One
+   * that still waits now has not given the request up, so this node repeats it in its place.
+   */
+  @Override
+  public void doubted(Token now) {
+    Job job = requireNonNull(current);
+    long doubtedMs = broker.scheduler().nowMs();
+    broker
+        .scheduler()
+        .after(
+            CONFIRM_PAUSE_MS,
+            () -> {
+              Origin.Builder next = job.call().origin().toBuilder();
+              if (job.asker().sender().isWaiting()) {
+                next.setAliveAtMs(doubtedMs)
+                    .setAfterEpoch(now.getShardEpoch())
+                    .setAfterCounter(now.getCounter());
+              } else {
+                next.setCanConfirm(false);
+              }
+              repeat(job.with(job.call().from(next.build())));
+            });
+  }
+
+  @Override
+  public void tooLarge() {
+    Job job = requireNonNull(current);
+    job.asker().room().exceed();
+    finish(job.call().failure(Errors.MESSAGE_TOO_LARGE));
   }
 
   /** The coordinator on this node has given the request up. */
@@ -160,12 +197,16 @@ public final class RequestQueue implements PendingRequest.Caller {
     current = job;
     giveUpMs = Long.MAX_VALUE;
     if (isPlainHeartbeat(job.call())
-        && locator.shouldShed(shard, Math.max(job.sparedMs(), busyMs()))) {
+        && locator.shouldShed(shard, Math.max(sparedMs(job), busyMs()))) {
       shed = true;
       finish(job.call().failure(Errors.NOT_COORDINATOR));
     } else {
       attempt();
     }
+  }
+
+  private static long sparedMs(Job job) {
+    return job.call().key() == ApiKeys.HEARTBEAT ? job.asker().sparedMs() : 0;
   }
 
   private void attempt() {
@@ -192,10 +233,15 @@ public final class RequestQueue implements PendingRequest.Caller {
         Request.newBuilder().setGroup(bytes).build(),
         reply -> {
           if (Replies.isOk(reply)) {
+            locator.onReached(shard);
             Token token = reply.getCommit().getToken();
             locator.tokens(shard).hear(token, broker.scheduler().nowMs());
             answered(
                 call.decodeResponse(reply.getGroup()), reply.getRefusedAsLate() ? token : null);
+          } else if (reply.getRefusedAsLate()) {
+            doubted(reply.getCommit().getToken());
+          } else if (reply.getReason().equals(PendingRequest.TOO_LARGE)) {
+            tooLarge();
           } else {
             lost(reply.getStatus());
           }
@@ -204,6 +250,9 @@ public final class RequestQueue implements PendingRequest.Caller {
 
   private void lost(Status status) {
     Job job = requireNonNull(current);
+    if (status == Status.NO_LEADER) {
+      locator.onMissed(shard);
+    }
     if (status == Status.OUTCOME_UNKNOWN
         && (!isRepeatable(job.call()) || ClientCall.isLeave(job.call().request()))) {
       disownRequestsSoFar();
@@ -222,7 +271,7 @@ public final class RequestQueue implements PendingRequest.Caller {
     for (int left = waiting.size(); left > 0; left--) {
       Job job = waiting.remove();
       Origin renamed = job.call().origin().toBuilder().setConnection(connection).build();
-      waiting.add(new Job(job.call().from(renamed), job.sparedMs(), job.done()));
+      waiting.add(job.with(job.call().from(renamed)));
     }
   }
 
@@ -264,7 +313,7 @@ public final class RequestQueue implements PendingRequest.Caller {
 
   private void repeat(Job job) {
     Scheduler scheduler = broker.scheduler();
-    current = new Job(job.call().repeatedAt(scheduler.nowMs()), job.done());
+    current = job.with(job.call().repeatedAt(scheduler.nowMs()));
     if (scheduler.nowMs() < giveUpMs) {
       boolean isLeave = ClientCall.isLeave(job.call().request());
       long spanMs = isLeave ? REPEAT_LEAVE_FOR_MS : REPEAT_FOR_MS;
@@ -299,7 +348,9 @@ public final class RequestQueue implements PendingRequest.Caller {
       commits.add(next, waiting.remove().done());
       merged = true;
     }
-    return merged ? new Job(first.call().with(commits.request()), commits::answer) : first;
+    return merged
+        ? new Job(first.call().with(commits.request()), first.asker(), commits::answer)
+        : first;
   }
 
   /**
@@ -349,10 +400,14 @@ public final class RequestQueue implements PendingRequest.Caller {
   }
 
   /** The code after which every client repeats this kind of request. */
-  private static Errors tryAgain(ApiKeys key) {
+  private Errors tryAgain(ApiKeys key) {
     return switch (key) {
       case HEARTBEAT, SYNC_GROUP, OFFSET_COMMIT -> Errors.NOT_COORDINATOR;
-      default -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+      case LIST_GROUPS -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+      default ->
+          locator.isOutOfReach(shard)
+              ? Errors.NOT_COORDINATOR
+              : Errors.COORDINATOR_LOAD_IN_PROGRESS;
     };
   }
 }

@@ -13,13 +13,13 @@ import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.RequestContext;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -52,6 +52,22 @@ public final class CoordinatorWarmup {
     public void soon(Runnable action) {}
   }
 
+  private static final class Idle implements CoordinatorExecutor<CoordinatorRecord> {
+    @Override
+    public <R> boolean schedule(
+        String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
+      return false;
+    }
+
+    @Override
+    public boolean isScheduled(String key) {
+      return false;
+    }
+
+    @Override
+    public void cancel(String key) {}
+  }
+
   private record OneTopic(long realmId, long version, Topic only) implements Catalog {
     @Override
     public Collection<Topic> topics() {
@@ -78,8 +94,7 @@ public final class CoordinatorWarmup {
 
   public static void run() {
     var scheduler = new Stopped();
-    var groups =
-        KafkaShard.build(0, scheduler, new LoopTasks(scheduler, _ -> {}), Optional.empty());
+    var groups = KafkaShard.build(0, scheduler, new LoopTasks(scheduler, _ -> {}), new Idle());
     var topic = Topic.newBuilder().setName(TOPIC).addFirstLegs(Leg.getDefaultInstance()).build();
     groups.onLoaded(new CatalogImage(() -> new OneTopic(1, 1, topic), _ -> true));
 

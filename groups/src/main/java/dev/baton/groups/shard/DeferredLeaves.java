@@ -82,6 +82,10 @@ final class DeferredLeaves {
     return last != null && last.connection() == origin.getConnection();
   }
 
+  boolean wasHeardElsewhere(Origin origin, ConsumerGroupHeartbeatRequestData request) {
+    return heard.containsKey(nameOf(request)) && !isLastConnection(origin, request);
+  }
+
   /** Notes a join or a heartbeat that was accepted, before its answer leaves. */
   void onHeard(Origin origin, ConsumerGroupHeartbeatRequestData request) {
     long nowMs = scheduler.nowMs();

@@ -22,7 +22,7 @@ import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
  * <p>Kafka logs a classic group only when a rebalance ends. After a handoff in the middle of one,
  * the next coordinator would take a departed member for present, and its partitions would go unread
  * until its session expired. So each group's departures are logged, as one LeaveGroup request that
- * the next coordinator runs again.
+ * the next coordinator runs again. Builds that know no {@link Rosters} have only this.
  */
 final class Departures {
   private static final short VERSION = 5;

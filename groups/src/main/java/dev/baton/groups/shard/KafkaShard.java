@@ -7,15 +7,18 @@ import com.google.protobuf.ByteString;
 import com.yammer.metrics.core.MetricsRegistry;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.request.PendingRequest;
 import dev.baton.groups.request.RequestContext;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -24,14 +27,17 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnknownServerException;
-import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
@@ -42,11 +48,11 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionKey;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
-import org.apache.kafka.server.authorizer.Authorizer;
 import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +74,9 @@ public final class KafkaShard {
   private static final String KAFKA_SWEEP = "expire-group-metadata";
 
   private static final int KEYS_PER_TURN = 128;
+  private static final String JOIN_TIMER = "join-";
+  private static final long LEAST_IDLE_JOIN_MS = 1_000;
+  private static final long LOG_INTERVAL_MS = 10_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaShard.class);
   private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
@@ -98,14 +107,22 @@ public final class KafkaShard {
   private final Departures departures;
   private final ShardBudget budget;
   private final CatalogImage image;
+  private final Rosters rosters;
+  private final RegexResolver regexes;
+
+  /** The groups whose topics the budget must count anew. */
+  private final Set<String> changed = new HashSet<>();
+
+  private long quietUntilMs = Long.MIN_VALUE;
 
   public KafkaShard(GroupShard shard, ShardLog log) {
     this.broker = shard.broker();
     this.log = log;
     tasks = new LoopTasks(broker.scheduler(), this::runTask);
     budget = new ShardBudget(shard, tasks);
-    var visibility = new TopicVisibility(() -> broker.catalog().access());
-    groups = build(shard.index(), broker.scheduler(), tasks, Optional.of(visibility));
+    regexes = new RegexResolver(broker, tasks, budget, this::group);
+    rosters = new Rosters(log, this::group);
+    groups = build(shard.index(), broker.scheduler(), tasks, regexes);
     members = managerOf(groups);
     image =
         new CatalogImage(broker::catalog, name -> !members.groupsSubscribedToTopic(name).isEmpty());
@@ -125,37 +142,46 @@ public final class KafkaShard {
     }
     for (int left = KEYS_PER_TURN; left > 0 && pairs.hasNext(); left--) {
       var pair = pairs.next();
-      load(groups, pair.getKey(), pair.getValue());
+      CoordinatorRecord record = load(groups, pair.getKey(), pair.getValue());
+      if (record == null) {
+        rosters.load(pair.getKey(), pair.getValue());
+      } else {
+        note(record, pair.getKey(), pair.getValue());
+      }
     }
     if (pairs.hasNext()) {
       broker.scheduler().after(1, () -> loadSome(pairs, done));
       return;
     }
+    reweighGroups();
+    List<String> rebalancing = rosters.restore(record -> replay(groups, record));
     groups.onLoaded(image);
     tasks.cancel(KAFKA_SWEEP);
+    rebalancing.forEach(group -> runUnasked(() -> rebalance(group)));
     for (LeaveGroupRequestData leave : departures.all()) {
-      tasks.schedule(
-          "departures-" + leave.groupId(),
-          0,
-          TimeUnit.MILLISECONDS,
-          false,
-          () -> leaveAgain(leave));
+      if (group(leave.groupId()) instanceof ClassicGroup) {
+        runUnasked(() -> leaveAgain(leave));
+      }
     }
+    commit(new CoordinatorResult<>(List.of()), KeyedWrite.newBuilder());
     done.run();
   }
 
   static GroupCoordinatorShard build(
-      int index, Scheduler scheduler, LoopTasks tasks, Optional<Authorizer> authorizer) {
+      int index,
+      Scheduler scheduler,
+      LoopTasks tasks,
+      CoordinatorExecutor<CoordinatorRecord> executor) {
     var time = new LoopTime(scheduler);
     var logContext = new LogContext("[groups-" + index + "] ");
     var builder = new GroupCoordinatorShard.Builder(GroupSettings.KAFKA, GroupSettings.PER_GROUP);
-    builder.withAuthorizerPlugin(authorizer.map(it -> Plugin.wrapInstance(it, null, Map::of)));
+    builder.withAuthorizerPlugin(Optional.empty());
     return builder
         .withLogContext(logContext)
         .withSnapshotRegistry(new SnapshotRegistry(logContext))
         .withTime(time)
         .withTimer(tasks)
-        .withExecutor(tasks)
+        .withExecutor(executor)
         .withCoordinatorMetrics(
             new GroupCoordinatorMetrics(new MetricsRegistry(), new Metrics(time)))
         .withTopicPartition(new TopicPartition("groups", index))
@@ -196,11 +222,20 @@ public final class KafkaShard {
         && beat.instanceId().equals(member.instanceId());
   }
 
-  private @Nullable ConsumerGroupMember senderOf(ConsumerGroupHeartbeatRequestData beat) {
+  @Nullable ConsumerGroupMember senderOf(ConsumerGroupHeartbeatRequestData beat) {
+    return group(beat.groupId()) instanceof ConsumerGroup group
+        ? group.members().get(beat.memberId())
+        : null;
+  }
+
+  /** Whether the group's members keep their partitions while their epochs rise, as by KIP-848. */
+  public boolean hasMemberEpochs(String name) {
+    return group(name) instanceof ConsumerGroup;
+  }
+
+  @Nullable Group group(String name) {
     try {
-      return members.group(beat.groupId()) instanceof ConsumerGroup group
-          ? group.members().get(beat.memberId())
-          : null;
+      return members.group(name);
     } catch (GroupIdNotFoundException missing) {
       return null;
     }
@@ -224,8 +259,12 @@ public final class KafkaShard {
         && beat.rackId() == null
         && beat.serverAssignor() == null
         && beat.rebalanceTimeoutMs() == -1
-        && tasks.restart(
-            GroupMetadataManager.groupSessionTimeoutKey(beat.groupId(), beat.memberId()));
+        && extendSession(beat);
+  }
+
+  boolean extendSession(ConsumerGroupHeartbeatRequestData beat) {
+    return tasks.restart(
+        GroupMetadataManager.groupSessionTimeoutKey(beat.groupId(), beat.memberId()));
   }
 
   /** Refuses a commit as Kafka does, and takes it for a classic member's heartbeat. */
@@ -266,24 +305,73 @@ public final class KafkaShard {
     image.update(groups);
     try {
       return operation.apply(groups);
-    } catch (ApiException refusal) {
+    } catch (ApiException | BrokenInvariant refusal) {
       throw refusal;
     } catch (RuntimeException e) {
       // Kafka throws these at some odd requests, which must not stop a node.
-      LOG.error("A group operation failed", e);
+      if (mayLog()) {
+        LOG.error("A group operation failed", e);
+      }
       throw new UnknownServerException(e);
     }
   }
 
   <T> T write(Function<GroupCoordinatorShard, CoordinatorResult<T, CoordinatorRecord>> operation) {
     var result = read(operation);
-    if (!result.records().isEmpty() || result.appendFuture() != null) {
+    if (!result.records().isEmpty()
+        || result.appendFuture() != null
+        || !rosters.touched().isEmpty()) {
       commit(result, KeyedWrite.newBuilder());
     }
     return result.response();
   }
 
+  ConsumerGroupHeartbeatResponseData heartbeat(
+      RequestContext context, ConsumerGroupHeartbeatRequestData request) {
+    regexes.setAsker(context);
+    return write(_ -> groups.consumerGroupHeartbeat(context, request));
+  }
+
+  void join(
+      RequestContext context,
+      JoinGroupRequestData request,
+      CompletableFuture<JoinGroupResponseData> response) {
+    regexes.setAsker(context);
+    rosters.touch(request.groupId(), request.groupInstanceId() != null);
+    write(_ -> groups.classicGroupJoin(context, request, response, true));
+  }
+
+  /**
+   * Whether a join fails only for all that the group knows, as an earlier build logged it with one
+   * protocol for each member. The rebalance that this starts has them name the others.
+   */
+  boolean asksMembersFirst(JoinGroupRequestData request) {
+    boolean asks =
+        group(request.groupId()) instanceof ClassicGroup group
+            && rosters.isPartial(group)
+            && group.protocolType().equals(Optional.of(request.protocolType()))
+            && !request.protocols().isEmpty()
+            && !group.supportsProtocols(request.protocolType(), request.protocols());
+    if (asks) {
+      write(_ -> rebalance(request.groupId()));
+    }
+    return asks;
+  }
+
+  /**
+   * Kafka's own way is private, but it takes that way when a member leaves before it has joined.
+   */
+  private CoordinatorResult<Void, CoordinatorRecord> rebalance(String name) {
+    if (!(group(name) instanceof ClassicGroup group && group.isInState(STABLE))) {
+      return new CoordinatorResult<>(List.of());
+    }
+    var member = new LeaveGroupRequestData.MemberIdentity().setMemberId("baton");
+    group.addPendingMember(member.memberId());
+    return leaveAgain(new LeaveGroupRequestData().setGroupId(name).setMembers(List.of(member)));
+  }
+
   LeaveGroupResponseData leave(RequestContext context, LeaveGroupRequestData request) {
+    rosters.touch(request.groupId(), true);
     var result = read(_ -> groups.classicGroupLeave(context, request));
     var write = KeyedWrite.newBuilder();
     if (result.records().isEmpty()) {
@@ -294,6 +382,7 @@ public final class KafkaShard {
   }
 
   private CoordinatorResult<Void, CoordinatorRecord> leaveAgain(LeaveGroupRequestData request) {
+    rosters.touch(request.groupId(), true);
     var result = groups.classicGroupLeave(RequestContext.internal(request), request);
     return new CoordinatorResult<>(result.records(), result.appendFuture(), result.replayRecords());
   }
@@ -302,14 +391,13 @@ public final class KafkaShard {
   public void commit(CoordinatorResult<?, CoordinatorRecord> result, KeyedWrite.Builder write) {
     CompletableFuture<Void> appended = result.appendFuture();
     Runnable onCommit = appended == null ? () -> {} : () -> appended.complete(null);
-    if (result.records().isEmpty() && write.getPairsCount() == 0) {
-      onCommit.run();
-      return;
-    }
+    int firstPair = write.getPairsCount();
     try {
       encode(result.records(), write);
     } catch (RuntimeException e) {
-      LOG.warn("Refused a change to a group: {}", e.getMessage());
+      if (mayLog()) {
+        LOG.warn("Refused a change to a group: {}", e.getMessage());
+      }
       var refusal = new UnknownServerException(e.getMessage(), e);
       if (appended != null) {
         appended.completeExceptionally(refusal);
@@ -319,6 +407,12 @@ public final class KafkaShard {
     if (result.replayRecords()) {
       result.records().forEach(record -> replay(groups, record));
     }
+    for (int i = 0; i < result.records().size(); i++) {
+      KeyedWrite.Pair pair = write.getPairs(firstPair + i);
+      note(result.records().get(i), pair.getKey(), pair.getValue());
+    }
+    reweighGroups();
+    rosters.update(write);
     departures.settle(result.records(), write);
     for (CoordinatorRecord record : result.records()) {
       if (record.key() instanceof GroupMetadataKey key) {
@@ -330,7 +424,27 @@ public final class KafkaShard {
         }
       }
     }
-    log.append(write, onCommit);
+    if (write.getPairsCount() == 0) {
+      onCommit.run();
+    } else {
+      log.append(write, onCommit);
+    }
+  }
+
+  private void note(CoordinatorRecord record, ByteString key, ByteString value) {
+    rosters.onRecord(record, value);
+    budget.onRecord(record, key);
+    switch (record.key()) {
+      case ConsumerGroupMemberMetadataKey member -> changed.add(member.groupId());
+      case ConsumerGroupRegularExpressionKey regex -> changed.add(regex.groupId());
+      default -> {}
+    }
+  }
+
+  private void reweighGroups() {
+    changed.addAll(rosters.touched());
+    changed.forEach(name -> budget.onChanged(name, group(name)));
+    changed.clear();
   }
 
   public void close() {
@@ -357,20 +471,55 @@ public final class KafkaShard {
     }
   }
 
-  static void load(GroupCoordinatorShard groups, ByteString key, ByteString value) {
-    if (ShardLog.isKafkaKey(key)) {
-      replay(groups, SERDE.deserialize(buffer(key), buffer(value)));
+  /** Null if the pair is none of Kafka's. */
+  static @Nullable CoordinatorRecord load(
+      GroupCoordinatorShard groups, ByteString key, ByteString value) {
+    if (!ShardLog.isKafkaKey(key)) {
+      return null;
     }
+    CoordinatorRecord record = SERDE.deserialize(buffer(key), buffer(value));
+    replay(groups, record);
+    return record;
   }
 
-  private void runTask(CoordinatorTimer.TimeoutOperation<CoordinatorRecord> task) {
+  private void runTask(LoopTasks.Task task) {
     if (log.isEnded()) {
       return;
     }
+    if (task.key.startsWith(JOIN_TIMER)
+        && group(task.key.substring(JOIN_TIMER.length())) instanceof ClassicGroup group
+        && awaitsOnlyStaticMembers(group)) {
+      // Kafka would log an error and wait again, after as little as the members have asked for.
+      long delayMs = Math.max(group.rebalanceTimeoutMs(), LEAST_IDLE_JOIN_MS);
+      tasks.schedule(task.key, delayMs, TimeUnit.MILLISECONDS, false, task.operation);
+    } else {
+      rosters.touchOwnerOf(task.key);
+      runUnasked(task.operation);
+    }
+  }
+
+  private static boolean awaitsOnlyStaticMembers(ClassicGroup group) {
+    return group.numMembers() > 0
+        && group.allMembers().stream().allMatch(it -> it.isStaticMember() && !it.isAwaitingJoin());
+  }
+
+  /** Clients can repeat whatever makes Kafka's code fail, and must not fill the disk by it. */
+  private boolean mayLog() {
+    long nowMs = broker.scheduler().nowMs();
+    if (nowMs < quietUntilMs) {
+      return false;
+    }
+    quietUntilMs = nowMs + LOG_INTERVAL_MS;
+    return true;
+  }
+
+  private void runUnasked(CoordinatorTimer.TimeoutOperation<CoordinatorRecord> task) {
     try {
       commit(read(_ -> task.generateRecords()), KeyedWrite.newBuilder());
     } catch (ApiException e) {
-      LOG.warn("A group's timer failed: {}", e.getMessage());
+      if (mayLog()) {
+        LOG.warn("A group's timer failed: {}", e.getMessage());
+      }
     }
   }
 

@@ -6,17 +6,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 
-/**
- * Kafka's timers and background tasks, run on the protocol loop. The only background task resolves
- * regular expressions, in time linear in the topic names.
- */
-final class LoopTasks
-    implements CoordinatorTimer<CoordinatorRecord>, CoordinatorExecutor<CoordinatorRecord> {
+/** Kafka's timers, run on the protocol loop. */
+final class LoopTasks implements CoordinatorTimer<CoordinatorRecord> {
   /** Every heartbeat puts a session's end off, so its timer is set again only once it has fired. */
   final class Task implements Runnable {
     final String key;
@@ -48,18 +42,19 @@ final class LoopTasks
       if (dueMs > firesAtMs) {
         setTimer(Math.max(0, dueMs - scheduler.nowMs()));
       } else {
-        pending.remove(key);
-        runner.accept(operation);
+        cancel(key);
+        runner.accept(this);
       }
     }
   }
 
   private final Scheduler scheduler;
-  private final Consumer<TimeoutOperation<CoordinatorRecord>> runner;
+  private final Consumer<Task> runner;
+  private long keyChars;
   private final Map<String, Task> pending = new HashMap<>();
   private Consumer<String> startListener = _ -> {};
 
-  LoopTasks(Scheduler scheduler, Consumer<TimeoutOperation<CoordinatorRecord>> runner) {
+  LoopTasks(Scheduler scheduler, Consumer<Task> runner) {
     this.scheduler = scheduler;
     this.runner = runner;
   }
@@ -72,7 +67,7 @@ final class LoopTasks
       TimeUnit unit,
       boolean retry,
       TimeoutOperation<CoordinatorRecord> operation) {
-    long delayMs = unit.toMillis(delay);
+    long delayMs = Math.max(0, unit.toMillis(delay));
     long nowMs = scheduler.nowMs();
     long dueMs = nowMs + delayMs;
     Task task = pending.get(key);
@@ -84,6 +79,7 @@ final class LoopTasks
     } else {
       cancel(key);
       pending.put(key, new Task(key, delayMs, operation));
+      keyChars += key.length();
     }
     startListener.accept(key);
   }
@@ -130,16 +126,6 @@ final class LoopTasks
   }
 
   @Override
-  public <R> boolean schedule(
-      String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
-    if (isScheduled(key)) {
-      return false;
-    }
-    schedule(key, 0, TimeUnit.MILLISECONDS, false, () -> run(task, operation));
-    return true;
-  }
-
-  @Override
   public void scheduleIfAbsent(
       String key,
       long delay,
@@ -160,6 +146,7 @@ final class LoopTasks
   public void cancel(String key) {
     Task task = pending.remove(key);
     if (task != null) {
+      keyChars -= key.length();
       task.timer.cancel();
     }
   }
@@ -168,19 +155,13 @@ final class LoopTasks
     return pending.size();
   }
 
-  void cancelAll() {
-    pending.values().forEach(task -> task.timer.cancel());
-    pending.clear();
+  long keyChars() {
+    return keyChars;
   }
 
-  private static <R> CoordinatorResult<Void, CoordinatorRecord> run(
-      TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
-    R result;
-    try {
-      result = task.run();
-    } catch (Throwable failure) {
-      return operation.onComplete(null, failure);
-    }
-    return operation.onComplete(result, null);
+  void cancelAll() {
+    keyChars = 0;
+    pending.values().forEach(task -> task.timer.cancel());
+    pending.clear();
   }
 }

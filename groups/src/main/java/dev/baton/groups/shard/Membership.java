@@ -4,20 +4,16 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.ClientCall;
 import dev.baton.groups.request.PendingRequest;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
-import org.apache.kafka.common.errors.UnsupportedAssignorException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData.TopicPartitions;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -28,19 +24,16 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
+import org.apache.kafka.common.utils.Utils;
 
 /** Joining, staying in and leaving a group, by the classic protocol and by KIP-848. */
 public final class Membership {
-  private static final Set<String> ASSIGNORS =
-      GroupSettings.KAFKA.consumerGroupAssignors().stream()
-          .map(assignor -> assignor.name())
-          .collect(Collectors.toUnmodifiableSet());
+  /** Kafka makes a member's id of its instance id or client id, a dash and a UUID. */
+  private static final int MAX_ID_PREFIX_BYTES = Short.MAX_VALUE - 37;
 
   /** A member that has no id yet is known by its connection. */
   private record Seat(ApiKeys api, String group, String member, long connection) {
@@ -53,7 +46,7 @@ public final class Membership {
   private final ShardLog log;
   private final KafkaShard kafka;
   private final Sequencer sequencer;
-  private final DeferredLeaves deferredLeaves;
+  private final ConsumerHeartbeats consumers;
   private final MemberSessions memberSessions;
 
   /** Joins and syncs that wait for other members. */
@@ -64,7 +57,7 @@ public final class Membership {
     this.shard = shard;
     this.log = log;
     this.kafka = kafka;
-    deferredLeaves = new DeferredLeaves(shard, log, sequencer);
+    consumers = new ConsumerHeartbeats(shard, log, kafka, sequencer);
     memberSessions = new MemberSessions(shard, log, kafka.tasks(), this::parkedSessions);
   }
 
@@ -81,22 +74,29 @@ public final class Membership {
       return;
     }
     if (request.memberId().isEmpty()) {
+      String prefix =
+          Objects.requireNonNullElse(request.groupInstanceId(), pending.origin().getClientId());
+      if (Utils.utf8Length(prefix) > MAX_ID_PREFIX_BYTES) {
+        throw new InvalidRequestException("The member's id would be too long.");
+      }
       kafka.budget().requireForNewcomer();
       if (request.groupInstanceId() != null) {
         // A dead process's join would fence the one that has taken its place.
         sequencer.requireSentInThisTerm(pending);
       }
     }
-    int bytes = ShardBudget.bytesOf(request);
-    kafka.budget().requireForChange(bytes);
+    kafka.budget().requireForChange(ShardBudget.bytesOf(request));
+    if (kafka.asksMembersFirst(request)) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+    }
     var response = new CompletableFuture<JoinGroupResponseData>();
-    kafka.write(groups -> groups.classicGroupJoin(pending.context(), request, response, true));
+    kafka.join(pending.context(), request, response);
     if (!response.isDone() || response.join().errorCode() == Errors.NONE.code()) {
       String member =
           request.memberId().isEmpty()
               ? Long.toString(pending.origin().getConnection())
               : request.memberId();
-      kafka.budget().onJoined(request.groupId(), member, bytes);
+      kafka.budget().onJoined(request, member);
     }
     park(
         pending,
@@ -123,103 +123,11 @@ public final class Membership {
   public void heartbeat(PendingRequest pending, HeartbeatRequestData request) {
     requireGroup(request.groupId());
     var response = kafka.write(groups -> groups.classicGroupHeartbeat(pending.context(), request));
-    answerHeartbeat(pending, response, response.errorCode() == Errors.NONE.code());
+    log.answerHeartbeat(pending, response, response.errorCode() == Errors.NONE.code());
   }
 
   public void heartbeat(PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
-    if (pending.call().isRoutine()
-        && deferredLeaves.isLastConnection(pending.origin(), request)
-        && kafka.extendsSettledMember(request)) {
-      deferredLeaves.onHeard(pending.origin(), request);
-      var response =
-          new ConsumerGroupHeartbeatResponseData()
-              .setMemberId(request.memberId())
-              .setMemberEpoch(request.memberEpoch())
-              .setHeartbeatIntervalMs(GroupSettings.KAFKA.consumerGroupHeartbeatIntervalMs());
-      answerHeartbeat(pending, response, /* carryOn= */ true);
-      return;
-    }
-    check(request, pending.version());
-    if (request.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
-      kafka.budget().requireForNewcomer();
-    }
-    if (request.subscribedTopicNames() != null) {
-      kafka
-          .budget()
-          .requireForChange(
-              request.subscribedTopicNames().stream().mapToLong(String::length).sum());
-    }
-    if (request.memberId().isEmpty()) {
-      var random = shard.random();
-      request.setMemberId(new Uuid(random.nextLong(), random.nextLong()).toString());
-    }
-    if (ClientCall.isLeave(request)) {
-      deferredLeaves.admit(pending, request, () -> apply(pending, request));
-    } else {
-      if (!pending.call().isRoutine()) {
-        // An old report of what a member owns would give its partitions a second owner.
-        sequencer.requireSentInThisTerm(pending);
-      }
-      deferredLeaves.makeWayFor(request);
-      releaseOwnInstanceId(pending, request);
-      distrustEarlyReport(pending, request);
-      apply(pending, request);
-      deferredLeaves.onHeard(pending.origin(), request);
-    }
-  }
-
-  /**
-   * A static member repeats its join if a change of coordinator took the answer. Kafka would find
-   * the instance id taken, by that very member, and clients take this for fatal. So the member
-   * first leaves for a while, which keeps its partitions for it.
-   */
-  private void releaseOwnInstanceId(
-      PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
-    if (request.memberEpoch() != ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH
-        || !kafka.holdsInstanceId(request)) {
-      return;
-    }
-    var leave =
-        new ConsumerGroupHeartbeatRequestData()
-            .setGroupId(request.groupId())
-            .setMemberId(request.memberId())
-            .setInstanceId(request.instanceId())
-            .setMemberEpoch(ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH);
-    kafka.write(groups -> groups.consumerGroupHeartbeat(pending.context(), leave));
-  }
-
-  /**
-   * Java reports one assignment while it already takes up the next. Kafka would see that it lacks
-   * the next one's partitions, and give them to another member with no revocation. So until a
-   * member has been told to give something up, it owns all that it was given. Java acknowledges
-   * every assignment, whether or not it changes what it owns, which other clients do not.
-   */
-  private void distrustEarlyReport(
-      PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
-    if (request.topicPartitions() == null || !pending.origin().getJava()) {
-      return;
-    }
-    ConsumerGroupMember member = kafka.memberOf(request);
-    if (member != null && member.partitionsPendingRevocation().isEmpty()) {
-      var given = new ArrayList<TopicPartitions>();
-      member
-          .assignedPartitions()
-          .forEach(
-              (topic, partitions) ->
-                  given.add(
-                      new TopicPartitions()
-                          .setTopicId(topic)
-                          .setPartitions(List.copyOf(partitions.keySet()))));
-      request.setTopicPartitions(given);
-    }
-  }
-
-  private void apply(PendingRequest pending, ConsumerGroupHeartbeatRequestData request) {
-    var response = kafka.write(groups -> groups.consumerGroupHeartbeat(pending.context(), request));
-    answerHeartbeat(
-        pending,
-        response,
-        response.memberEpoch() == request.memberEpoch() && response.assignment() == null);
+    consumers.heartbeat(pending, request);
   }
 
   public void leave(PendingRequest pending, LeaveGroupRequest request) {
@@ -244,19 +152,8 @@ public final class Membership {
     List<PendingRequest> waiting = List.copyOf(parked.values());
     parked.clear();
     waiting.forEach(PendingRequest::handBack);
-    deferredLeaves.close();
+    consumers.close();
     memberSessions.close();
-  }
-
-  /**
-   * "Carry on" needs no proof: it grants nothing, and a deposed coordinator's commits are fenced.
-   */
-  private void answerHeartbeat(PendingRequest pending, ApiMessage response, boolean carryOn) {
-    if (carryOn) {
-      log.afterWrites(pending, () -> pending.answer(response));
-    } else {
-      log.answerProven(pending, response);
-    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Kafka completes these futures only with values.
@@ -314,44 +211,6 @@ public final class Membership {
   private static void requireGroup(String group) {
     if (group.isEmpty()) {
       throw Errors.INVALID_GROUP_ID.exception();
-    }
-  }
-
-  /** KIP-848's rules for a request, which Kafka's shard class takes for granted. */
-  private static void check(ConsumerGroupHeartbeatRequestData request, short version) {
-    int epoch = request.memberEpoch();
-    require(!request.groupId().isBlank(), "The group id is empty.");
-    require(
-        !request.memberId().isBlank() || (version == 0 && epoch == 0), "The member id is empty.");
-    require(
-        request.instanceId() == null || !request.instanceId().isBlank(),
-        "The instance id is empty.");
-    require(request.rackId() == null || !request.rackId().isBlank(), "The rack id is empty.");
-    require(
-        epoch >= ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH,
-        "The member epoch is invalid.");
-    require(
-        epoch != ConsumerGroupHeartbeatRequest.LEAVE_GROUP_STATIC_MEMBER_EPOCH
-            || request.instanceId() != null,
-        "Only a member with an instance id can leave for a while.");
-    if (epoch == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
-      require(request.rebalanceTimeoutMs() >= 0, "A joining member needs a rebalance timeout.");
-      require(
-          request.topicPartitions() != null && request.topicPartitions().isEmpty(),
-          "A joining member must report that it owns no partitions.");
-      require(
-          request.subscribedTopicNames() != null || request.subscribedTopicRegex() != null,
-          "A joining member needs topic names or a regular expression.");
-    }
-    if (request.serverAssignor() != null && !ASSIGNORS.contains(request.serverAssignor())) {
-      throw new UnsupportedAssignorException(
-          "The assignor must be one of " + ASSIGNORS.stream().sorted().toList() + ".");
-    }
-  }
-
-  private static void require(boolean holds, String otherwise) {
-    if (!holds) {
-      throw new InvalidRequestException(otherwise);
     }
   }
 }

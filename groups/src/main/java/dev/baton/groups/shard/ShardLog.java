@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A term's writes to its shard, and the waits that make answers safe. Memory runs ahead of the log,
@@ -29,9 +30,11 @@ public final class ShardLog {
   public static final ByteString JOINS_PREFIX = ByteString.fromHex("ff05");
   public static final ByteString SESSIONS_PREFIX = ByteString.fromHex("ff06");
   static final ByteString SERVED_KEY = ByteString.fromHex("ff07");
+  static final ByteString ROSTER_HEAD_PREFIX = ByteString.fromHex("ff08");
+  static final ByteString ROSTER_MEMBER_PREFIX = ByteString.fromHex("ff09");
   private static final ByteString CATALOG_KEY = ByteString.fromHex("ff02");
 
-  private record Waiter(long appends, PendingRequest pending, Runnable action) {}
+  private record Waiter(long appends, @Nullable PendingRequest pending, Runnable action) {}
 
   private final GroupShard shard;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -111,10 +114,10 @@ public final class ShardLog {
         });
   }
 
-  /** Runs the action once the writes so far have committed, or else hands the request back. */
-  public void afterWrites(PendingRequest pending, Runnable action) {
+  /** Runs the action once the writes so far have committed, or else hands any request back. */
+  public void afterWrites(@Nullable PendingRequest pending, Runnable action) {
     if (ended) {
-      pending.handBack();
+      handBack(pending);
     } else if (committed == appended) {
       action.run();
     } else {
@@ -170,6 +173,17 @@ public final class ShardLog {
     afterProof(pending, () -> pending.answer(response));
   }
 
+  /**
+   * "Carry on" needs no proof: it grants nothing, and a deposed coordinator's commits are fenced.
+   */
+  void answerHeartbeat(PendingRequest pending, ApiMessage response, boolean carryOn) {
+    if (carryOn) {
+      afterWrites(pending, () -> pending.answer(response));
+    } else {
+      answerProven(pending, response);
+    }
+  }
+
   /** Runs a step of a request, which may refuse it by throwing, unless the term is over. */
   public void step(PendingRequest pending, Runnable step) {
     if (ended) {
@@ -201,7 +215,13 @@ public final class ShardLog {
   public void end() {
     ended = true;
     while (!waiters.isEmpty()) {
-      waiters.remove().pending().handBack();
+      handBack(waiters.remove().pending());
+    }
+  }
+
+  private static void handBack(@Nullable PendingRequest pending) {
+    if (pending != null) {
+      pending.handBack();
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.baton.kafka.shedding;
 
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.GroupApi;
+import dev.baton.groups.request.AnswerRoom;
+import dev.baton.groups.request.Asker;
 import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.mirror.Mirror;
@@ -65,7 +67,7 @@ public final class GroupTraffic {
         (_, done) ->
             groups.handle(
                 sender,
-                sparedMs,
+                new Asker(exchange, sparedMs, new AnswerRoom(Integer.MAX_VALUE, Integer.MAX_VALUE)),
                 header,
                 request,
                 response -> done.accept(new Answer(response, sender.mustReconnect()))),

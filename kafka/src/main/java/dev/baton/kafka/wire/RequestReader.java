@@ -7,6 +7,7 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +106,20 @@ public final class RequestReader extends ByteBufferAccessor {
     }
     frame.position(frame.position() + length);
     return last;
+  }
+
+  /**
+   * A byte that is not UTF-8 is read as a character of three bytes. Whatever is read must fit the
+   * wire again, as it may be forwarded, logged or quoted in an answer.
+   */
+  @Override
+  public String readString(int length) {
+    String text = super.readString(length);
+    if (length > Short.MAX_VALUE / 3 && Utils.utf8Length(text) > Short.MAX_VALUE) {
+      throw new InvalidRequestException(
+          "its " + key.name + " has a string of " + length + " bytes that are not UTF-8");
+    }
+    return text;
   }
 
   @Override

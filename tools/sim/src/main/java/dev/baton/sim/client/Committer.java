@@ -1,7 +1,10 @@
 package dev.baton.sim.client;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Status;
+import dev.baton.groups.AnswerRooms;
+import dev.baton.groups.request.Asker;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.sim.check.Checks;
 import dev.baton.sim.check.CommitsAreLinearizable.Register;
@@ -144,7 +147,7 @@ public final class Committer {
                 .groups()
                 .handle(
                     client,
-                    /* sparedMs= */ 0,
+                    new Asker(Sender.SELF, /* sparedMs= */ 0, AnswerRooms.small()),
                     header,
                     request,
                     reply -> done.accept(decode.apply(reply))),

@@ -1,0 +1,142 @@
+package dev.baton.groups;
+
+import static dev.baton.groups.Connection.TOPIC;
+import static dev.baton.groups.Connection.joining;
+import static dev.baton.groups.Connection.staying;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.Connection.Member;
+import dev.baton.groups.offsets.Committer;
+import dev.baton.groups.offsets.OffsetWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** KIP-848 members, whose requests and answers cross changes of their epochs. */
+final class MemberEpochTest extends RealmFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatedCommitDoesNotRewindThoughTheEpochHasRisen(boolean takesNewEpoch) {
+    realm.topic("other", 1);
+    var joined = client.subscribe("a", TOPIC);
+    var before = new Member("a", joined.memberEpoch());
+    client.commit(before, 100);
+    shard.elect(realm.two);
+    var next = Connection.ofLibrdkafka(realm.two);
+    assertThat(next.commit(before, 400)).isEqualTo(Errors.NONE);
+    next.subscribe("b", "other");
+    var after = new Member("a", next.beat(staying(joined)).memberEpoch());
+    assertThat(after.generation()).isGreaterThan(before.generation());
+    assertThat(next.commit(takesNewEpoch ? before : after, 500)).isEqualTo(Errors.NONE);
+
+    assertThat(next.commit(takesNewEpoch ? after : before, 200)).isEqualTo(OffsetWriter.REFUSED);
+    assertThat(next.committed()).isEqualTo(500);
+
+    realm.clock.advance(Committer.GUARD_MS);
+    assertThat(next.commit(after, 300)).isEqualTo(Errors.NONE);
+    assertThat(next.commit(before, 200)).isEqualTo(OffsetWriter.REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAbandonedHeartbeatDoesNotTakeTheAssignment(boolean memberWasHeard) {
+    var first = client.subscribe("a", TOPIC);
+    var waiting = client.subscribe("b", TOPIC);
+    assertThat(count(waiting)).isZero();
+    shard.handOff(realm.two);
+    var a = new Connection(realm.two);
+    var b = new Connection(realm.two);
+    if (memberWasHeard) {
+      b.beat(staying(waiting));
+    }
+    a.beat(staying(first).setTopicPartitions(owned(a.beat(staying(first)))));
+
+    sendLate(staying(waiting));
+
+    assertThat(
+            Stream.generate(() -> b.beat(staying(waiting)))
+                .limit(2)
+                .mapToInt(MemberEpochTest::count)
+                .max())
+        .hasValue(1);
+  }
+
+  @Test
+  void norDoesItFenceItsMemberByRaisingTheEpoch() {
+    realm.topic("other", 1);
+    var joined = client.subscribe("a", TOPIC);
+    shard.handOff(realm.two);
+    var next = new Connection(realm.two);
+    next.beat(staying(joined));
+    next.subscribe("b", "other");
+
+    sendLate(staying(joined));
+
+    assertThat(next.beat(staying(joined)).errorCode()).isZero();
+  }
+
+  @Test
+  void aJavaMemberHearsOfPartitionsBeforeItMustGiveThemUp() {
+    realm.topic(TOPIC, 1);
+    var java = Connection.ofJava(realm.one);
+    var joined = java.subscribe("a", TOPIC);
+    realm.topic(TOPIC, 2);
+    var lost = java.beat(staying(joined));
+    assertThat(count(lost)).isEqualTo(2);
+    client.subscribe("b", TOPIC);
+
+    var full =
+        java.beat(
+            joining("a")
+                .setMemberEpoch(lost.memberEpoch())
+                .setSubscribedTopicNames(List.of(TOPIC))
+                .setTopicPartitions(owned(joined)));
+
+    // Had it been told of one partition, it might have seen no change, and nothing to acknowledge.
+    assertThat(count(full)).isEqualTo(2);
+    assertThat(count(java.beat(staying(full)))).isEqualTo(1);
+  }
+
+  @Test
+  void aJoinDuringAClassicGroupsFirstRebalanceMayBeRepeated() {
+    var classic = client.sendJoin(client.newMemberId());
+    var other = new Connection(realm.one);
+
+    assertThat(other.subscribe("a", TOPIC).errorCode())
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    assertThat(client.await(classic).errorCode()).isZero();
+    assertThat(other.subscribe("a", TOPIC).errorCode()).isZero();
+  }
+
+  /**
+   * A node forwards a heartbeat, and does not send its member away, while commits wait behind it.
+   */
+  private void sendLate(ConsumerGroupHeartbeatRequestData beat) {
+    assertThat(client.sendFetch(0)).isNotDone();
+    var late = client.send(beat, 1, ConsumerGroupHeartbeatResponseData.class);
+    client.await(client.sendFetch(0));
+    assertThat(late.join().errorCode()).isZero();
+  }
+
+  private static List<ConsumerGroupHeartbeatRequestData.TopicPartitions> owned(
+      ConsumerGroupHeartbeatResponseData told) {
+    return told.assignment().topicPartitions().stream()
+        .map(
+            it ->
+                new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                    .setTopicId(it.topicId())
+                    .setPartitions(it.partitions()))
+        .toList();
+  }
+
+  private static int count(ConsumerGroupHeartbeatResponseData told) {
+    return told.assignment() == null
+        ? 0
+        : owned(told).stream().mapToInt(it -> it.partitions().size()).sum();
+  }
+}
