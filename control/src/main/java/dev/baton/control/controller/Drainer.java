@@ -1,5 +1,8 @@
 package dev.baton.control.controller;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
@@ -10,6 +13,7 @@ import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.NodeState.Drain;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -63,6 +67,7 @@ public final class Drainer {
 
   private final Host host;
   private final Replicas replicas;
+  private final CatalogCopy catalog;
 
   /** What this node still leads, by the time of the next try. */
   private final SequencedMap<Replica, Lead> led = new LinkedHashMap<>();
@@ -71,7 +76,8 @@ public final class Drainer {
   private final List<Runnable> awaitingStop = new ArrayList<>();
   private long ledAtMs;
 
-  public Drainer(Host host, Replicas replicas) {
+  public Drainer(Host host, Replicas replicas, CatalogCopy catalog) {
+    this.catalog = catalog;
     this.host = host;
     this.replicas = replicas;
   }
@@ -109,6 +115,15 @@ public final class Drainer {
     host.peers().announceNodeState();
     awaitingStop.add(done);
     reconsider();
+  }
+
+  /** Whether some partition that goes on without this node may not have all its history yet. */
+  public boolean mayHaveAwaitedRecords() {
+    return replicas.all().stream()
+        .filter(replica -> replica.id().isData())
+        .map(Replica::route)
+        .anyMatch(
+            it -> it.getUnreleased() && TemporaryMembers.hasQuorumThatStays(host.directory(), it));
   }
 
   public void onLeading(Replica replica, Leadership term) {
@@ -203,7 +218,13 @@ public final class Drainer {
 
   private boolean awaitsTemporaryMembers() {
     return replicas.all().stream()
-        .anyMatch(replica -> TemporaryMembers.isAwaited(host.directory(), replica.route()));
+        .anyMatch(
+            replica ->
+                TemporaryMembers.isAwaited(host.directory(), replica.route(), topicOf(replica)));
+  }
+
+  private Topic topicOf(Replica replica) {
+    return requireNonNullElse(catalog.topic(replica.id().topic()), Topic.getDefaultInstance());
   }
 
   private boolean mayLead(int node) {

@@ -43,13 +43,11 @@ public final class HealthGate {
           "no node of %s is within reach".formatted(move.getFrom()),
           "start its nodes, or mend the link between the clusters");
     }
-    if (!down.isEmpty()
-        && new Placer(target, directory).choose(replicas, List.of(), List.of(), isUp).size()
-            < replicas) {
-      return closed(
-          "nodes %s are down, so %s cannot spread %s replicas over its zones"
-              .formatted(down, target, replicas),
-          "start them, or add a node to their zone");
+    IntPredicate fit = node -> Placer.takesSeats(directory, node, PartitionId.CATALOG);
+    var placer = new Placer(target, directory);
+    if (!nodes.stream().allMatch(fit::test)
+        && placer.choose(replicas, List.of(), List.of(), fit).size() < replicas) {
+      return Optional.of(unseated(directory, target, replicas));
     }
     Wait worst = worstWait(directory, move);
     if (move.getMaxWaitMs() > 0 && worst.ms() > move.getMaxWaitMs()) {
@@ -74,6 +72,20 @@ public final class HealthGate {
                 closed(
                     "%s has no quorum on %s".formatted(item.name(), target),
                     "see baton status, or repeat move start with --accept health"));
+  }
+
+  /** Why a cluster cannot seat so many replicas. */
+  public static Closure unseated(NodeDirectory directory, String cluster, int replicas) {
+    List<Integer> unfit =
+        directory.nodesOf(cluster).stream()
+            .map(NodeInfo::getId)
+            .filter(node -> !Placer.takesSeats(directory, node, PartitionId.CATALOG))
+            .toList();
+    boolean drained = unfit.stream().anyMatch(directory::isDraining);
+    return new Closure(
+        "nodes %s are %s, so %s cannot spread %s replicas over its zones"
+            .formatted(unfit, drained ? "drained or down" : "down", cluster, replicas),
+        (drained ? "undrain or start" : "start") + " them, or add a node to their zone");
   }
 
   /** The node of either cluster whose producers have lately waited longest. */

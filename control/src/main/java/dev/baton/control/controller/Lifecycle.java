@@ -21,6 +21,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.MaintenanceTable;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ public final class Lifecycle {
   private final Runnable onServing;
   private final ProducerIds producerIds = new ProducerIds();
   private final CatalogChangeLogger changeLogger;
+  private Map<Integer, Duty> duties = Map.of();
   private boolean registering;
   private long registrationsSeen;
 
@@ -94,7 +96,11 @@ public final class Lifecycle {
 
   public void onCatalogChanged() {
     MaintenanceTable maintenance = catalog.content().maintenance();
-    host.directory().setDuties(maintenance.duties());
+    if (!duties.equals(maintenance.duties())) {
+      duties = Map.copyOf(maintenance.duties());
+      host.directory().setDuties(maintenance.duties());
+      replicas.onDutiesChanged();
+    }
     host.directory()
         .setNodeState(
             host.directory().nodeState().toBuilder().setFeatureLevel(maintenance.featureLevel()));

@@ -9,8 +9,6 @@ import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,7 +155,7 @@ final class Mover {
             && Routes.isPlannedOn(route, host.cluster())
             && !host.directory().slowNodes().wouldLead(route.getPlanned())
             && route.getPlanned().getNodesList().stream()
-                .noneMatch(node -> Repairer.isDead(host, node)));
+                .noneMatch(node -> Repairer.isLostToPlans(host, node)));
   }
 
   private boolean isLed(Survey.Item item) {
@@ -170,18 +168,8 @@ final class Mover {
     if (copyFirst && Routes.isPlannedOn(item.route(), move.getFrom())) {
       return false;
     }
-    int count = placer.replicas(item.id(), item.topic().getReplicas());
-    IntPredicate fit = node -> host.directory().participant(node, item.id()) != null;
-    List<Integer> nodes =
-        placer.choose(
-            count,
-            standbysHere(item.route()).filter(fit::test).limit(count).toList(),
-            Stream.concat(
-                    Routes.otherHolders(item.route()).stream(),
-                    item.route().getPlanned().getNodesList().stream())
-                .toList(),
-            fit);
-    if (nodes.size() < count) {
+    List<Integer> nodes = placer.chooseForMove(item);
+    if (nodes.isEmpty()) {
       return false;
     }
     placementClient.plan(
@@ -193,12 +181,5 @@ final class Mover {
             .setHold(move.getHold()),
         placer.seatNewcomer(item.route(), nodes));
     return true;
-  }
-
-  /** They were kept so that nothing need be copied, which comes before a better placement. */
-  private Stream<Integer> standbysHere(Route route) {
-    return route.getStandbys().getNodesList().stream()
-        .filter(_ -> route.getStandbys().getCluster().equals(host.cluster()))
-        .filter(node -> !host.directory().duties().isLeaving(node));
   }
 }

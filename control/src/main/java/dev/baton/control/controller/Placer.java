@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2IntHashMap;
@@ -46,6 +47,7 @@ public final class Placer {
   private static final int SPARE_SEATS = 2;
 
   // What speaks against a node, beyond its seats. Each outweighs all that are below it.
+  private static final long COST_OF_BEING_DRAINED = 1L << 58;
   private static final long COST_OF_SHARED_ZONE = 1L << 48;
   private static final long COST_OF_SHARED_HOST = 1L << 36;
   private static final long COST_OF_A_FULL_DISK = 1L << 35;
@@ -87,6 +89,11 @@ public final class Placer {
     nodes.stream()
         .sorted(aroundRing)
         .forEach(node -> ringPlaces.put(node.getId(), ringPlaces.size()));
+  }
+
+  /** A drained node takes none, since its operator may have been told that it is safe to stop. */
+  public static boolean takesSeats(NodeDirectory directory, int node, PartitionId partition) {
+    return directory.participant(node, partition) != null && !directory.isDraining(node);
   }
 
   /** Counts every partition, a few in each turn of the loop. */
@@ -136,6 +143,34 @@ public final class Placer {
     return choose(count, spread.membersPerZone(count), kept, preferred, fit);
   }
 
+  /**
+   * The members for a partition that comes from another cluster, or none if too few nodes can take
+   * it. The catalog makes do with three, and is repaired to five when more are up.
+   */
+  public List<Integer> chooseForMove(Survey.Item item) {
+    Route route = item.route();
+    IntPredicate fit = node -> takesSeats(directory, node, item.id());
+    int wanted = replicas(item.id(), item.topic().getReplicas());
+    int least = item.id().isData() ? wanted : Math.min(wanted, DEFAULT_REPLICAS);
+    List<Integer> holders =
+        Stream.concat(
+                Routes.otherHolders(route).stream(), route.getPlanned().getNodesList().stream())
+            .toList();
+    for (int count : List.of(wanted, least)) {
+      // Standbys were kept so that nothing need be copied, which comes before a better placement.
+      List<Integer> standbys =
+          route.getStandbys().getNodesList().stream()
+              .filter(node -> route.getStandbys().getCluster().equals(cluster) && fit.test(node))
+              .limit(count)
+              .toList();
+      List<Integer> chosen = choose(count, standbys, holders, fit);
+      if (chosen.size() == count) {
+        return chosen;
+      }
+    }
+    return List.of();
+  }
+
   /** As {@link #choose}, but it would rather crowd a zone than leave a seat empty. */
   List<Integer> chooseInAnyZone(
       int count, List<Integer> kept, Collection<Integer> preferred, IntPredicate fit) {
@@ -183,11 +218,16 @@ public final class Placer {
 
   /**
    * The first leg of a new partition, or null if too few nodes are up to start it. A node that is
-   * down is named with no incarnation, and a renewal names it properly once it is back.
+   * down is named with no incarnation, and a renewal names it properly once it is back. A drained
+   * one is named only if its zone has no other, and counts as down.
    */
   public @Nullable Leg firstLeg(int count, IntFunction<@Nullable Member> incarnation) {
     List<Integer> chosen = choose(count, List.of(), List.of(), _ -> true);
-    if (chosen.stream().filter(node -> incarnation.apply(node) != null).count() <= count / 2) {
+    long staying =
+        chosen.stream()
+            .filter(it -> incarnation.apply(it) != null && !directory.isDraining(it))
+            .count();
+    if (staying <= count / 2) {
       return null;
     }
     return firstLeg(seat(chosen), incarnation);
@@ -289,6 +329,7 @@ public final class Placer {
               + (!holders.contains(id) && HealthGate.isDiskLow(directory, id)
                   ? COST_OF_A_FULL_DISK
                   : 0)
+              + (!holders.contains(id) && directory.isDraining(id) ? COST_OF_BEING_DRAINED : 0)
               + (directory.isSlow(id) ? COST_OF_BEING_SLOW : 0)
               + (directory.isUp(id) && !directory.isStopping(id) ? 0 : COST_OF_BEING_DOWN);
       boolean better = cost < bestCost || (cost == bestCost && tie < bestTie);

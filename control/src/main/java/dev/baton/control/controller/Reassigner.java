@@ -57,7 +57,7 @@ final class Reassigner {
             staying,
             node -> staying.contains(node) || mayTakeSeat(item, node, leaving));
     if (chosen.size() < count
-        || chosen.isEmpty()
+        || chosen.stream().filter(it -> !host.directory().isDraining(it)).count() <= count / 2
         || !(leaving || placer.spread().isBetterSpread(chosen, members))) {
       return false;
     }
@@ -69,9 +69,8 @@ final class Reassigner {
 
   /** A better spread is not worth filling a disk, but a leaving node's seat must go somewhere. */
   private boolean mayTakeSeat(Survey.Item item, int node, boolean ofALeavingNode) {
-    return isUp(item, node)
+    return Placer.takesSeats(host.directory(), node, item.id())
         && Balancer.isSettled(host, node)
-        && !host.directory().isStopping(node)
         && (ofALeavingNode
             || !(HealthGate.isDiskLow(host.directory(), node) || host.directory().isSlow(node)));
   }

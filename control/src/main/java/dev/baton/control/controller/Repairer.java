@@ -3,6 +3,7 @@ package dev.baton.control.controller;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import java.util.LinkedHashSet;
@@ -41,6 +42,13 @@ final class Repairer {
     return host.directory().downForMs(node) >= DEAD_AFTER_MS;
   }
 
+  /** Whether a plan that would give the node a seat must be made anew. */
+  static boolean isLostToPlans(Host host, int node) {
+    return isDead(host, node)
+        || host.directory().isStopping(node)
+        || host.directory().duties().of(node) != Duty.IN_SERVICE;
+  }
+
   /** Whether the node's seats should go to others. */
   static boolean isGivenUp(Host host, int node) {
     boolean expected =
@@ -70,7 +78,11 @@ final class Repairer {
       return;
     }
     List<Integer> chosen =
-        placer.choose(count, kept, Routes.formerNodes(route), node -> isFit(item, node));
+        placer.choose(
+            count,
+            kept,
+            Routes.formerNodes(route),
+            node -> Placer.takesSeats(host.directory(), node, item.id()));
     if (!members.containsAll(chosen)) {
       // Dead members that nobody can replace keep their seats, for they may come back.
       var nodes = new LinkedHashSet<>(chosen);
@@ -93,20 +105,17 @@ final class Repairer {
         : REPLACEMENT_MS + REPLACEMENT_MS_PER_LAG_MS * leader.getLagMs();
   }
 
-  /** Whether the plan can still be sealed. A dead node may stay a member, but not become one. */
+  /**
+   * Whether the plan can still be sealed. A dead or drained node may stay a member, but not become
+   * one.
+   */
   private boolean isViable(Route route) {
     // A plan that copies first may last for hours, so it yields to a repair.
     if (route.getCopyFirst()
         && Routes.nodes(route.getLeg()).stream().anyMatch(node -> isDead(host, node))) {
       return false;
     }
-    List<Integer> planned = route.getPlanned().getNodesList();
-    return !isDead(host, planned.getFirst())
-        && planned.stream()
-            .noneMatch(node -> isDead(host, node) && Routes.member(route.getLeg(), node) == null);
-  }
-
-  private boolean isFit(Survey.Item item, int node) {
-    return host.directory().participant(node, item.id()) != null;
+    return !isDead(host, route.getPlanned().getNodes(0))
+        && !Routes.wouldSeat(route, node -> isLostToPlans(host, node));
   }
 }

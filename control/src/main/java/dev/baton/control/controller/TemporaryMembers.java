@@ -3,16 +3,18 @@ package dev.baton.control.controller;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
-import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Topic;
 import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
- * Keeps a quorum for partitions whose members are stopped together. Just enough of their seats go
- * to nodes that stay, and the stopping nodes wait for that. The balancer gives the seats back.
+ * Keeps partitions writable whose members are stopped together, or whose min.insync.replicas cannot
+ * spare one that is drained. Just enough of their seats go to nodes that stay, and the stopping
+ * nodes wait for that. The balancer gives the seats back.
  */
 final class TemporaryMembers {
   /** As many in a second as a repair replaces. */
@@ -28,7 +30,7 @@ final class TemporaryMembers {
   }
 
   /** Whether this node, which is stopping, would help the partition by staying a little longer. */
-  static boolean isAwaited(NodeDirectory directory, Route route) {
+  static boolean isAwaited(NodeDirectory directory, Route route, Topic topic) {
     int self = directory.self().getNode();
     int members = route.getLeg().getMembersCount();
     List<Integer> former = Routes.formerNodes(route);
@@ -38,13 +40,16 @@ final class TemporaryMembers {
           && former.stream().noneMatch(node -> stays(directory, route, node))
           && hasQuorumThatStays(directory, route);
     }
+    int needed = needed(route, topic);
+    boolean enoughStay =
+        hasQuorumThatStays(directory, route) && staying(directory, route).size() >= needed;
     return Routes.member(route.getLeg(), self) != null
         && Quorum.isReached(route.getLeg(), directory::incarnation)
-        && !hasQuorumThatStays(directory, route)
+        && !enoughStay
         && directory.nodesOf(route.getLeg().getCluster()).stream()
-                .filter(node -> mayStandIn(directory, route, node.getId()))
+                .filter(node -> stays(directory, route, node.getId()))
                 .count()
-            > members / 2;
+            >= (hasQuorumThatStays(directory, route) ? needed : members / 2 + 1);
   }
 
   /** Begins a round, of which there is one in each such interval. */
@@ -62,22 +67,23 @@ final class TemporaryMembers {
     NodeDirectory directory = host.directory();
     Route route = item.route();
     List<Integer> members = Routes.nodes(route.getLeg());
-    if (members.stream().noneMatch(directory::isStopping)
-        || (route.hasPlanned() && !route.getCopyFirst())) {
+    int majority = members.size() / 2 + 1;
+    int needed = needed(route, item.topic());
+    if (members.stream()
+            .noneMatch(needed > majority ? directory::isDraining : directory::isStopping)
+        || (route.hasPlanned()
+            && !route.getCopyFirst()
+            && !Routes.wouldSeat(route, directory::isDraining))) {
       return false;
     }
-    int majority = members.size() / 2 + 1;
-    List<Integer> staying = members.stream().filter(node -> stays(directory, route, node)).toList();
-    if (staying.size() >= majority) {
+    List<Integer> staying = staying(directory, route);
+    if (staying.size() >= needed) {
       return false;
     }
     List<Integer> chosen =
         placer.chooseInAnyZone(
-            majority,
-            staying,
-            Routes.formerNodes(route),
-            node -> mayStandIn(directory, route, node));
-    if (chosen.size() < majority) {
+            needed, staying, Routes.formerNodes(route), node -> stays(directory, route, node));
+    if (chosen.size() < (staying.size() < majority ? majority : needed)) {
       return false;
     }
     if (!isSpent()) {
@@ -92,17 +98,22 @@ final class TemporaryMembers {
     return true;
   }
 
-  private static boolean hasQuorumThatStays(NodeDirectory directory, Route route) {
+  static boolean hasQuorumThatStays(NodeDirectory directory, Route route) {
     return Quorum.isReached(
         route.getLeg(), node -> stays(directory, route, node) ? directory.incarnation(node) : null);
   }
 
-  private static boolean mayStandIn(NodeDirectory directory, Route route, int node) {
-    return stays(directory, route, node) && !directory.duties().isLeaving(node);
+  /** How many members must be up for the partition to take every write. */
+  private static int needed(Route route, Topic topic) {
+    int members = route.getLeg().getMembersCount();
+    return Math.clamp(TopicSetting.minInSyncReplicas(topic), members / 2 + 1, members);
+  }
+
+  private static List<Integer> staying(NodeDirectory directory, Route route) {
+    return Routes.nodes(route.getLeg()).stream().filter(it -> stays(directory, route, it)).toList();
   }
 
   private static boolean stays(NodeDirectory directory, Route route, int node) {
-    Member present = directory.participant(node, Routes.partition(route));
-    return present != null && !directory.isStopping(node);
+    return Placer.takesSeats(directory, node, Routes.partition(route));
   }
 }

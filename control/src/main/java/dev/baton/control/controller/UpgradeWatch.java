@@ -2,29 +2,52 @@ package dev.baton.control.controller;
 
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.proto.Upgrade;
 import dev.baton.core.state.MaintenanceTable;
 
-/** Tells a live upgrade from one whose command has died, by this node's own clock. */
-final class UpgradeWatch {
+/** Times an upgrade by this node's own monotonic clock, since nodes' wall clocks differ. */
+public final class UpgradeWatch {
   private final Host host;
   private final CatalogCopy catalog;
-  private long revision;
+  private Upgrade seen = Upgrade.getDefaultInstance();
   private long revisedAtMs;
+  private long stepBegunAtMs;
 
-  UpgradeWatch(Host host, CatalogCopy catalog) {
+  public UpgradeWatch(Host host, CatalogCopy catalog) {
     this.host = host;
     this.catalog = catalog;
   }
 
-  /** A command that waits raises the revision every few seconds. */
-  boolean isAboutToDrain() {
-    MaintenanceTable table = catalog.content().maintenance();
-    long nowMs = host.scheduler().nowMs();
-    if (revision != table.upgrade().getRevision()) {
-      revision = table.upgrade().getRevision();
-      revisedAtMs = nowMs;
+  /** Notes any change of the upgrade as having just happened. */
+  public void look() {
+    Upgrade latest = catalog.content().maintenance().upgrade();
+    if (seen.getRevision() != latest.getRevision()) {
+      revisedAtMs = host.scheduler().nowMs();
+      stepBegunAtMs = isSameStep(seen, latest) ? stepBegunAtMs : revisedAtMs;
+      seen = latest;
     }
-    return table.isAboutToDrain(host.cluster())
-        && nowMs - revisedAtMs < MaintenanceTable.DRIVER_GONE_MS;
+  }
+
+  public static boolean isSameStep(Upgrade one, Upgrade other) {
+    return one.getStep() == other.getStep()
+        && one.getStepStartedMs() == other.getStepStartedMs()
+        && one.getDriver().equals(other.getDriver())
+        && one.getWaveList().equals(other.getWaveList());
+  }
+
+  /** A command that waits raises the revision every few seconds. */
+  public long silenceMs() {
+    look();
+    return host.scheduler().nowMs() - revisedAtMs;
+  }
+
+  public long stepAgeMs() {
+    look();
+    return host.scheduler().nowMs() - stepBegunAtMs;
+  }
+
+  boolean isAboutToDrain() {
+    return silenceMs() < MaintenanceTable.DRIVER_GONE_MS
+        && catalog.content().maintenance().isAboutToDrain(host.cluster());
   }
 }

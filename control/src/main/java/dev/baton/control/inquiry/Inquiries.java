@@ -31,6 +31,7 @@ public final class Inquiries {
   private final ReplicaInspector inspector;
   private final StatsCollector stats;
   private final Salvager salvager;
+  private final CensusAnswer census;
   private final PendingReplies<Finding> awaited = new PendingReplies<>(NOTHING);
 
   public Inquiries(
@@ -38,7 +39,9 @@ public final class Inquiries {
       NodeCounter counter,
       ReplicaInspector inspector,
       StatsCollector stats,
-      Salvager salvager) {
+      Salvager salvager,
+      CensusAnswer census) {
+    this.census = census;
     this.salvager = salvager;
     this.stats = stats;
     this.host = host;
@@ -148,7 +151,15 @@ public final class Inquiries {
       case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
       case STATS -> stats.take(own -> done.accept(Finding.newBuilder().setStats(own)));
       case CLAIM -> done.accept(salvager.claim(inquiry.getClaim()));
-      case HOLDINGS -> salvager.holdings(inquiry.getHoldings(), done);
+      case HOLDINGS -> {
+        if (inquiry.hasCensus()) {
+          census.take(
+              inquiry.getCensus().getAboutList(),
+              own -> done.accept(Finding.newBuilder().setHoldings(own)));
+        } else {
+          salvager.holdings(inquiry.getHoldings(), done);
+        }
+      }
       case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
       case RECOVER -> salvager.recover(partition, inquiry.getRecover(), done);
       case DIGEST -> salvager.digest(partition, inquiry.getDigest(), done);

@@ -2,6 +2,7 @@ package dev.baton.control.maintenance;
 
 import dev.baton.control.controller.Survey;
 import dev.baton.core.model.Routes;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
@@ -17,6 +18,7 @@ record Copyset(Survey.Item example, int partitions, long weight) {
   /** All that a copyset's partitions have in common, and so all that may be read of its route. */
   record Key(
       boolean control,
+      int minInSync,
       String cluster,
       List<Member> members,
       int leader,
@@ -34,6 +36,7 @@ record Copyset(Survey.Item example, int partitions, long weight) {
     Route route = item.route();
     return new Key(
         item.id().isControl(),
+        TopicSetting.minInSyncReplicas(item.topic()),
         route.getLeg().getCluster(),
         route.getLeg().getMembersList(),
         route.getLeader(),
@@ -50,5 +53,12 @@ record Copyset(Survey.Item example, int partitions, long weight) {
 
   Route route() {
     return example.route();
+  }
+
+  /** Zero unless the topic asks for more than a majority, and for no more than it has. */
+  int minInSync() {
+    int asked = TopicSetting.minInSyncReplicas(example.topic());
+    int members = route().getLeg().getMembersCount();
+    return asked > members / 2 + 1 && asked <= members ? asked : 0;
   }
 }

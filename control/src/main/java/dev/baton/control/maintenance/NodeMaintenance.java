@@ -1,6 +1,9 @@
 package dev.baton.control.maintenance;
 
 import dev.baton.control.controller.Drainer;
+import dev.baton.control.controller.UpgradeWatch;
+import dev.baton.control.inquiry.Census;
+import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.call.CatalogCopy;
@@ -14,23 +17,30 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** One node's {@link Maintenance}. */
 public final class NodeMaintenance implements Maintenance {
   /** A node that has only just started has yet to hear from all its peers, and their routes. */
   private static final long INFORMED_AFTER_MS = 1_000;
 
+  private static final long RECORDS_POLL_MS = 500;
+
   private final Host host;
+  private final Inquiries inquiries;
   private final CatalogCopy catalog;
   private final Drainer drainer;
   private final Upgrades upgrades;
 
-  public NodeMaintenance(Host host, CatalogCopy catalog, Drainer drainer) {
+  public NodeMaintenance(
+      Host host, CatalogCopy catalog, Inquiries inquiries, Drainer drainer, UpgradeWatch watch) {
+    this.inquiries = inquiries;
     this.host = host;
     this.catalog = catalog;
     this.drainer = drainer;
-    this.upgrades = new Upgrades(host, catalog);
+    this.upgrades = new Upgrades(host, catalog, inquiries, watch);
   }
 
   @Override
@@ -45,16 +55,19 @@ public final class NodeMaintenance implements Maintenance {
 
   @Override
   public void checkStop(List<Integer> nodes, Consumer<StopCheck> done, Consumer<Reply> failed) {
-    surveyed(
+    informed(
         failed,
-        survey -> {
+        () -> {
           Optional<Integer> unknown =
               nodes.stream().filter(node -> host.directory().info(node) == null).findFirst();
           if (unknown.isPresent()) {
             failed.accept(Replies.refused("the realm has no node " + unknown.get()));
           } else {
-            List<String> reasons = survey.reasonsNotToStop(nodes);
-            done.accept(new StopCheck(reasons.isEmpty(), reasons));
+            judge(
+                nodes,
+                survey -> survey.reasonsNotToStop(nodes),
+                Hazards::ofStopping,
+                reasons -> done.accept(new StopCheck(reasons.isEmpty(), reasons)));
           }
         });
   }
@@ -67,9 +80,7 @@ public final class NodeMaintenance implements Maintenance {
           if (nodes.stream().allMatch(node -> host.directory().duties().of(node) == Duty.REMOVED)) {
             done.accept(Replies.OK);
           } else if (nodes.stream().allMatch(host.directory().duties()::isLeaving)) {
-            long version = catalog.version();
-            StopSurvey.take(
-                host, catalog.content(), survey -> remove(nodes, version, survey, done));
+            remove(nodes, done);
           } else {
             Reply begun = Replies.of(Status.NOT_YET, "nodes " + nodes + " have begun to leave");
             write(
@@ -112,21 +123,76 @@ public final class NodeMaintenance implements Maintenance {
 
   @Override
   public void prepareToStop(Runnable done) {
-    drainer.prepareToStop(done);
+    drainer.prepareToStop(() -> awaitCopies(done));
+  }
+
+  /** A member that is up may have come back empty, and be copying from this node alone. */
+  private void awaitCopies(Runnable done) {
+    List<Integer> self = List.of(host.node());
+    if (!drainer.mayHaveAwaitedRecords()) {
+      done.run();
+      return;
+    }
+    Census.take(
+        host,
+        catalog::content,
+        inquiries,
+        self,
+        census -> {
+          if (new Hazards(host, census, self).areRecordsAwaited()) {
+            host.scheduler().after(RECORDS_POLL_MS, () -> awaitCopies(done));
+          } else {
+            done.run();
+          }
+        });
   }
 
   /** The version shuts out a topic that was placed on the nodes during the check. */
-  private void remove(List<Integer> nodes, long version, StopSurvey survey, Consumer<Reply> done) {
-    Optional<String> obstacle =
-        survey
-            .seatsOf(nodes)
-            .or(() -> survey.doubtfulRoutes(nodes))
-            .or(() -> nodes.stream().flatMap(node -> survey.workOf(node).stream()).findFirst());
-    if (obstacle.isPresent()) {
-      done.accept(Replies.of(Status.NOT_YET, obstacle.get()));
-    } else {
-      write(assign(nodes, Duty.REMOVED).setCheckedVersion(version), done);
-    }
+  private void remove(List<Integer> nodes, Consumer<Reply> done) {
+    long version = catalog.version();
+    judge(
+        nodes,
+        survey ->
+            survey
+                .seatsOf(nodes)
+                .or(() -> survey.unknownControl(nodes))
+                .or(() -> nodes.stream().flatMap(node -> survey.workOf(node).stream()).findFirst())
+                .stream()
+                .toList(),
+        Hazards::ofRemoving,
+        reasons -> {
+          if (reasons.isEmpty()) {
+            write(assign(nodes, Duty.REMOVED).setCheckedVersion(version), done);
+          } else {
+            done.accept(Replies.of(Status.NOT_YET, reasons.getFirst()));
+          }
+        });
+  }
+
+  /**
+   * Asks the realm only if this node knows of no obstacle, and then looks again by what it said.
+   */
+  private void judge(
+      List<Integer> nodes,
+      Function<StopSurvey, List<String>> obstacles,
+      BiConsumer<Hazards, Consumer<List<String>>> hazards,
+      Consumer<List<String>> done) {
+    Consumer<Runnable> ifNoObstacle =
+        next ->
+            StopSurvey.take(
+                host,
+                catalog.content(),
+                survey -> {
+                  List<String> reasons = obstacles.apply(survey);
+                  if (reasons.isEmpty()) {
+                    next.run();
+                  } else {
+                    done.accept(reasons);
+                  }
+                });
+    Consumer<Census> conclude =
+        census -> ifNoObstacle.accept(() -> hazards.accept(new Hazards(host, census, nodes), done));
+    ifNoObstacle.accept(() -> Census.take(host, catalog::content, inquiries, nodes, conclude));
   }
 
   /** Acts once this node's catalog is current, and its view of the others can be trusted. */
@@ -142,10 +208,6 @@ public final class NodeMaintenance implements Maintenance {
       return;
     }
     catalog.confirm(Replies.then(_ -> action.run(), failed));
-  }
-
-  private void surveyed(Consumer<Reply> failed, Consumer<StopSurvey> action) {
-    informed(failed, () -> StopSurvey.take(host, catalog.content(), action));
   }
 
   private void write(MaintenanceChange.Builder change, Consumer<Reply> done) {

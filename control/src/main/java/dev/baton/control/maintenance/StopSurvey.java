@@ -5,7 +5,9 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -23,15 +25,19 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
-/** One look at the realm's routes and links, for what stands in the way of stopping nodes. */
+/**
+ * One look at this node's routes and links, for what stands in the way of stopping nodes. It is
+ * cheap, and enough for a no. A yes also needs there to be no {@link Hazards}.
+ */
 final class StopSurvey {
   private final NodeDirectory directory;
+  private final RouteTable routeTable;
   private final Collection<Copyset> copysets;
   private final List<String> unheardClusters;
 
-  private StopSurvey(
-      NodeDirectory directory, Collection<Copyset> copysets, List<String> unheardClusters) {
-    this.directory = directory;
+  private StopSurvey(Host host, Collection<Copyset> copysets, List<String> unheardClusters) {
+    this.directory = host.directory();
+    this.routeTable = host.routes();
     this.copysets = copysets;
     this.unheardClusters = unheardClusters;
   }
@@ -58,15 +64,23 @@ final class StopSurvey {
               unheardClusters.add(cluster);
             }
           }
-          done.accept(new StopSurvey(host.directory(), copysets.values(), unheardClusters));
+          done.accept(new StopSurvey(host, copysets.values(), unheardClusters));
         });
   }
 
   /** None, if the nodes may be stopped together and no client would notice. */
   List<String> reasonsNotToStop(List<Integer> nodes) {
+    return reasonsNotToStop(nodes, true);
+  }
+
+  List<String> reasonsNotToStop(List<Integer> nodes, boolean mindsSlowNodes) {
     var reasons = new ArrayList<String>();
     unknownControl(nodes).ifPresent(reasons::add);
-    quorumAtRisk(nodes).or(() -> slowQuorum(nodes)).ifPresent(reasons::add);
+    quorumAtRisk(nodes)
+        .or(() -> tooFewInSync(nodes))
+        .or(() -> plannedQuorumAtRisk(nodes))
+        .or(() -> slowQuorum(nodes).filter(_ -> mindsSlowNodes))
+        .ifPresent(reasons::add);
     some(route -> holdAllHistory(nodes, route), "still copy their history from nodes " + nodes)
         .ifPresent(reasons::add);
     nodes.forEach(node -> workOf(node).ifPresent(reasons::add));
@@ -89,6 +103,40 @@ final class StopSurvey {
         "would have no quorum without nodes "
             + nodes
             + (causes.isEmpty() ? "" : ", as " + String.join(" and ", causes)));
+  }
+
+  private Optional<String> tooFewInSync(List<Integer> nodes) {
+    return someCopysets(
+        copyset -> {
+          List<Integer> members = Routes.nodes(copyset.route().getLeg());
+          return !Collections.disjoint(nodes, members)
+              && staying(members, nodes) < copyset.minInSync();
+        },
+        "would be below their min.insync.replicas without nodes "
+            + nodes
+            + ", until other nodes have taken those seats");
+  }
+
+  /** What waiting cannot mend: a topic needs more nodes than the cluster would have. */
+  Optional<String> tooFewNodes(String cluster, int left) {
+    return someCopysets(
+        it -> it.route().getLeg().getCluster().equals(cluster) && it.minInSync() > left,
+        "need more than %d nodes for their min.insync.replicas: lower it, or add a node"
+            .formatted(left));
+  }
+
+  private Optional<String> plannedQuorumAtRisk(List<Integer> nodes) {
+    return someCopysets(
+        copyset -> {
+          List<Integer> planned = copyset.route().getPlanned().getNodesList();
+          return !Collections.disjoint(nodes, planned)
+              && staying(planned, nodes) < Math.max(planned.size() / 2 + 1, copyset.minInSync());
+        },
+        "are planned on seats that cannot spare nodes " + nodes);
+  }
+
+  private long staying(List<Integer> seats, List<Integer> asked) {
+    return seats.stream().filter(node -> directory.isUp(node) && !mayStop(node, asked)).count();
   }
 
   /** Every write would wait for a slow member, once the quorum needs it. */
@@ -133,17 +181,16 @@ final class StopSurvey {
 
   /** The partitions that need one of the nodes as a member, for a plan or for its history. */
   Optional<String> seatsOf(List<Integer> nodes) {
+    List<Integer> drained =
+        directory.nodes().stream()
+            .map(NodeInfo::getId)
+            .filter(node -> directory.duties().of(node) == Duty.DRAINED)
+            .toList();
     return some(
         route -> nodes.stream().anyMatch(node -> Routes.names(route, node)),
-        "are still on nodes " + nodes);
-  }
-
-  /**
-   * Routes are announced by leaders. So one whose leader is down, or has restarted since, may be
-   * older than the truth, and a node that has just started may have none for another's control.
-   */
-  Optional<String> doubtfulRoutes(List<Integer> nodes) {
-    return unknownControl(nodes).or(() -> some(route -> !isLed(route), "have no leader"));
+        "are still on nodes "
+            + nodes
+            + (drained.isEmpty() ? "" : ", and drained nodes " + drained + " take none"));
   }
 
   /** Nothing, once each of the cluster's partitions has a leader and all its members in full. */
@@ -155,7 +202,12 @@ final class StopSurvey {
                     !route.getLeg().getMembersList().stream()
                         .allMatch(named -> named.equals(directory.incarnation(named.getNode())))),
             "have a member that is down or not yet renewed")
-        .or(() -> some(ours.and(Route::getUnreleased), "are copying or checking their history"));
+        .or(() -> some(ours.and(this::lacksCopies), "are copying or checking their history"));
+  }
+
+  /** As status has it: a partition that is only moving still has its copies where it came from. */
+  private boolean lacksCopies(Route route) {
+    return route.getUnreleased() && !routeTable.formerHoldersAreUp(route);
   }
 
   /** What the node leads, as a share of what it would if all members led equally often. */
@@ -185,12 +237,8 @@ final class StopSurvey {
         .toList();
   }
 
-  private boolean isLed(Route route) {
-    Member leader = directory.participant(route.getLeader(), Routes.partition(route));
-    return route.getOpen() && leader != null && route.getLeg().getMembersList().contains(leader);
-  }
-
-  private Optional<String> unknownControl(List<Integer> nodes) {
+  /** A node that has just started may have no route for another cluster's control. */
+  Optional<String> unknownControl(List<Integer> nodes) {
     return nodes.stream()
         .flatMap(node -> Stream.ofNullable(directory.info(node)))
         .map(NodeInfo::getCluster)
@@ -224,8 +272,12 @@ final class StopSurvey {
         && former.stream().allMatch(node -> mayStop(node, nodes) || !directory.isUp(node));
   }
 
-  /** Any drained node counts, since its operator may have been told that it is safe to stop. */
   private boolean mayStop(int node, List<Integer> asked) {
+    return mayStop(directory, node, asked);
+  }
+
+  /** Any drained node counts, since its operator may have been told that it is safe to stop. */
+  static boolean mayStop(NodeDirectory directory, int node, List<Integer> asked) {
     return asked.contains(node) || directory.isDraining(node);
   }
 
@@ -234,13 +286,18 @@ final class StopSurvey {
   }
 
   private Optional<String> some(Predicate<Route> test, String predicate) {
-    List<Copyset> found = copysets.stream().filter(copyset -> test.test(copyset.route())).toList();
+    return someCopysets(copyset -> test.test(copyset.route()), predicate);
+  }
+
+  private Optional<String> someCopysets(Predicate<Copyset> test, String predicate) {
+    List<Copyset> found = copysets.stream().filter(test).toList();
     int partitions = found.stream().mapToInt(Copyset::partitions).sum();
     return found.stream()
         .findFirst()
-        .map(
-            one ->
-                "%d partitions, such as %s, %s"
-                    .formatted(partitions, one.example().name(), predicate));
+        .map(one -> describe(partitions, one.example().name(), predicate));
+  }
+
+  static String describe(int partitions, String example, String predicate) {
+    return "%d partitions, such as %s, %s".formatted(partitions, example, predicate);
   }
 }

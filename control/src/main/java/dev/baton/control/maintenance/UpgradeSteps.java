@@ -51,21 +51,27 @@ record UpgradeSteps(Host host, CatalogContent catalog) {
     if (wave.isEmpty()) {
       return nextWave(next);
     }
+    return enter(next, same ? resumedStep(current, wave) : Step.DRAINING);
+  }
+
+  /** The wave's nodes may have been stopped, or given another build, since the step began. */
+  private Step resumedStep(Upgrade current, List<Integer> wave) {
+    if (!wave.stream().allMatch(host.directory()::isUp)) {
+      return Step.DRAINING;
+    }
     var restarts = new Restarts(host.directory(), current);
-    boolean restarted =
-        same
-            && wave.stream().allMatch(host.directory()::isUp)
-            && switch (current.getStep()) {
-              case RESTARTING ->
-                  nodes.stream()
-                      .filter(node -> wave.contains(node.getId()))
-                      .allMatch(
-                          node ->
-                              restarts.hasRestarted(node.getId()) && restarts.hasRightBuild(node));
-              case RENEWING, RETURNING -> true;
-              default -> false;
-            };
-    return enter(next, restarted ? Step.RENEWING : Step.DRAINING);
+    boolean upgraded =
+        table().activeNodes().stream()
+            .filter(node -> wave.contains(node.getId()))
+            .allMatch(restarts::hasRightBuild);
+    return switch (current.getStep()) {
+      case RESTARTING ->
+          upgraded && wave.stream().allMatch(restarts::hasRestarted)
+              ? Step.RENEWING
+              : Step.DRAINING;
+      case RENEWING, RETURNING -> upgraded ? Step.RENEWING : Step.CHECKING;
+      default -> Step.CHECKING;
+    };
   }
 
   Upgrade.Builder proceed(Upgrade current) {
@@ -88,10 +94,17 @@ record UpgradeSteps(Host host, CatalogContent catalog) {
   }
 
   private Upgrade.Builder nextWave(Upgrade.Builder next) {
+    // A node may have been added, or put back on its old build, since the upgrade began.
+    var restarts = new Restarts(host.directory(), next.build());
     List<NodeInfo> pending =
-        table().activeNodes().stream()
-            .filter(node -> next.getPendingList().contains(node.getId()))
+        table().activeNodesOf(next.getCluster()).stream()
+            .filter(it -> next.getPendingList().contains(it.getId()) || !restarts.hasRightBuild(it))
             .toList();
+    List<Integer> done =
+        next.getDoneList().stream()
+            .filter(id -> pending.stream().noneMatch(node -> node.getId() == id))
+            .toList();
+    next.clearDone().addAllDone(done);
     if (pending.isEmpty()) {
       return ended(next.clearPending(), State.FINISHED);
     }

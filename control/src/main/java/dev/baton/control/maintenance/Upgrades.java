@@ -4,6 +4,9 @@ import static dev.baton.core.state.MaintenanceTable.DRIVER_GONE_MS;
 
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Survey;
+import dev.baton.control.controller.UpgradeWatch;
+import dev.baton.control.inquiry.Census;
+import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.maintenance.Wave.Verdict;
 import dev.baton.core.api.Maintenance.UpgradeRequest;
 import dev.baton.core.api.UpgradeStatus;
@@ -21,6 +24,7 @@ import dev.baton.core.proto.Upgrade.State;
 import dev.baton.core.state.MaintenanceTable;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -32,10 +36,14 @@ final class Upgrades {
 
   private final Host host;
   private final CatalogCopy catalog;
+  private final Inquiries inquiries;
+  private final UpgradeWatch watch;
 
-  Upgrades(Host host, CatalogCopy catalog) {
+  Upgrades(Host host, CatalogCopy catalog, Inquiries inquiries, UpgradeWatch watch) {
     this.host = host;
     this.catalog = catalog;
+    this.inquiries = inquiries;
+    this.watch = watch;
   }
 
   void start(UpgradeRequest request, Consumer<Reply> done) {
@@ -83,7 +91,7 @@ final class Upgrades {
       done.accept(status(current, verdict));
       return;
     }
-    if (verdict instanceof Verdict.Wait && silenceMs(current) < DRIVER_HEARTBEAT_MS) {
+    if (verdict instanceof Verdict.Wait && watch.silenceMs() < DRIVER_HEARTBEAT_MS) {
       done.accept(status(current, verdict));
       return;
     }
@@ -115,7 +123,7 @@ final class Upgrades {
 
   void status(Consumer<UpgradeStatus> done) {
     Upgrade current = table().upgrade();
-    if (current.getState() == State.RUNNING && silenceMs(current) >= DRIVER_GONE_MS) {
+    if (current.getState() == State.RUNNING && watch.silenceMs() >= DRIVER_GONE_MS) {
       done.accept(
           status(current, new Verdict.Wait("its command has stopped: run it again", List.of())));
     } else {
@@ -123,20 +131,53 @@ final class Upgrades {
     }
   }
 
-  /** Only a running upgrade is worth a look at every partition. It may end during that look. */
   private void judge(boolean restarting, Consumer<Verdict> done) {
+    Upgrade judged = table().upgrade();
+    Consumer<Optional<String>> conclude =
+        hazard -> survey(judged, done, wave -> done.accept(wave.judge(restarting, hazard)));
+    survey(
+        judged,
+        done,
+        wave -> {
+          Verdict verdict = wave.judge(restarting, Optional.empty());
+          if (wave.stopsNodes(verdict)) {
+            findHazard(judged.getWaveList(), conclude);
+          } else {
+            done.accept(verdict);
+          }
+        });
+  }
+
+  /** Only a running upgrade is worth a look at every partition. It may move on during that look. */
+  private void survey(Upgrade judged, Consumer<Verdict> overtaken, Consumer<Wave> done) {
     if (table().upgrade().getState() != State.RUNNING) {
-      done.accept(new Verdict.Proceed());
+      overtaken.accept(new Verdict.Proceed());
       return;
     }
     StopSurvey.take(
         host,
         catalog.content(),
-        survey ->
-            done.accept(
-                table().upgrade().getState() == State.RUNNING
-                    ? new Wave(host, catalog.content(), survey).judge(restarting)
-                    : new Verdict.Proceed()));
+        survey -> {
+          if (table().upgrade().getState() != State.RUNNING) {
+            overtaken.accept(new Verdict.Proceed());
+          } else if (UpgradeWatch.isSameStep(judged, table().upgrade())) {
+            done.accept(new Wave(host, catalog.content(), survey, watch.stepAgeMs()));
+          } else {
+            overtaken.accept(new Verdict.Wait("the step has just begun", List.of()));
+          }
+        });
+  }
+
+  /** To restart a node that is down takes nothing away, and may be what its partitions wait for. */
+  private void findHazard(List<Integer> wave, Consumer<Optional<String>> done) {
+    Census.take(
+        host,
+        catalog::content,
+        inquiries,
+        wave,
+        census ->
+            new Hazards(host, census, wave.stream().filter(census::isRunning).toList())
+                .ofStopping(hazards -> done.accept(hazards.stream().findFirst())));
   }
 
   private Reply mayStart(UpgradeRequest request, Upgrade current, boolean moving) {
@@ -146,7 +187,7 @@ final class Upgrades {
     if (table().isUpgrading() && !current.getCluster().equals(request.cluster())) {
       return table().busyUpgrading();
     }
-    if (current.getState() == State.RUNNING && silenceMs(current) < DRIVER_GONE_MS) {
+    if (current.getState() == State.RUNNING && watch.silenceMs() < DRIVER_GONE_MS) {
       return Replies.of(
           Status.NOT_YET, "another command is upgrading cluster " + current.getCluster());
     }
@@ -182,11 +223,6 @@ final class Upgrades {
   private static UpgradeStatus.Restart restart(NodeInfo node) {
     return new UpgradeStatus.Restart(
         node.getId(), node.getCluster(), node.getZone(), node.getHost());
-  }
-
-  /** Nodes' clocks differ, and a time far in the future must not hold the upgrade for ever. */
-  private long silenceMs(Upgrade upgrade) {
-    return Math.abs(host.scheduler().wallClockMs() - upgrade.getDriverHeardMs());
   }
 
   private UpgradeSteps steps() {

@@ -43,6 +43,9 @@ final class Wave {
   /** Leads may be uneven for a good reason, so this wait ends without a halt. */
   private static final long MAX_RETURNING_MS = 30_000;
 
+  /** A node may be slow for good, and the upgrade may be its cure. */
+  private static final long MAX_WAIT_FOR_SLOW_NODES_MS = 30_000;
+
   private final NodeDirectory directory;
   private final Upgrade upgrade;
   private final List<Integer> wave;
@@ -51,17 +54,25 @@ final class Wave {
   private final StopSurvey survey;
   private final long stepAgeMs;
 
-  Wave(Host host, CatalogContent catalog, StopSurvey survey) {
+  Wave(Host host, CatalogContent catalog, StopSurvey survey, long stepAgeMs) {
     directory = host.directory();
     upgrade = catalog.maintenance().upgrade();
     wave = upgrade.getWaveList();
     cluster = catalog.maintenance().activeNodesOf(upgrade.getCluster());
     restarts = new Restarts(directory, upgrade);
     this.survey = survey;
-    stepAgeMs = host.scheduler().wallClockMs() - upgrade.getStepStartedMs();
+    this.stepAgeMs = stepAgeMs;
   }
 
-  Verdict judge(boolean restarting) {
+  /** Whether the verdict lets nodes be stopped, which takes a census. */
+  boolean stopsNodes(Verdict verdict) {
+    return verdict instanceof Verdict.Wait wait
+        ? !wait.restart().isEmpty()
+        : verdict instanceof Verdict.Proceed && upgrade.getStep() == Step.DRAINING;
+  }
+
+  /** {@code hazard} is what a census has shown against stopping the wave. */
+  Verdict judge(boolean restarting, Optional<String> hazard) {
     Optional<String> failure = cluster.stream().flatMap(it -> failureOf(it).stream()).findFirst();
     if (failure.isPresent()) {
       return new Verdict.Halt(failure.get());
@@ -69,11 +80,14 @@ final class Wave {
     Verdict verdict =
         switch (upgrade.getStep()) {
           case CHECKING -> check();
-          case DRAINING -> await(survey.reasonsNotToStop(wave).stream().findFirst());
+          case DRAINING -> await(obstacleToStopping());
           case RESTARTING -> awaitRestart(restarting);
           case RENEWING -> await(weakness());
           case RETURNING, UNRECOGNIZED -> await(missingLoad());
         };
+    if (hazard.isPresent() && stopsNodes(verdict)) {
+      verdict = await(hazard);
+    }
     if (verdict instanceof Verdict.Wait wait && stepAgeMs > upgrade.getStepTimeoutMs()) {
       return new Verdict.Halt(
           "%s took over %d s: %s"
@@ -93,8 +107,19 @@ final class Wave {
     // All is well, so waiting would not help.
     return survey
         .quorumAtRisk(wave)
+        .or(() -> survey.tooFewNodes(upgrade.getCluster(), cluster.size() - wave.size()))
         .<Verdict>map(Verdict.Halt::new)
         .orElseGet(Verdict.Proceed::new);
+  }
+
+  private Optional<String> obstacleToStopping() {
+    return survey.reasonsNotToStop(wave, isYoungerThan(MAX_WAIT_FOR_SLOW_NODES_MS)).stream()
+        .findFirst();
+  }
+
+  /** A wait that ends without a halt takes at most half of the step's time. */
+  private boolean isYoungerThan(long ms) {
+    return stepAgeMs < Math.min(ms, upgrade.getStepTimeoutMs() / 2);
   }
 
   private Verdict awaitRestart(boolean restarting) {
@@ -157,9 +182,7 @@ final class Wave {
 
   private Optional<String> missingLoad() {
     double share = wave.stream().mapToDouble(survey::shareOfLeads).min().orElse(1);
-    boolean waits =
-        share < ENOUGH_LEADS
-            && stepAgeMs < Math.min(MAX_RETURNING_MS, upgrade.getStepTimeoutMs() / 2);
+    boolean waits = share < ENOUGH_LEADS && isYoungerThan(MAX_RETURNING_MS);
     return waits
         ? Optional.of("nodes %s lead %d%% of their share".formatted(wave, (int) (100 * share)))
         : notServing();

@@ -8,6 +8,8 @@ import dev.baton.control.controller.FirstLegs;
 import dev.baton.control.controller.Lifecycle;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.TopicAdmin;
+import dev.baton.control.controller.UpgradeWatch;
+import dev.baton.control.inquiry.CensusAnswer;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
 import dev.baton.control.inquiry.StatsCollector;
@@ -133,6 +135,7 @@ public final class Node {
   private final Operator operator;
   private final FeatureGate gate;
   private final Drainer drainer;
+  private final UpgradeWatch upgradeWatch;
   private final Maintenance maintenance;
   private long catalogVersion = -1;
   private boolean running;
@@ -172,7 +175,8 @@ public final class Node {
             counter,
             new ReplicaInspector(host, replicas, historyRepair),
             new StatsCollector(host, replicas, calls, usage, counter),
-            new Salvager(host, replicas, checkpointer));
+            new Salvager(host, replicas, checkpointer),
+            new CensusAnswer(host, replicas));
 
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
     directory.starvation().onStart(this::onUrgentChange);
@@ -213,8 +217,9 @@ public final class Node {
             config.producerLimits(),
             config.heapBytes());
     gate = new FeatureGate(host);
-    drainer = new Drainer(host, replicas);
-    maintenance = new NodeMaintenance(host, catalog, drainer);
+    drainer = new Drainer(host, replicas, catalog);
+    upgradeWatch = new UpgradeWatch(host, catalog);
+    maintenance = new NodeMaintenance(host, catalog, inquiries, drainer, upgradeWatch);
     var bootstrap =
         new ClusterBootstrap(host, replicas, calls, config.seeds(), !config.link().isEmpty());
     operator = new NodeOperator(host, replicas, catalog, calls, bootstrap, inquiries);
@@ -324,6 +329,7 @@ public final class Node {
         lifecycle.onCatalogChanged();
         drainer.reconsider();
         counter.onCatalogChanged();
+        upgradeWatch.look();
         onUrgentChange();
         controller.wake();
       }

@@ -63,22 +63,19 @@ final class Moves {
         done,
         current -> {
           if (!current.getHold()) {
-            done.accept(Replies.OK);
+            reaffirm(current, done);
             return;
           }
-          new StatusReport(host, catalog)
-              .build(
-                  item -> item.route().hasStandbys(),
-                  status -> {
-                    if (status.problems().isEmpty() || accept.contains(Risk.HEALTH)) {
-                      write(
-                          current,
-                          current.toBuilder().clearHold().setId(current.getId() + 1),
-                          done);
-                    } else {
-                      done.accept(tooWeakToRelease(status.problems().getFirst()));
-                    }
-                  });
+          Runnable release =
+              () ->
+                  write(current, current.toBuilder().clearHold().setId(current.getId() + 1), done);
+          if (accept.contains(Risk.HEALTH)) {
+            release.run();
+          } else {
+            new HeldHealth(host, catalog, inquiries)
+                .firstProblem(
+                    problem -> problem.map(Moves::tooWeakToRelease).ifPresentOrElse(done, release));
+          }
         });
   }
 
@@ -113,7 +110,7 @@ final class Moves {
         done,
         current -> {
           if (current.getState() == state) {
-            done.accept(Replies.OK);
+            reaffirm(current, done);
           } else if (current.getState() == Move.State.CANCELLED) {
             done.accept(Replies.refused("the move was cancelled; start a new one"));
           } else {
@@ -310,6 +307,15 @@ final class Moves {
     return Survey.of(catalog.content(), host.routes()).stream()
         .filter(scope::selects)
         .map(Survey.Item::route);
+  }
+
+  /** A command that changes nothing must still shut out an earlier one that is on its way. */
+  private void reaffirm(Move current, Consumer<Reply> done) {
+    if (Replies.isOk(catalog.content().checkEnds(current))) {
+      write(current, current.toBuilder(), done);
+    } else {
+      done.accept(Replies.OK);
+    }
   }
 
   private void write(Move current, Move.Builder next, Consumer<Reply> done) {

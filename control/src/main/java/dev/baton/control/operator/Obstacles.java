@@ -3,6 +3,7 @@ package dev.baton.control.operator;
 import dev.baton.control.controller.HealthGate;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.MoveScope.Phase;
+import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.leg.Host;
@@ -14,6 +15,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -44,6 +46,11 @@ final class Obstacles {
   private final MoveScope scope;
   private final Move move;
   private final Map<Cause, Group> groups = new LinkedHashMap<>();
+  private final Placer target;
+
+  /** By topic, whether the target has nodes for its partitions. */
+  private final Map<Integer, Boolean> seatable = new HashMap<>();
+
   private int named;
 
   Obstacles(Host host, MoveScope scope) {
@@ -51,12 +58,13 @@ final class Obstacles {
     this.directory = host.directory();
     this.scope = scope;
     this.move = scope.move();
+    this.target = new Placer(move.getTo(), directory);
   }
 
   /** {@code stillMs} is the time for which the partition's route has not changed in this move. */
   void examine(Survey.Item item, Phase phase, long stillMs) {
     boolean resting = phase == Phase.PLANNED && scope.isSettled(item.route());
-    Block block = phase.isComplete() || resting ? null : blockOf(item.route(), phase, stillMs);
+    Block block = phase.isComplete() || resting ? null : blockOf(item, phase, stillMs);
     if (block != null && Math.min(block.forMs(), stillMs) >= STUCK_AFTER_MS) {
       Group group =
           groups.computeIfAbsent(new Cause(phase, block.cause(), block.remedy()), _ -> new Group());
@@ -86,7 +94,8 @@ final class Obstacles {
         .toList();
   }
 
-  private @Nullable Block blockOf(Route route, Phase phase, long stillMs) {
+  private @Nullable Block blockOf(Survey.Item item, Phase phase, long stillMs) {
+    Route route = item.route();
     List<Integer> members = Routes.nodes(route.getLeg());
     if (!Quorum.isReached(route.getLeg(), directory::incarnation)) {
       Block down = ifDown(members, "no quorum: nodes %s are down", "start them, or mend the link");
@@ -100,7 +109,8 @@ final class Obstacles {
     return switch (phase) {
       case PLANNED -> {
         String steering = move.getState() == Move.State.RUNNING ? move.getTo() : move.getFrom();
-        yield ifNoController(steering, "to steer it");
+        Block unsteered = ifNoController(steering, "to steer it");
+        yield unsteered != null ? unsteered : ifUnseated(item, stillMs);
       }
       case SHADOWING -> {
         Block down =
@@ -108,6 +118,9 @@ final class Obstacles {
                 route.getPlanned().getNodesList(),
                 "nodes %s, which are to take it, are down",
                 "start them, or add a node to their zone");
+        if (down == null && Routes.wouldSeat(route, directory::isDraining)) {
+          yield ifUnseated(item, stillMs);
+        }
         yield down != null || route.getCopyFirst()
             ? down
             : ifLong(
@@ -142,6 +155,17 @@ final class Obstacles {
       return ifDown(former, "nodes %s, which hold its history, are down", "start one of them");
     }
     return ifNoController(move.getFrom(), "to record the release");
+  }
+
+  private @Nullable Block ifUnseated(Survey.Item item, long stillMs) {
+    int replicas = target.replicas(item.id(), item.topic().getReplicas());
+    if (move.getState() != Move.State.RUNNING
+        || seatable.computeIfAbsent(
+            item.topic().getNumber(), _ -> !target.chooseForMove(item).isEmpty())) {
+      return null;
+    }
+    HealthGate.Closure why = HealthGate.unseated(directory, move.getTo(), replicas);
+    return new Block(why.cause(), why.remedy(), stillMs);
   }
 
   private @Nullable Block ifNoController(String cluster, String purpose) {

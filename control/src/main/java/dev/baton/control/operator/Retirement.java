@@ -2,6 +2,7 @@ package dev.baton.control.operator;
 
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Survey;
+import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.call.CatalogCopy;
@@ -139,12 +140,22 @@ final class Retirement {
 
   /** The nodes are asked now, since a quick move can end before their heartbeats count anyone. */
   private void checkClients(String cluster, Runnable passed, Consumer<Reply> failed) {
+    Census.take(
+        host,
+        catalog::content,
+        inquiries,
+        List.of(),
+        it -> checkClients(cluster, it, passed, failed));
+  }
+
+  /** A node that only others reach still has its clients. */
+  private void checkClients(
+      String cluster, Census census, Runnable passed, Consumer<Reply> failed) {
     List<NodeInfo> nodes = host.directory().nodesOf(cluster);
     inquiries.stats(
         nodes,
         answers -> {
-          List<Integer> up =
-              nodes.stream().map(NodeInfo::getId).filter(host.directory()::isUp).toList();
+          List<Integer> up = nodes.stream().map(NodeInfo::getId).filter(census::isRunning).toList();
           int lately =
               host.directory().nodeStatesOf(cluster).mapToInt(NodeState::getDependentClients).sum();
           Reply verdict = DependentClients.verdict(cluster, up, answers, lately);

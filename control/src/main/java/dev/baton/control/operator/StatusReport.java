@@ -9,7 +9,7 @@ import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Routes;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -158,6 +158,13 @@ public final class StatusReport {
               "its leader, node " + route.getLeader() + ", has no lease and turns clients away",
               "mend that node's links to the catalog's members, or start them"));
       return Health.UNAVAILABLE;
+    } else if (isBelowMinInSync(item, down)) {
+      unavailable.add(
+          new RealmStatus.Problem(
+              name,
+              "nodes " + down + " are down, which leaves fewer than its min.insync.replicas",
+              "start them, add a node to their zone, or lower that config"));
+      return Health.UNAVAILABLE;
     } else if (lost != null) {
       lacking.add(new RealmStatus.Problem(name, lost.cause(), lost.remedy()));
       return Health.MEMBER_DOWN;
@@ -171,7 +178,7 @@ public final class StatusReport {
           new RealmStatus.Problem(
               name, "nodes " + restarted + " are catching up after a restart", ""));
       return Health.RECOVERING;
-    } else if (Routes.formerHoldersAreUp(route, host.directory()::isUp)) {
+    } else if (host.routes().formerHoldersAreUp(route)) {
       moving++;
     } else if (route.getUnreleased()) {
       degraded.add(new RealmStatus.Problem(name, "history is being copied or checked", ""));
@@ -185,6 +192,11 @@ public final class StatusReport {
       return Health.MEMBER_DOWN;
     }
     return Health.WELL;
+  }
+
+  private static boolean isBelowMinInSync(Survey.Item item, List<Integer> down) {
+    int up = item.route().getLeg().getMembersCount() - down.size();
+    return !down.isEmpty() && up < TopicSetting.minInSyncReplicas(item.topic());
   }
 
   private boolean hasNoLease(int node) {

@@ -5,7 +5,6 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.state.History;
@@ -105,8 +104,7 @@ final class Copier {
   }
 
   private boolean isUrgent(Replica replica) {
-    return replica.mayTakePart()
-        && !Routes.formerHoldersAreUp(replica.route(), host.directory()::isUp);
+    return replica.mayTakePart() && !host.routes().formerHoldersAreUp(replica.route());
   }
 
   private void next() {

@@ -3,6 +3,7 @@ package dev.baton.core.leg;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a leader seals its leg, and for whom: the planned nodes, or else the same nodes if
  * one has restarted and must be named anew. A leader that is drained or slow renews its leg with an
- * heir in first place, and leaves any plan to that one.
+ * heir in first place, and leaves any plan to that one. No plan gives a seat to a drained node,
+ * whose operator may have been told that it is safe to stop.
  *
  * <p>The next members run laps. Each lap ends when all of them have stored what had committed at
  * its start. A short lap shows that little is left to travel with the seal. A slow minority is not
@@ -57,6 +59,7 @@ final class Handoff {
     if (wanted == null
         && route.hasPlanned()
         && !route.getCopyFirst()
+        && !Routes.wouldSeat(route, node -> directory.duties().of(node) != Duty.IN_SERVICE)
         && !directory.slowNodes().wouldLead(route.getPlanned())) {
       wanted = legOn(route.getPlanned());
     }

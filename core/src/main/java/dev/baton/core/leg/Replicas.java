@@ -256,6 +256,15 @@ public final class Replicas {
         .forEach(key -> host.store().remove(key, 0, Long.MAX_VALUE));
   }
 
+  /** A plan that would seat a drained node must not be sealed, and may be once that is back. */
+  public void onDutiesChanged() {
+    for (Replica replica : all()) {
+      if (replica.leadership() != null && replica.route().hasPlanned()) {
+        replica.retarget();
+      }
+    }
+  }
+
   public void onReset(int node) {
     for (Replica replica : all()) {
       if (replica.concerns(node)) {

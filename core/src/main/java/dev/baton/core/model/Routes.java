@@ -65,18 +65,24 @@ public final class Routes {
     return route.hasStandbys() && route.getStandbys().getNodesList().contains(node);
   }
 
-  /** Until a release, the history is at full strength only while its earlier holders are all up. */
-  public static boolean formerHoldersAreUp(Route route, IntPredicate isUp) {
-    return route.getFormerCount() > 0 && formerNodes(route).stream().allMatch(isUp::test);
-  }
-
   /** Whether the partition needs the node: as a member, for its next leg, or for its history. */
   public static boolean names(Route route, int node) {
+    return keepsHistory(route, node)
+        || (!route.getDeleted() && route.getPlanned().getNodesList().contains(node));
+  }
+
+  /** Whether the node is one that the partition's leader would ask for records. */
+  public static boolean keepsHistory(Route route, int node) {
     return !route.getDeleted()
         && (member(route.getLeg(), node) != null
-            || route.getPlanned().getNodesList().contains(node)
             || isStandby(route, node)
             || (route.getFormerCount() > 0 && formerNodes(route).contains(node)));
+  }
+
+  /** Whether the plan would make such a node a member, which is none yet. */
+  public static boolean wouldSeat(Route route, IntPredicate such) {
+    return route.getPlanned().getNodesList().stream()
+        .anyMatch(node -> such.test(node) && member(route.getLeg(), node) == null);
   }
 
   public static boolean isPlannedOn(Route route, String cluster) {

@@ -4,6 +4,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
@@ -51,6 +52,7 @@ public final class RouteTable {
   private final List<Consumer<Route>> listeners = new ArrayList<>();
   private final Announcements promptAnnouncements = new Announcements();
   private final Announcements moveAnnouncements = new Announcements();
+  private final EmptiedHolders emptied = new EmptiedHolders();
   private final Set<Integer> uninformed = new HashSet<>();
   private IntPredicate purgedTopics = _ -> false;
   private BiConsumer<Route, Route> replacementListener = (_, _) -> {};
@@ -75,6 +77,15 @@ public final class RouteTable {
     return heardAtMs != null && scheduler.nowMs() - heardAtMs < ms;
   }
 
+  /**
+   * Until a release, the history is at full strength only while its earlier holders all have it.
+   */
+  public boolean formerHoldersAreUp(Route route) {
+    return route.getFormerCount() > 0
+        && Routes.formerNodes(route).stream().allMatch(directory::isUp)
+        && !emptied.include(Routes.partition(route));
+  }
+
   public void onChange(Consumer<Route> listener) {
     listeners.add(listener);
   }
@@ -94,6 +105,7 @@ public final class RouteTable {
     Route known = routes.get(partition);
     if (known == null ? !isPurged(partition) : route.getVersion() > known.getVersion()) {
       routes.put(partition, route);
+      emptied.onRoute(partition, route);
       if (route.getLeader() == directory.self().getNode() || route.getDeleted()) {
         spokenFor.put(partition, route);
       } else {
@@ -142,6 +154,10 @@ public final class RouteTable {
   }
 
   public void onReset(int node) {
+    Member present = directory.incarnation(node);
+    if (present != null) {
+      emptied.onUp(present, routes.values());
+    }
     if (uninformed.add(node)) {
       scheduler.after(ANNOUNCE_DELAY_MS + turnMs(node), () -> inform(node));
     }

@@ -73,14 +73,14 @@ final class Recovery {
         "every node is in service or removed",
         () -> {
           Incarnation server = scenario.anyServer();
-          for (RealmStatus.ClusterStatus cluster : server.status().clusters()) {
-            for (RealmStatus.NodeStatus node : cluster.nodes()) {
-              if (!cluster.retired() && !node.duty().isEmpty()) {
-                return node + " after " + endDuty(admin, server, node);
-              }
-            }
-          }
-          return null;
+          // A leaving node's seats may have nowhere to go but a node that is drained.
+          return server.status().clusters().stream()
+              .filter(cluster -> !cluster.retired())
+              .flatMap(cluster -> cluster.nodes().stream())
+              .filter(node -> !node.duty().isEmpty())
+              .min(Comparator.comparing(node -> !node.duty().startsWith("drain")))
+              .map(node -> node + " after " + endDuty(admin, server, node))
+              .orElse(null);
         });
   }
 

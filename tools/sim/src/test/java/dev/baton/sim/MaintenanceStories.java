@@ -1,13 +1,21 @@
 package dev.baton.sim;
 
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+
 import dev.baton.core.api.Maintenance.StopCheck;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.NodeAdmin;
+import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -49,6 +57,38 @@ abstract class MaintenanceStories extends Stories {
 
   void awaitSafeToStop(Machine... machines) {
     scenario.runUntil("it is safe to stop", () -> reasonsNotToStop(machines).isEmpty());
+  }
+
+  /** Every partition is on the target, which copies a byte a second and then has no room. */
+  void moveWithoutHistory() {
+    var slowly = new MoveRequest(OLD, NEW, List.of(), 0, 1);
+    scenario.order("start move", (operator, done) -> operator.startMove(slowly, done));
+    scenario.runUntil(
+        "all have left",
+        () ->
+            scenario.clients().partitions().stream()
+                .map(scenario::route)
+                .allMatch(it -> it.getOpen() && it.getLeg().getCluster().equals(NEW)));
+    scenario.runFor(5_000);
+    realm.cluster(NEW).forEach(this::forbidCopies);
+    scenario.runFor(1_000);
+  }
+
+  /** A node whose disk is low takes writes, but copies no history. */
+  void forbidCopies(Machine machine) {
+    machine.process().reportDiskSpace(230_000_000, 1_000_000_000);
+  }
+
+  void allowCopies(Machine machine) {
+    machine.process().reportDiskSpace(900_000_000, 1_000_000_000);
+  }
+
+  void requireInSync(int replicas) {
+    var config = Map.of(TopicSetting.MIN_INSYNC_REPLICAS, "" + replicas);
+    Incarnation server = leader().process();
+    Topic topic = server.broker().catalog().topic(partition.topic());
+    server.run(() -> server.broker().topics().configure(topic, config, List.of(), _ -> {}));
+    scenario.runFor(2_000);
   }
 
   List<PartitionStatus> partitions() {

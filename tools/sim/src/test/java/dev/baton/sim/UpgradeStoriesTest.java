@@ -15,6 +15,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.NodeAdmin;
+import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,6 +99,85 @@ class UpgradeStoriesTest extends MaintenanceStories {
     begin("b", OLD, "v2");
     assertThat(drive("b", this::installV2, this::hasEnded).state()).isEqualTo("finished");
     assertThat(waves).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aNodeThatWasPutBackOnItsOldBuildIsUpgradedAgain() {
+    start(3, 0, 30);
+    begin("a", OLD, "v2");
+    drive("a", this::installV2, it -> it.step().equals("returning"));
+    Machine first = realm.machines().getFirst();
+    first.kill();
+    scenario.runFor(4_000);
+    assertThat(drive("a", this::installV2, this::hasEnded).state()).isEqualTo("halted");
+    restartWith(first, "v1", FeatureLevel.LATEST);
+    scenario.runFor(5_000);
+    waves.clear();
+
+    begin("b", OLD, "v2");
+
+    assertThat(drive("b", this::installV2, this::hasEnded).state()).isEqualTo("finished");
+    assertThat(waves).hasSize(3).contains(ids(first));
+  }
+
+  @Test
+  void clocksThatDifferNeitherHaltItNorUnseatItsDriver() {
+    start(3, 0);
+    realm.machine(2).skewWallClock(3_600_000);
+    realm.machine(3).skewWallClock(-3_600_000);
+    begin("a", OLD, "v2");
+
+    assertThat(drive("a", this::installV2, this::hasEnded).state()).isEqualTo("finished");
+  }
+
+  @Test
+  void theTargetOfAPausedMoveIsUpgradedWhileItStillCopies() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    moveWithoutHistory();
+    scenario.order("pause", Operator::pauseMove);
+    begin("a", NEW, "v2");
+
+    UpgradeStatus end =
+        drive(
+            "a",
+            machine -> {
+              installV2(machine);
+              forbidCopies(machine);
+            },
+            this::hasEnded);
+
+    assertThat(end.state()).as(end.reason()).isEqualTo("finished");
+    assertThat(route().getFormerCount()).isPositive();
+  }
+
+  @Test
+  void aSlowNodeInAnotherZoneOnlyDelaysAWave() {
+    start(6, 0, 12);
+    scenario.runFor(20_000);
+    scenario
+        .clients()
+        .partitions()
+        .forEach(each -> keepWriting(new Producer(scenario.clients(), each)));
+    realm.machine(2).drive().slowDownEvenly(200);
+    scenario.runFor(5_000);
+    order((core, done) -> core.startUpgrade(request("a", OLD, "v2", true), done));
+    drive("a", this::installV2, it -> it.reason().contains("slow nodes"));
+
+    UpgradeStatus later = drive("a", this::installV2, it -> hasEnded(it) || !waves.isEmpty());
+
+    assertThat(later.state()).as(later.reason()).isEqualTo("running");
+  }
+
+  @Test
+  void itHaltsAtOnceIfATopicNeedsEveryNodeInSync() {
+    start(3, 0);
+    requireInSync(3);
+    begin("a", OLD, "v2");
+
+    assertThat(drive("a", this::installV2, this::hasEnded).reason())
+        .contains("min.insync.replicas: lower it");
+    assertThat(waves).isEmpty();
   }
 
   @Test
@@ -191,6 +271,13 @@ class UpgradeStoriesTest extends MaintenanceStories {
       installV2(machine);
     }
     scenario.recover();
+  }
+
+  private void keepWriting(Producer producer) {
+    if (producer.isDrained()) {
+      producer.produce(1);
+    }
+    realm.timeline().afterMs(100, () -> keepWriting(producer));
   }
 
   private Reply begin(String driver, String cluster, String build) {

@@ -1,0 +1,70 @@
+package dev.baton.control.inquiry;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Holdings;
+import dev.baton.core.state.History;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** As much of this node's {@link Holdings} as a {@link Census} reads, gathered in slices. */
+public record CensusAnswer(Host host, Replicas replicas) {
+  void take(List<Integer> about, Consumer<Holdings.Builder> done) {
+    Holdings.Builder holdings = Holdings.newBuilder();
+    Slices.run(
+        host.scheduler(),
+        replicas.all().iterator(),
+        replica -> add(replica, about, holdings),
+        () -> {
+          host.directory().nodes().stream()
+              .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node.getId())))
+              .forEach(holdings::addReachable);
+          done.accept(holdings);
+        });
+  }
+
+  private void add(Replica replica, List<Integer> about, Holdings.Builder holdings) {
+    boolean concerned = about.stream().anyMatch(node -> Routes.names(replica.route(), node));
+    boolean leaderSpeaksForIt = replica.leadership() == null && replica.leader() != null;
+    if (replica.isDropped()
+        || (leaderSpeaksForIt && !concerned && !replica.id().equals(PartitionId.CATALOG))) {
+      return;
+    }
+    Holdings.Copy.Builder copy =
+        holdings
+            .addCopiesBuilder()
+            .setNode(host.node())
+            .setRoute(replica.route())
+            .setIndex(replica.state().index())
+            .setLeading(replica.leadership() != null);
+    if (concerned) {
+      replica.state().content().histories().forEach(history -> copy.addSpans(span(history)));
+    }
+  }
+
+  /** A gap that a recovery has left counts as stored, since no node need have it. */
+  private Holdings.Span.Builder span(History history) {
+    Holdings.Span.Builder span =
+        Holdings.Span.newBuilder()
+            .setKey(history.key().packed())
+            .setStart(history.retainedFrom())
+            .setEnd(history.endOffset());
+    long from = history.retainedFrom();
+    while (from < history.endOffset()) {
+      long to = Math.max(history.skipGaps(from), host.store().firstMissing(history.key(), from));
+      if (to > from) {
+        span.addStoredBuilder().setFrom(from).setTo(Math.min(to, history.endOffset()));
+        from = to;
+      } else {
+        long next = Math.min(history.gapAfter(from), host.store().firstHeld(history.key(), from));
+        from = Math.max(from + 1, next);
+      }
+    }
+    return span;
+  }
+}
