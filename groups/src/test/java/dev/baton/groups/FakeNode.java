@@ -5,6 +5,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Replies;
@@ -153,6 +154,16 @@ final class FakeNode implements Broker {
   public Topics topics() {
     return new Topics() {
       @Override
+      public Topics onBehalfOf(Sender sender) {
+        throw unused();
+      }
+
+      @Override
+      public int nodesForNewTopics() {
+        throw unused();
+      }
+
+      @Override
       public void confirm(Consumer<Reply> done) {
         scheduler()
             .after(
@@ -268,7 +279,7 @@ final class FakeNode implements Broker {
   }
 
   @Override
-  public void changeAccess(AccessChange change, Consumer<Reply> done) {
+  public void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done) {
     done.accept(access.apply(change));
   }
 

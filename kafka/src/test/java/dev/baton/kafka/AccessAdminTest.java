@@ -1,12 +1,18 @@
 package dev.baton.kafka;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.OperatorAction;
+import dev.baton.kafka.login.Credentials;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -77,6 +83,76 @@ class AccessAdminTest extends OnSecuredRealm {
     assertFails(
         root.alterUserScramCredentials(List.of(deletion)).all(), ResourceNotFoundException.class);
     assertThat(root.describeUserScramCredentials().users().get()).containsOnly("ann", "root");
+  }
+
+  @Test
+  void plainTakesOnlyThePasswordThatWasSetLast() throws Exception {
+    try (RawClient before = logIn("ann")) {
+      root.alterUserScramCredentials(List.of(upsertion("ann", 4096))).all().get();
+
+      assertThat(before.isClosedByBroker()).isTrue();
+    }
+    assertThat(List.of(takesPlain(PASSWORD), takesPlain("his own"))).containsExactly(false, true);
+
+    var weaker = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
+    root.alterUserScramCredentials(
+            List.of(new UserScramCredentialUpsertion("ann", weaker, "third")))
+        .all()
+        .get();
+
+    assertThat(List.of(takesPlain("his own"), takesPlain("third"))).containsExactly(false, true);
+  }
+
+  @Test
+  void plainTakesNeitherOfTwoPasswordsWhoseOrderIsUnknown() throws Exception {
+    AccessChange.Builder onlyOne = Credentials.setting("ann", "another", false).toBuilder();
+    onlyOne.getUsersBuilder(0).removeSetCredentials(0);
+
+    change(onlyOne.build());
+
+    assertThat(List.of(takesPlain(PASSWORD), takesPlain("another"))).containsOnly(false);
+  }
+
+  @Test
+  void refusesAHostThatIsLongerThanAnyAddress() {
+    AclBinding padded = acl("orders", PatternType.LITERAL, "0".repeat(50) + "::1");
+
+    assertFails(root.createAcls(List.of(padded)).all(), InvalidRequestException.class);
+  }
+
+  @Test
+  void aDeletionThatFindsNothingStillKeepsOutLateAdditions() throws Exception {
+    root.deleteAcls(List.of(acl("orders", PatternType.LITERAL, "*").toFilter())).all().get();
+
+    assertThat(
+            realm.get(
+                () ->
+                    requireNonNullElse(realm.old.lastAccessChange, realm.fresh.lastAccessChange)
+                        .getSweptPrincipalsList()))
+        .hasSize(1);
+  }
+
+  @Test
+  void changesOfUsersAndAclsAreRecorded() throws Exception {
+    root.createAcls(List.of(acl("orders", PatternType.LITERAL, "*"))).all().get();
+    root.alterUserScramCredentials(List.of(upsertion("bob", 4096))).all().get();
+
+    assertThat(
+            realm.get(
+                () ->
+                    Stream.concat(realm.old.audited.stream(), realm.fresh.audited.stream())
+                        .toList()))
+        .filteredOn(action -> action.getOutcome() == OperatorAction.Outcome.DONE)
+        .map(action -> action.getOperator() + " " + action.getRequest() + " " + action.getBody())
+        .satisfiesExactlyInAnyOrder(
+            it -> assertThat(it).startsWith("root CreateAcls").contains("orders"),
+            it -> assertThat(it).startsWith("root AlterUserScramCredentials").contains("bob"));
+  }
+
+  private boolean takesPlain(String password) throws IOException {
+    try (var client = new RawClient(realm.old)) {
+      return tryPlain(client, "\0ann\0" + password).errorCode() == 0;
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.proto.Status;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -252,5 +253,26 @@ class AdminTest extends OnFakeRealm {
                 String.join(
                     " ", it.getOperator(), it.getHost(), it.getBody(), it.getOutcome().name()))
         .containsExactly(entry + "UNKNOWN", entry + "DONE");
+  }
+
+  @Test
+  void aNodeThatIsDownStillCountsTowardsANewTopicsReplicas() throws Exception {
+    realm.run(() -> realm.fresh.serving = false);
+
+    create(new NewTopic("a", 1, (short) 2).configs(Map.of("min.insync.replicas", "2")));
+
+    assertThat(realm.get(() -> realm.topic("a").getConfigsMap()))
+        .containsEntry("min.insync.replicas", "2");
+  }
+
+  @Test
+  void aRepeatedResourceIsDescribedOnce() throws Exception {
+    var topic =
+        new DescribeConfigsResource()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(TOPIC);
+    var request = new DescribeConfigsRequestData().setResources(Collections.nCopies(1_000, topic));
+
+    assertThat(client.call(request, 4, DescribeConfigsResponseData.class).results()).hasSize(1);
   }
 }

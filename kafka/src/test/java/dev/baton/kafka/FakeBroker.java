@@ -3,6 +3,7 @@ package dev.baton.kafka;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Catalog;
 import dev.baton.core.api.DiskUsage;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
@@ -57,6 +58,7 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   int calls;
   Request lastRequest;
+  AccessChange lastAccessChange;
   RuntimeException callFailure;
   int endOffsetLookups;
   int reads;
@@ -202,7 +204,8 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
-  public void changeAccess(AccessChange change, Consumer<Reply> done) {
+  public void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done) {
+    lastAccessChange = change;
     Reply reply = realm.access.apply(change);
     realm.tellOfChange();
     done.accept(reply);
@@ -329,6 +332,16 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public Topics topics() {
     return this;
+  }
+
+  @Override
+  public Topics onBehalfOf(Sender sender) {
+    return this;
+  }
+
+  @Override
+  public int nodesForNewTopics() {
+    return nodes().size();
   }
 
   @Override

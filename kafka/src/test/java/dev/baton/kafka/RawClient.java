@@ -2,8 +2,10 @@ package dev.baton.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.kafka.socket.Introduction;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -51,6 +53,12 @@ final class RawClient implements AutoCloseable {
     var body =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
     sendBytes(ByteBuffer.allocate(4 + body.remaining()).putInt(body.remaining()).put(body).array());
+  }
+
+  /** As a signpost does. */
+  void introduce(InetAddress client) throws IOException {
+    sendBytes(Introduction.of(client));
+    in.skipNBytes(Introduction.ECHOED_BYTES);
   }
 
   void sendBytes(byte[] bytes) throws IOException {

@@ -18,14 +18,21 @@ import dev.baton.core.proto.Status;
 import dev.baton.kafka.login.Credentials;
 import dev.baton.kafka.login.SaslSettings;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RevocationTest extends OnSecuredRealm {
   private static final String ORDERS = Samples.TOPIC;
@@ -75,6 +82,48 @@ class RevocationTest extends OnSecuredRealm {
     assertThat(partitions(ann.call(fetch(0), BY_NAME, FetchResponseData.class)))
         .extracting(FetchResponseData.PartitionData::errorCode)
         .containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+  }
+
+  @Test
+  void aConnectionThatHasUsedVeryManyNamesOutlivesANewRightButNotALostOne() throws IOException {
+    allow(READ, TOPIC, "*");
+    var names =
+        IntStream.range(0, 1_100).mapToObj(i -> new MetadataRequestTopic().setName("t" + i));
+    ann.call(new MetadataRequestData().setTopics(names.toList()), 9, MetadataResponseData.class);
+
+    allow(WRITE, TOPIC, "another");
+    assertThat(write(ann, 0, batch(1)).errorCode()).isZero();
+
+    revoke(READ, TOPIC, "*");
+    assertThat(ann.isClosedByBroker()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1, 10.0.0.7, false",
+    "10.0.0.7, 10.0.0.7, false",
+    "127.0.0.0/8, 127.0.0.7, true"
+  })
+  void aSignpostsClientHasOnlyTheRightsOfBothAddresses(
+      String allowed, String client, boolean writes) throws IOException {
+    revoke(WRITE, TOPIC, ORDERS);
+    var byHost = AccessChange.newBuilder();
+    byHost
+        .addAddAclsBuilder()
+        .setPrincipal("User:ann")
+        .setHost(allowed)
+        .setResource(TOPIC)
+        .setName(ORDERS)
+        .setOperation(WRITE);
+    change(byHost.build());
+
+    try (var passedOn = new RawClient(realm.old)) {
+      passedOn.introduce(InetAddress.ofLiteral(client));
+      assertThat(tryPlain(passedOn, "\0ann\0" + PASSWORD).errorCode()).isZero();
+
+      assertThat(Errors.forCode(write(passedOn, 0, batch(1)).errorCode()))
+          .isEqualTo(writes ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.baton.core.api.RealmStatus.ClusterStatus;
 import dev.baton.core.api.RealmStatus.NodeStatus;
 import dev.baton.core.api.RealmStatus.Problem;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.server.admin.AdminApi;
@@ -60,6 +61,11 @@ final class FakeAdminNode implements Operator, AutoCloseable {
     var gate = new AdminGate(secret -> Optional.ofNullable(CALLERS.get(secret)), api, loop, audit);
     var listener = new AdminListener(loop.next(), Encryption.NONE, gate);
     port = Loopback.portOf(listener.bind(Loopback.ANY_PORT, Throwable::printStackTrace));
+  }
+
+  @Override
+  public Operator onBehalfOf(Sender sender) {
+    return this;
   }
 
   @Override
@@ -173,7 +179,10 @@ final class FakeAdminNode implements Operator, AutoCloseable {
         Proxy.newProxyInstance(
             Maintenance.class.getClassLoader(),
             new Class<?>[] {Maintenance.class},
-            (_, _, arguments) -> {
+            (proxy, _, arguments) -> {
+              if (arguments[0] instanceof Sender) {
+                return proxy;
+              }
               asked.add(arguments[0]);
               ((Consumer<Reply>) arguments[arguments.length - 1]).accept(reply);
               return null;

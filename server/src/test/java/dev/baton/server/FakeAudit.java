@@ -11,11 +11,13 @@ import java.util.function.Consumer;
 /** Notes what it is asked to save, and answers as it is told. */
 final class FakeAudit implements Audit {
   final List<OperatorAction> saved = new CopyOnWriteArrayList<>();
+  volatile Runnable beforeAnswer = () -> {};
   volatile Reply reply = Replies.OK;
 
   @Override
   public void save(OperatorAction action, Consumer<Reply> done) {
     saved.add(action);
+    beforeAnswer.run();
     done.accept(reply);
   }
 

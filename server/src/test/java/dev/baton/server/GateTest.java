@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.OperatorAction;
@@ -14,9 +15,13 @@ import dev.baton.server.admin.HttpCall;
 import dev.baton.server.net.Address;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.net.Socket;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +108,40 @@ class GateTest {
 
     assertThat(send(AdminRoute.PAUSE_MOVE, Loopback.SECRET, "")).isEqualTo(503);
     assertThat(node.asked).isEmpty();
+  }
+
+  @Test
+  void aChangeWhoseClientHasHungUpIsNotMade() throws Exception {
+    var outcomes = new LinkedBlockingQueue<Outcome>();
+    try (Socket client = Loopback.connect(node.port)) {
+      node.audit.beforeAnswer =
+          () -> {
+            CloseHelper.close(client);
+            outcomes.add(node.audit.saved.getLast().getOutcome());
+          };
+      String request =
+          "POST /v1/move/release HTTP/1.1\r\nAuthorization: Bearer "
+              + Loopback.SECRET
+              + "\r\nContent-Length: 2\r\n\r\n{}";
+      client.getOutputStream().write(request.getBytes(UTF_8));
+
+      assertThat(List.of(Loopback.next(outcomes), Loopback.next(outcomes)))
+          .containsExactly(Outcome.UNKNOWN, Outcome.POSTPONED);
+    }
+    assertThat(node.asked).isEmpty();
+  }
+
+  @Test
+  void onlyAnOperatorReadsFasterThanTheDefault() throws IOException {
+    String body = "{\"depth\":\"all\",\"bytesPerSecond\":9000000000}";
+    node.reply = Replies.refused("it does not matter");
+
+    send(AdminRoute.INSPECT, FakeAdminNode.VIEWERS_SECRET, body);
+    send(AdminRoute.INSPECT, Loopback.SECRET, body);
+
+    assertThat(node.asked)
+        .map(asked -> ((Inspection.Request) asked).bytesPerSecond())
+        .containsExactly(Inspection.DEFAULT_BYTES_PER_SECOND, 9_000_000_000L);
   }
 
   private int send(AdminRoute route, String secret, String body) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.kafka.socket.Introduction;
 import dev.baton.server.net.Address;
 import dev.baton.server.signpost.Signpost;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class SignpostTest {
+  private static final byte[] INTRODUCTION = Introduction.of(Loopback.ANY_PORT.getAddress());
+
   @AutoClose private final ServerSocket node = Loopback.listen();
   @AutoClose private final Socket oldPort = Loopback.deadPort();
   @AutoClose private final Socket deadPort = Loopback.deadPort();
@@ -29,7 +32,7 @@ class SignpostTest {
   void skipsADeadNodeAndPassesOnItsClose() throws IOException {
     try (var _ = Signpost.start(List.of(old), List.of(dead, live));
         Socket client = Loopback.connect(old.port());
-        Socket served = node.accept()) {
+        Socket served = acceptIntroduced()) {
       served.getOutputStream().write("last answer".getBytes(UTF_8));
       served.shutdownOutput();
       assertThat(client.getInputStream()).hasContent("last answer");
@@ -42,7 +45,7 @@ class SignpostTest {
         Socket client = Loopback.connect(old.port())) {
       client.getOutputStream().write("request".getBytes(UTF_8));
       client.shutdownOutput();
-      try (Socket served = node.accept()) {
+      try (Socket served = acceptIntroduced()) {
         served.getOutputStream().write(served.getInputStream().readAllBytes());
       }
       assertThat(client.getInputStream()).hasContent("request");
@@ -63,6 +66,32 @@ class SignpostTest {
         .hasMessageStartingWith("cannot listen on " + live);
     assertThatThrownBy(() -> Signpost.start(List.of(old), List.of(old)))
         .hasMessageContaining("cannot point to itself");
+  }
+
+  @Test
+  void aNodeThatClosesOnAnIntroductionGetsTheClientWithNone() throws IOException {
+    try (var _ = Signpost.start(List.of(old), List.of(live));
+        Socket client = Loopback.connect(old.port())) {
+      client.getOutputStream().write("request".getBytes(UTF_8));
+      client.shutdownOutput();
+      for (int attempt = 0; attempt < 2; attempt++) {
+        try (Socket refused = node.accept()) {
+          assertThat(refused.getInputStream().readNBytes(INTRODUCTION.length))
+              .isEqualTo(INTRODUCTION);
+        }
+      }
+
+      try (Socket served = node.accept()) {
+        assertThat(served.getInputStream()).hasContent("request");
+      }
+    }
+  }
+
+  private Socket acceptIntroduced() throws IOException {
+    Socket served = node.accept();
+    assertThat(served.getInputStream().readNBytes(INTRODUCTION.length)).isEqualTo(INTRODUCTION);
+    served.getOutputStream().write(INTRODUCTION, 0, Introduction.ECHOED_BYTES);
+    return served;
   }
 
   private static Address at(int port) {

@@ -1,6 +1,7 @@
 package dev.baton.control.controller;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Sender;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
@@ -24,19 +25,39 @@ import org.jspecify.annotations.Nullable;
 public final class TopicAdmin implements Broker.Topics {
   private static final long POLL_MS = 50;
   private static final long DELETE_TIMEOUT_MS = 30_000;
+  private static final PartitionId ANY_DATA = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
 
   private final Host host;
   private final CatalogCopy catalog;
 
-  /** Shared by creations that overlap, as the routes do not show them yet. */
-  private @Nullable Placer placer;
+  private final Placing placing;
 
-  private final List<Consumer<Placer>> awaitingPlacer = new ArrayList<>();
-  private int creating;
+  /** Shared by creations that overlap, as the routes do not show them yet. */
+  private static final class Placing {
+    final List<Consumer<Placer>> awaiting = new ArrayList<>();
+    @Nullable Placer placer;
+    int creating;
+  }
 
   public TopicAdmin(Host host, CatalogCopy catalog) {
+    this(host, catalog, new Placing());
+  }
+
+  private TopicAdmin(Host host, CatalogCopy catalog, Placing placing) {
     this.host = host;
     this.catalog = catalog;
+    this.placing = placing;
+  }
+
+  @Override
+  public Broker.Topics onBehalfOf(Sender sender) {
+    return new TopicAdmin(host, catalog.onBehalfOf(sender), placing);
+  }
+
+  @Override
+  public int nodesForNewTopics() {
+    return new Placer(catalog.content().home(), host.directory())
+        .replicas(ANY_DATA, Integer.MAX_VALUE);
   }
 
   @Override
@@ -120,7 +141,7 @@ public final class TopicAdmin implements Broker.Topics {
               "add from 1 to " + TopicTable.MAX_PARTITIONS + " partitions, not " + partitions));
       return;
     }
-    creating++;
+    placing.creating++;
     withPlacer(
         counted ->
             seat(
@@ -129,26 +150,26 @@ public final class TopicAdmin implements Broker.Topics {
                 replicas,
                 change,
                 reply -> {
-                  placer = --creating == 0 ? null : placer;
+                  placing.placer = --placing.creating == 0 ? null : placing.placer;
                   done.accept(reply);
                 }));
   }
 
   private void withPlacer(Consumer<Placer> action) {
-    if (placer != null) {
-      action.accept(placer);
+    if (placing.placer != null) {
+      action.accept(placing.placer);
       return;
     }
-    awaitingPlacer.add(action);
-    if (awaitingPlacer.size() == 1) {
+    placing.awaiting.add(action);
+    if (placing.awaiting.size() == 1) {
       var fresh = new Placer(catalog.content().home(), host.directory());
       fresh.countAll(
           host,
           () -> {
             fresh.dealEvenly();
-            placer = fresh;
-            List<Consumer<Placer>> actions = List.copyOf(awaitingPlacer);
-            awaitingPlacer.clear();
+            placing.placer = fresh;
+            List<Consumer<Placer>> actions = List.copyOf(placing.awaiting);
+            placing.awaiting.clear();
             actions.forEach(each -> each.accept(fresh));
           });
     }
@@ -161,8 +182,7 @@ public final class TopicAdmin implements Broker.Topics {
       Function<List<Leg>, CatalogChange.Builder> change,
       Consumer<Reply> done) {
     String home = catalog.content().home();
-    var anyData = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
-    int count = counted.replicas(anyData, replicas);
+    int count = counted.replicas(ANY_DATA, replicas);
     if (replicas > count && replicas > Placer.DEFAULT_REPLICAS) {
       done.accept(
           Replies.refused("cluster " + home + " has too few nodes for " + replicas + " replicas"));
@@ -174,7 +194,7 @@ public final class TopicAdmin implements Broker.Topics {
         host.scheduler(),
         IntStream.range(0, partitions).iterator(),
         _ -> {
-          Leg leg = counted.firstLeg(count, node -> host.directory().participant(node, anyData));
+          Leg leg = counted.firstLeg(count, node -> host.directory().participant(node, ANY_DATA));
           if (leg != null) {
             legs.add(leg.toBuilder().setWave(wave).build());
           }

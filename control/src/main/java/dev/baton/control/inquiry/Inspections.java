@@ -35,7 +35,6 @@ public final class Inspections {
   private static final long PAGE_WAIT_MS = 2_000;
   private static final long POLL_MS = 20;
   private static final long ABANDONED_AFTER_MS = 30_000;
-  private static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
 
   /** A partition may change hands while it is examined, and is then examined again. */
   private static final int ATTEMPTS = 3;
@@ -205,7 +204,9 @@ public final class Inspections {
     private Examine.Builder question() {
       return Examine.newBuilder()
           .setBytesPerSecond(
-              request.bytesPerSecond() > 0 ? request.bytesPerSecond() : DEFAULT_BYTES_PER_SECOND)
+              request.bytesPerSecond() > 0
+                  ? request.bytesPerSecond()
+                  : Inspection.DEFAULT_BYTES_PER_SECOND)
           .setReading(
               switch (request.depth()) {
                 case QUICK -> Examine.Reading.NOTHING;

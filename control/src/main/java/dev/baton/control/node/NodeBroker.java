@@ -7,6 +7,7 @@ import dev.baton.control.operator.NodeAudit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
+import dev.baton.core.api.Sender;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.call.HedgedCommits;
@@ -154,8 +155,8 @@ record NodeBroker(
   }
 
   @Override
-  public void changeAccess(AccessChange change, Consumer<Reply> done) {
-    catalog.change(CatalogChange.newBuilder().setAccess(change), done);
+  public void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done) {
+    catalog.onBehalfOf(sender).change(CatalogChange.newBuilder().setAccess(change), done);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.baton.core.api.Operator;
 import dev.baton.core.api.PartitionStatus;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.api.Sender;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -51,6 +52,12 @@ public final class NodeOperator implements Operator {
     this.moveWatch = new MoveWatch(host, catalog, inquiries);
     this.inspections = new Inspections(host, catalog, calls, inquiries);
     this.retirement = new Retirement(host, catalog, inquiries);
+  }
+
+  @Override
+  public Operator onBehalfOf(Sender sender) {
+    return new NodeOperator(
+        host, replicas, catalog.onBehalfOf(sender), calls, bootstrap, inquiries);
   }
 
   @Override

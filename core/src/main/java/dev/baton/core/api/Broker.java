@@ -39,6 +39,12 @@ public interface Broker extends RealmView {
 
   /** Topics. Each change is answered once this node's own catalog shows it. */
   interface Topics {
+    /** The same, with changes made only while the sender waits for them. */
+    Topics onBehalfOf(Sender sender);
+
+    /** How many nodes, up or down, a new topic can be placed on. */
+    int nodesForNewTopics();
+
     /** {@code replicas} is raised to 3 where three nodes exist; -1 asks for the default. */
     void create(
         String name,
@@ -69,7 +75,11 @@ public interface Broker extends RealmView {
   void diskUsage(Consumer<DiskUsage> done);
 
   /** Changes users or ACLs. It is answered once this node's own catalog shows the change. */
-  void changeAccess(AccessChange change, Consumer<Reply> done);
+  void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done);
+
+  default void changeAccess(AccessChange change, Consumer<Reply> done) {
+    changeAccess(change, Sender.SELF, done);
+  }
 
   /** Every {@link #node}. */
   List<NodeInfo> nodes();

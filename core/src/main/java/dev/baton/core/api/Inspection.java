@@ -10,6 +10,8 @@ import java.util.List;
  * @param remaining how many partitions follow
  */
 public record Inspection(List<Partition> partitions, long next, int remaining) {
+  public static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
+
   /** How much is read back from the disks. */
   public enum Depth {
     /** Nothing: the leader says what it holds, which was verified before the release. */

@@ -137,4 +137,7 @@ public interface Operator {
    * answer says that it is done. Without {@code acceptLoss}, nothing changes.
    */
   void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed);
+
+  /** The same, with changes made only while the sender waits for them. */
+  Operator onBehalfOf(Sender sender);
 }

@@ -1,7 +1,7 @@
 package dev.baton.kafka.access;
 
 import dev.baton.core.port.Scheduler;
-import dev.baton.core.proto.Credential;
+import dev.baton.core.proto.User;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Api;
@@ -10,6 +10,7 @@ import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.ConnectionPhase;
 import dev.baton.kafka.wire.Limits;
 import dev.baton.kafka.wire.RefusalLog;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +63,9 @@ public final class AccessGate implements AutoCloseable {
                 this, rule, exchange, request, api.handler().prepare(exchange, request)));
   }
 
-  /** Lets in a client that has proved that it knows the credential's password. */
-  public void admit(Client client, String user, Credential credential) {
-    client.loggedIn(new Session(user, credential, client.address()));
+  /** Lets in a client that has proved that it knows the password, for as long as that stands. */
+  public void admit(Client client, String user, Predicate<User> passwordStands) {
+    client.loggedIn(new Session(user, passwordStands, client.addresses()));
     check(client);
   }
 
@@ -78,7 +79,8 @@ public final class AccessGate implements AutoCloseable {
     } else if (!lease.isHeld()) {
       cause = "this node has not reached the catalog within kafka.sasl.lease.ms";
     } else if (!session.follow(broker.catalog().access())) {
-      cause = "the password of " + session.user() + ", or a right that it used, was revoked";
+      cause =
+          "the password of " + session.user() + ", or a right that it may have used, was revoked";
     } else {
       return session;
     }

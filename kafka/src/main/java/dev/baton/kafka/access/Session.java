@@ -3,12 +3,13 @@ package dev.baton.kafka.access;
 import dev.baton.core.api.Access;
 import dev.baton.core.model.Rights;
 import dev.baton.core.proto.Acl;
-import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import dev.baton.kafka.wire.Client;
 import java.net.InetAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * A logged-in connection, and what it has been granted. The record of grants is both the cache that
@@ -28,20 +29,23 @@ final class Session implements Client.Login {
   }
 
   private final String user;
-  private final Credential credential;
-  private final InetAddress address;
+  private final Predicate<User> passwordStands;
+
+  /** It has only the rights that each of these would give it. */
+  private final List<InetAddress> addresses;
+
   private final Map<Resource, Grant> grants = new HashMap<>(4);
 
-  /** Something was granted that is not on record, so any change of rights may have revoked it. */
+  /** Something was granted that is not on record, so any loss of rights may have revoked it. */
   private boolean recordIncomplete;
 
   private Rights rights = Rights.NONE;
   private long accessVersion = -1;
 
-  Session(String user, Credential credential, InetAddress address) {
+  Session(String user, Predicate<User> passwordStands, List<InetAddress> addresses) {
     this.user = user;
-    this.credential = credential;
-    this.address = address;
+    this.passwordStands = passwordStands;
+    this.addresses = addresses;
   }
 
   @Override
@@ -55,12 +59,12 @@ final class Session implements Client.Login {
       return true;
     }
     User current = access.user(user);
-    if (current == null || !current.getCredentialsList().contains(credential)) {
+    if (current == null || !passwordStands.test(current)) {
       return false;
     }
     Rights before = rights;
     rights = access.rightsOf(user);
-    if (!rights.equals(before) && !reviewGrants()) {
+    if (!rights.equals(before) && !reviewGrants(before)) {
       rights = before;
       return false;
     }
@@ -92,11 +96,16 @@ final class Session implements Client.Login {
 
   /** What is allowed at this instant. Nothing is recorded. */
   int operations(Acl.Resource type, String name) {
-    return rights.operations(type, name, address);
+    int allowed = ~0;
+    for (InetAddress address : addresses) {
+      allowed &= rights.operations(type, name, address);
+    }
+    return allowed;
   }
 
   boolean mayWriteSomeTopic() {
-    return rights.allowsSome(Acl.Operation.WRITE, Acl.Resource.TOPIC, address);
+    return addresses.stream()
+        .allMatch(it -> rights.allowsSome(Acl.Operation.WRITE, Acl.Resource.TOPIC, it));
   }
 
   /** For what no ACL can grant. */
@@ -105,10 +114,10 @@ final class Session implements Client.Login {
     return rights.superUser();
   }
 
-  private boolean reviewGrants() {
+  private boolean reviewGrants(Rights before) {
     grants.forEach((resource, grant) -> grant.allowed = operations(resource.type, resource.name));
     return rights.superUser()
-        || (!recordIncomplete
+        || ((!recordIncomplete || rights.onlyAddTo(before))
             && grants.values().stream().allMatch(grant -> (grant.used & ~grant.allowed) == 0));
   }
 }

@@ -2,19 +2,20 @@ package dev.baton.kafka.admin;
 
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Status;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Checks a request's items about users or ACLs one by one, and commits the good ones together.
@@ -22,8 +23,10 @@ import org.slf4j.LoggerFactory;
  * @param enforced whether this node authenticates. If not, anyone could ask, so nobody may
  */
 record AccessChanges(Mirror broker, boolean enforced) {
-  private static final Logger LOG = LoggerFactory.getLogger(AccessChanges.class);
-  private static final int MAX_CHANGE_BYTES = 1 << 20;
+  static final int MAX_CHANGE_BYTES = 1 << 20;
+
+  /** How many users or principals the record of a change names. */
+  private static final int NAMED = 5;
 
   /** Runs an item's check against a current catalog. It refuses by throwing. */
   ApiError attempt(Exchange exchange, Runnable check) {
@@ -61,22 +64,40 @@ record AccessChanges(Mirror broker, boolean enforced) {
     } else if (change.getSerializedSize() > MAX_CHANGE_BYTES) {
       done.accept(Replies.refused("One request may change " + MAX_CHANGE_BYTES + " bytes at most"));
     } else {
-      LOG.info(
-          "Changing users {}, removing {} ACLs and adding {}, for {}",
-          change.getUsersList().stream().map(AccessChange.UserChange::getName).limit(10).toList(),
-          change.getRemoveAclsCount(),
-          change.getAddAclsCount(),
-          exchange.client().describe());
-      broker.ask((core, answer) -> core.changeAccess(change, answer), done);
+      RecordedChange.make(
+          broker,
+          exchange,
+          summaryOf(change),
+          (core, answer) -> core.changeAccess(change, exchange, answer),
+          done);
     }
+  }
+
+  private static Map<String, String> summaryOf(AccessChange change) {
+    if (change.getUsersCount() > 0) {
+      return Map.of(
+          "users", few(change.getUsersList().stream().map(AccessChange.UserChange::getName)));
+    }
+    List<Acl> acls =
+        change.getAddAclsCount() > 0 ? change.getAddAclsList() : change.getRemoveAclsList();
+    return Map.of(
+        "acls", Integer.toString(acls.size()),
+        "principals", few(acls.stream().map(Acl::getPrincipal)),
+        "resources", few(acls.stream().map(Acl::getName)));
+  }
+
+  private static String few(Stream<String> names) {
+    return names.distinct().limit(NAMED).collect(Collectors.joining(", "));
   }
 
   private static ApiError errorOf(Reply reply) {
     if (Replies.isOk(reply)) {
       return ApiError.NONE;
     }
-    return reply.getStatus() == Status.REFUSED
-        ? new ApiError(Errors.POLICY_VIOLATION, reply.getReason())
-        : new ApiError(Errors.REQUEST_TIMED_OUT, "The change may or may not have been made");
+    return switch (reply.getStatus()) {
+      case REFUSED -> new ApiError(Errors.POLICY_VIOLATION, reply.getReason());
+      case NO_LEADER -> new ApiError(Errors.NOT_CONTROLLER, reply.getReason());
+      default -> new ApiError(Errors.REQUEST_TIMED_OUT, "The change may or may not have been made");
+    };
   }
 }

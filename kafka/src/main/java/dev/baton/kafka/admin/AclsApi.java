@@ -1,10 +1,13 @@
 package dev.baton.kafka.admin;
 
 import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.Acl;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.message.CreateAclsRequestData;
@@ -80,6 +83,7 @@ public final class AclsApi {
     List<AclBinding> all = bindings();
     boolean tooMany = (long) all.size() * request.filters().size() > MAX_COMPARISONS;
     var change = AccessChange.newBuilder();
+    var bytes = new AtomicInteger();
     var response = new DeleteAclsResponseData();
     List<ApiError> checks = new ArrayList<>();
     for (var asked : request.filters()) {
@@ -92,14 +96,28 @@ public final class AclsApi {
               throw new IllegalArgumentException(
                   "send at most " + MAX_COMPARISONS / all.size() + " filters in one request");
             }
-            for (AclBinding found : all.stream().filter(filter::matches).toList()) {
-              change.addRemoveAcls(Acls.of(found));
-              result.matchingAcls().add(DeleteAclsResponse.matchingAcl(found, ApiError.NONE));
+            for (AclBinding found : all) {
+              // Past the limit the whole change is refused, so the rest need not be built.
+              if (bytes.get() <= AccessChanges.MAX_CHANGE_BYTES && filter.matches(found)) {
+                Acl acl = Acls.of(found);
+                bytes.addAndGet(acl.getSerializedSize());
+                change.addRemoveAcls(acl);
+                result.matchingAcls().add(DeleteAclsResponse.matchingAcl(found, ApiError.NONE));
+              }
             }
+            keepOutLateAdditions(filter, result.matchingAcls().isEmpty(), change);
           };
       checks.add(changes.attempt(exchange, match));
     }
     changes.commit(exchange, change.build(), checks, outcomes -> withErrors(response, outcomes));
+  }
+
+  /** An ACL whose creation has timed out may still be on its way, and must not follow this. */
+  private static void keepOutLateAdditions(
+      AclBindingFilter filter, boolean foundNone, AccessChange.Builder change) {
+    if (foundNone || !filter.matchesAtMostOne()) {
+      change.addSweptPrincipals(Objects.requireNonNullElse(filter.entryFilter().principal(), ""));
+    }
   }
 
   private static DeleteAclsResponseData withErrors(

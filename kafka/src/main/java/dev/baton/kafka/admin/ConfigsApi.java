@@ -1,5 +1,6 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
@@ -10,6 +11,7 @@ import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Exchange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -55,7 +57,8 @@ public final class ConfigsApi {
     }
     var response = new DescribeConfigsResponseData();
     var outcomes = new Outcomes(exchange, metadataCache, response, List.of());
-    for (DescribeConfigsResource asked : request.resources()) {
+    // An answer is a hundred times the size of its question, so a repeat gets none of its own.
+    for (DescribeConfigsResource asked : new LinkedHashSet<>(request.resources())) {
       var result =
           new DescribeConfigsResult()
               .setResourceType(asked.resourceType())
@@ -102,7 +105,7 @@ public final class ConfigsApi {
           done -> {
             Topic topic = topicToAlter(outcomes, asked.resourceType(), asked.resourceName());
             var changes = asked.configs().stream().map(ConfigsApi::change).toList();
-            alter(topic, changes, request.validateOnly(), done);
+            alter(exchange, topic, changes, request.validateOnly(), done);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
@@ -135,7 +138,7 @@ public final class ConfigsApi {
             configsOf(topic).names().stream()
                 .filter(name -> asked.configs().find(name) == null)
                 .forEach(name -> changes.add(new Change(name, OpType.DELETE, null)));
-            alter(topic, changes, request.validateOnly(), done);
+            alter(exchange, topic, changes, request.validateOnly(), done);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
@@ -183,7 +186,8 @@ public final class ConfigsApi {
     return new Change(asked.name(), operation, asked.value());
   }
 
-  private void alter(Topic topic, List<Change> changes, boolean dry, Consumer<Reply> done) {
+  private void alter(
+      Sender sender, Topic topic, List<Change> changes, boolean dry, Consumer<Reply> done) {
     TopicConfigs configs = configsOf(topic);
     Map<String, String> set = new HashMap<>();
     List<String> unset = new ArrayList<>();
@@ -212,7 +216,9 @@ public final class ConfigsApi {
     if (dry) {
       done.accept(Replies.OK);
     } else {
-      broker.ask((core, answer) -> core.topics().configure(topic, set, unset, answer), done);
+      broker.ask(
+          (core, answer) -> core.topics().onBehalfOf(sender).configure(topic, set, unset, answer),
+          done);
     }
   }
 

@@ -29,11 +29,15 @@ final class Outcomes {
   /** A cause may quote the request, and must still fit in a Kafka string. */
   private static final int CAUSE_CHARS = 1_000;
 
+  /** Further refusals in one answer give only their codes. */
+  private static final int MAX_CAUSES = 1_000;
+
   private final MetadataCache metadataCache;
   private final Runnable answer;
   private final Gather gather = new Gather();
   private final Map<Object, Long> mentions;
   private final ApiError obstacle;
+  private int causes;
 
   /** {@code subjects} are what the items are about. Kafka refuses those that appear twice. */
   Outcomes(Exchange exchange, MetadataCache metadataCache, ApiMessage response, List<?> subjects) {
@@ -68,10 +72,9 @@ final class Outcomes {
       }
       item.start(reply -> done.accept(errorOf(reply)));
     } catch (ApiException e) {
-      String cause = String.valueOf(e.getMessage());
-      done.accept(
-          new ApiError(
-              Errors.forException(e), cause.substring(0, Math.min(cause.length(), CAUSE_CHARS))));
+      String cause =
+          ++causes > MAX_CAUSES ? null : ("%." + CAUSE_CHARS + "s").formatted(e.getMessage());
+      done.accept(new ApiError(Errors.forException(e), cause));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.kafka.admin;
 
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
@@ -56,6 +57,12 @@ public final class TopicsApi {
     if (exchange.awaitCatalogToChange()) {
       return;
     }
+    broker.<Integer>ask(
+        (core, answer) -> answer.accept(core.topics().nodesForNewTopics()),
+        nodes -> exchange.guard(() -> create(exchange, request, nodes)));
+  }
+
+  private void create(Exchange exchange, CreateTopicsRequestData request, int nodes) {
     var response = new CreateTopicsResponseData();
     var names = request.topics().stream().map(CreatableTopic::name).toList();
     var outcomes = new Outcomes(exchange, metadataCache, response, names);
@@ -67,7 +74,7 @@ public final class TopicsApi {
           asked.name(),
           done -> {
             checkTotal(total);
-            create(asked, request.validateOnly(), result, done);
+            create(exchange, asked, nodes, request.validateOnly(), result, done);
           },
           error -> {
             result.setErrorCode(error.error().code()).setErrorMessage(error.message());
@@ -102,7 +109,10 @@ public final class TopicsApi {
             if (request.validateOnly()) {
               done.accept(Replies.OK);
             } else {
-              broker.ask((core, answer) -> core.topics().grow(topic, asked.count(), answer), done);
+              broker.ask(
+                  (core, answer) ->
+                      core.topics().onBehalfOf(exchange).grow(topic, asked.count(), answer),
+                  done);
             }
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
@@ -133,7 +143,12 @@ public final class TopicsApi {
             }
             Topic topic = outcomes.existing(asked.name(), asked.topicId());
             result.setName(topic.getName()).setTopicId(metadataCache.idOf(topic));
-            TopicDeletion.run(broker, exchange, topic, done);
+            RecordedChange.make(
+                broker,
+                exchange,
+                Map.of("topic", topic.getName()),
+                (core, answer) -> core.topics().onBehalfOf(exchange).delete(topic, answer),
+                done);
           },
           error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
     }
@@ -147,7 +162,12 @@ public final class TopicsApi {
   }
 
   private void create(
-      CreatableTopic asked, boolean dry, CreatableTopicResult result, Consumer<Reply> done) {
+      Sender sender,
+      CreatableTopic asked,
+      int nodes,
+      boolean dry,
+      CreatableTopicResult result,
+      Consumer<Reply> done) {
     org.apache.kafka.common.internals.Topic.validate(asked.name());
     if (metadataCache.topic(asked.name()) != null) {
       throw new TopicExistsException("Topic '" + asked.name() + "' already exists.");
@@ -155,7 +175,7 @@ public final class TopicsApi {
     int partitions =
         asked.numPartitions() == UNSPECIFIED ? DEFAULT_PARTITIONS : asked.numPartitions();
     checkPartitions(partitions, 1, !asked.assignments().isEmpty());
-    int replicas = expectedReplicas(asked.replicationFactor());
+    int replicas = expectedReplicas(asked.replicationFactor(), nodes);
     var configs = new TopicConfigs(replicas);
     Map<String, String> own = new HashMap<>();
     asked.configs().forEach(c -> own.put(c.name(), configs.check(c.name(), c.value())));
@@ -176,20 +196,20 @@ public final class TopicsApi {
       broker.ask(
           (core, answer) ->
               core.topics()
+                  .onBehalfOf(sender)
                   .create(asked.name(), partitions, asked.replicationFactor(), own, answer),
           done);
     }
   }
 
-  /** Three is always allowed, so that topics can be created while one of three nodes is down. */
-  private int expectedReplicas(int asked) {
-    int brokers = metadataCache.serving().size();
-    int max = Math.max(brokers, USUAL_REPLICAS);
+  /** Three is always allowed, as tools ask for it by habit. */
+  private static int expectedReplicas(int asked, int nodes) {
+    int max = Math.max(nodes, USUAL_REPLICAS);
     if (asked != UNSPECIFIED && (asked < 1 || asked > max)) {
       throw new InvalidReplicationFactorException(
           "The replication factor must be from 1 to " + max + ", not " + asked);
     }
-    return Math.min(Math.max(asked, USUAL_REPLICAS), brokers);
+    return Math.min(Math.max(asked, USUAL_REPLICAS), nodes);
   }
 
   private static long total(IntStream partitions) {

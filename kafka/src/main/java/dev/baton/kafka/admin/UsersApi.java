@@ -167,6 +167,11 @@ public final class UsersApi {
       change.addRemoveMechanisms(type);
     }
     asked.upsertions.forEach(upsertion -> change.addSetCredentials(credentialOf(upsertion)));
+    if (user != null && asked.upsertions.size() == 1) {
+      user.getCredentialsList().stream()
+          .filter(other -> !mechanisms.contains((byte) other.getMechanism()))
+          .forEach(other -> change.getSetCredentialsBuilder(0).setNewerThan(other.getStoredKey()));
+    }
     return change.build();
   }
 

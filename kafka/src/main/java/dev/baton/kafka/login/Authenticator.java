@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import java.security.GeneralSecurityException;
-import java.util.Optional;
+import java.util.List;
 import javax.security.sasl.SaslException;
 
 /** The server's side of one login. What it throws may quote a password, and is never shown. */
@@ -14,9 +14,10 @@ interface Authenticator {
   /** The user that the first token claims to be. This is quick. */
   String claimedUser(byte[] firstToken) throws SaslException;
 
-  /** The credential that this kind of login is checked against. */
-  Optional<Credential> credentialOf(User user);
+  /** The credentials that this kind of login must match. With none, it fails. */
+  List<Credential> credentialsOf(User user);
 
   /** Takes each token, the first included. This may be slow, and runs on a worker. */
-  Answer answer(byte[] token, Credential credential) throws SaslException, GeneralSecurityException;
+  Answer answer(byte[] token, List<Credential> credentials)
+      throws SaslException, GeneralSecurityException;
 }

@@ -5,29 +5,51 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
-import java.util.Optional;
+import java.util.List;
+import java.util.function.Predicate;
 import javax.security.sasl.SaslException;
 
 /** PLAIN (RFC 4616), checked against a SCRAM credential so that no password is ever stored. */
 final class PlainAuthenticator implements Authenticator {
   private record Message(String user, String password) {}
 
+  private final List<String> offered;
+
+  PlainAuthenticator(List<String> offeredMechanisms) {
+    this.offered = offeredMechanisms;
+  }
+
   @Override
   public String claimedUser(byte[] firstToken) throws SaslException {
     return parse(firstToken).user();
   }
 
+  /**
+   * Kafka's tools set the password of one mechanism at a time, so this takes the one set last.
+   * Releases before this one did not note which that is. It is then one that the node offers, and
+   * failing that both must match, since either may be the password that was replaced.
+   */
   @Override
-  public Optional<Credential> credentialOf(User user) {
-    return user.getCredentialsList().stream().findFirst();
+  public List<Credential> credentialsOf(User user) {
+    List<Credential> all = user.getCredentialsList();
+    List<Credential> latest =
+        narrow(
+            all,
+            it -> all.stream().noneMatch(other -> other.getNewerThan().equals(it.getStoredKey())));
+    return narrow(latest, it -> offered.contains(Credentials.mechanismName(it)));
   }
 
   @Override
-  public Answer answer(byte[] token, Credential credential) throws SaslException {
-    if (!Credentials.matches(credential, parse(token).password())) {
+  public Answer answer(byte[] token, List<Credential> credentials) throws SaslException {
+    String password = parse(token).password();
+    if (!credentials.stream().allMatch(credential -> Credentials.matches(credential, password))) {
       throw new SaslException("wrong password");
     }
     return new Answer(ByteString.EMPTY, true);
+  }
+
+  private static List<Credential> narrow(List<Credential> all, Predicate<Credential> preferred) {
+    return all.stream().anyMatch(preferred) ? all.stream().filter(preferred).toList() : all;
   }
 
   private static Message parse(byte[] token) throws SaslException {

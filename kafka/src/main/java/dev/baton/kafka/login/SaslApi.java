@@ -11,6 +11,7 @@ import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
 import dev.baton.kafka.wire.RefusalLog;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import javax.security.sasl.SaslException;
@@ -114,7 +115,7 @@ public final class SaslApi implements AutoCloseable {
 
   /** One connection's login. Its tokens come one at a time. */
   private final class Attempt implements Client.Resident {
-    private record Claim(String user, Credential credential) {}
+    private record Claim(String user, List<Credential> credentials) {}
 
     private final Client client;
     private final String mechanism;
@@ -127,7 +128,7 @@ public final class SaslApi implements AutoCloseable {
       this.mechanism = mechanism;
       this.authenticator =
           mechanism.equals(SaslSettings.PLAIN)
-              ? new PlainAuthenticator()
+              ? new PlainAuthenticator(settings.mechanisms())
               : new ScramAuthenticator(ScramMechanism.forMechanismName(mechanism));
     }
 
@@ -151,7 +152,7 @@ public final class SaslApi implements AutoCloseable {
       }
       workers.submit(
           client,
-          () -> answer(token, claimed.credential()),
+          () -> answer(token, claimed.credentials()),
           answer -> answer.ifPresentOrElse(a -> send(exchange, claimed, a), () -> fail(exchange)),
           exchange::finish);
     }
@@ -159,19 +160,17 @@ public final class SaslApi implements AutoCloseable {
     private Optional<Claim> claimIn(byte[] token) {
       try {
         User user = broker.catalog().access().user(authenticator.claimedUser(token));
-        return user == null
-            ? Optional.empty()
-            : authenticator
-                .credentialOf(user)
-                .map(credential -> new Claim(user.getName(), credential));
+        return Optional.ofNullable(user)
+            .map(it -> new Claim(it.getName(), authenticator.credentialsOf(it)))
+            .filter(it -> !it.credentials().isEmpty());
       } catch (SaslException | RuntimeException _) {
         return Optional.empty();
       }
     }
 
-    private Optional<Authenticator.Answer> answer(byte[] token, Credential credential) {
+    private Optional<Authenticator.Answer> answer(byte[] token, List<Credential> credentials) {
       try {
-        return Optional.of(authenticator.answer(token, credential));
+        return Optional.of(authenticator.answer(token, credentials));
       } catch (SaslException | GeneralSecurityException | RuntimeException _) {
         return Optional.empty();
       }
@@ -180,7 +179,10 @@ public final class SaslApi implements AutoCloseable {
     private void send(Exchange exchange, Claim claimed, Authenticator.Answer answer) {
       if (answer.proved()) {
         over = true;
-        gate.admit(client, claimed.user(), claimed.credential());
+        gate.admit(
+            client,
+            claimed.user(),
+            user -> authenticator.credentialsOf(user).equals(claimed.credentials()));
       }
       exchange.answer(
           new SaslAuthenticateResponseData().setAuthBytes(answer.token().toByteArray()));

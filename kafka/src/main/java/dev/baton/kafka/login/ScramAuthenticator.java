@@ -5,7 +5,7 @@ import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import java.security.InvalidKeyException;
 import java.security.MessageDigest;
-import java.util.Optional;
+import java.util.List;
 import javax.security.sasl.SaslException;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
@@ -42,15 +42,16 @@ final class ScramAuthenticator implements Authenticator {
   }
 
   @Override
-  public Optional<Credential> credentialOf(User user) {
+  public List<Credential> credentialsOf(User user) {
     return user.getCredentialsList().stream()
         .filter(credential -> credential.getMechanism() == mechanism.type())
-        .findAny();
+        .toList();
   }
 
   @Override
-  public Answer answer(byte[] token, Credential credential)
+  public Answer answer(byte[] token, List<Credential> credentials)
       throws SaslException, InvalidKeyException {
+    Credential credential = credentials.getFirst();
     ScramFormatter formulas = Credentials.formatter(mechanism);
     if (challenge != null) {
       byte[] signature = verify(formulas, challenge, new ClientFinalMessage(token), credential);

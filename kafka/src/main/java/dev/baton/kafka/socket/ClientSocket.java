@@ -14,9 +14,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,8 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
   private @Nullable Consumer<SSLException> tlsFailures;
   private @Nullable Future<?> handshakeLimit;
   private @Nullable SendQueue sendQueue;
+  private volatile List<InetAddress> introduced = List.of();
+  private boolean pastIntroductions;
   private boolean reading = true;
   private boolean readable;
   private boolean readIsDue;
@@ -110,6 +114,11 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     }
   }
 
+  /** For whom signposts say that they pass this connection on. Any thread may ask. */
+  public List<InetAddress> introduced() {
+    return introduced;
+  }
+
   /** Whether the kernel may hold bytes that have been announced, and not read. */
   public boolean hasUnread() {
     return readable;
@@ -119,11 +128,11 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
    * Whether neither end has closed it. This asks the kernel, which knows before the loop does. Any
    * thread may ask.
    */
-  public boolean isEstablished() {
+  public static boolean isEstablished(Socket socket) {
     try {
       // The state is the first byte. If the socket is open afterwards, the number was still its
       // own.
-      return (getIntOpt(IPPROTO_TCP, TCP_INFO) & 0xff) == TCP_ESTABLISHED && isOpen();
+      return (socket.getIntOpt(IPPROTO_TCP, TCP_INFO) & 0xff) == TCP_ESTABLISHED && socket.isOpen();
     } catch (IOException _) {
       return false;
     }
@@ -243,6 +252,9 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     readable = count == SocketLoop.READ_BYTES || (hungUp && count > 0);
     if (count > 0) {
       ByteBuffer bytes = loop.incoming.bytes().limit(count).position(0);
+      if (!pastIntroductions && takeIntroduction(bytes)) {
+        return;
+      }
       if (tls == null) {
         owner.received(bytes);
       } else {
@@ -251,6 +263,18 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
     } else if (count < 0) {
       close();
     }
+  }
+
+  private boolean takeIntroduction(ByteBuffer bytes) throws IOException {
+    InetAddress client =
+        introduced.size() < Introduction.MAX_SIGNPOSTS ? Introduction.read(bytes) : null;
+    pastIntroductions = client == null;
+    if (client != null) {
+      introduced = Stream.concat(introduced.stream(), Stream.of(client)).toList();
+      bytes.limit(Introduction.ECHOED_BYTES);
+      sendOrKeep(loop.incoming);
+    }
+    return client != null;
   }
 
   private void readTls(TlsStream stream, ByteBuffer bytes) throws SSLException {

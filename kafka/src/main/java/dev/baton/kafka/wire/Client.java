@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +79,11 @@ public final class Client {
 
   public InetAddress address() {
     return address;
+  }
+
+  /** Its {@link #address}, and those for which that claims to pass the connection on. */
+  public List<InetAddress> addresses() {
+    return Stream.concat(Stream.of(address), connection.introduced().stream()).toList();
   }
 
   public ConnectionPhase phase() {

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -178,9 +179,13 @@ final class Connection implements ClientSocket.Owner {
     startRequests();
   }
 
+  List<InetAddress> introduced() {
+    return socket.introduced();
+  }
+
   /** See {@link Exchange#isWaiting}. */
   boolean isAwaited(Exchange exchange) {
-    return socket.isEstablished() && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
+    return ClientSocket.isEstablished(socket) && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
   }
 
   void closeIfQuiet(long requestsSeen) {

@@ -11,8 +11,10 @@ import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.server.monitor.Document;
 import dev.baton.server.monitor.Monitor;
 import java.util.Optional;
@@ -28,6 +30,9 @@ public final class AdminApi {
   interface Action {
     void run(Consumer<Answer> done);
   }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Request(AdminRoute route, byte[] body, boolean byOperator, Sender sender) {}
 
   private final Executor protocolLoop;
   private final Operator operator;
@@ -53,7 +58,8 @@ public final class AdminApi {
   }
 
   /** A malformed body is refused here, with an {@link IllegalArgumentException}. */
-  CompletableFuture<Answer> ask(AdminRoute route, byte[] body) {
+  CompletableFuture<Answer> ask(Request request) {
+    AdminRoute route = request.route();
     return switch (route) {
       case METRICS -> monitor.metrics().thenApply(text -> new Answer(OK, text));
       case USAGE_METRICS -> monitor.usageMetrics().thenApply(text -> new Answer(OK, text));
@@ -61,7 +67,7 @@ public final class AdminApi {
       case PAGE -> pageFile("/index.html");
       case PAGE_SCRIPT, PAGE_MAP_SCRIPT, PAGE_FIGURES_SCRIPT, PAGE_WARNINGS_SCRIPT, PAGE_STYLE ->
           pageFile(route.path);
-      default -> askCore(action(route, body));
+      default -> askCore(request, action(request));
     };
   }
 
@@ -69,19 +75,25 @@ public final class AdminApi {
     return CompletableFuture.completedFuture(new Answer(OK, Document.ofPage(path)));
   }
 
-  private CompletableFuture<Answer> askCore(Action action) {
+  private CompletableFuture<Answer> askCore(Request request, Action action) {
     var answer = new CompletableFuture<Answer>();
     protocolLoop.execute(
         () -> {
-          // After a long stall the caller has given up, and must not be surprised by a change.
-          if (!answer.isDone()) {
+          if (request.route().isChange() && !request.sender().isWaiting()) {
+            answer.complete(Answer.of(Replies.of(Status.NOT_YET, Sender.GAVE_UP)));
+          } else if (!answer.isDone()) {
             action.run(answer::complete);
           }
         });
     return answer;
   }
 
-  private Action action(AdminRoute route, byte[] body) {
+  private Action action(Request asked) {
+    AdminRoute route = asked.route();
+    byte[] body = asked.body();
+    // The rounds of these two go on after their answer, and what they do is never undone.
+    boolean bound = route.isChange() && route != AdminRoute.RECOVER && route != AdminRoute.ABANDON;
+    Operator operator = bound ? this.operator.onBehalfOf(asked.sender()) : this.operator;
     return switch (route) {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
       case READY -> done -> done.accept(ifReady(Answer.of(Replies.OK)));
@@ -104,7 +116,7 @@ public final class AdminApi {
         yield change(done -> operator.limitMove(limits, done));
       }
       case INSPECT -> {
-        var request = MoveRequests.inspection(body);
+        var request = MoveRequests.inspection(body, asked.byOperator());
         yield AdminApi.<Inspection>question(
             (done, failed) -> operator.inspect(request, done, failed));
       }
@@ -136,8 +148,8 @@ public final class AdminApi {
         yield change(done -> operator.releaseMove(accept, done));
       }
       case USERS -> users::list;
-      case SET_USER -> users.set(body);
-      case REMOVE_USER -> users.remove(body);
+      case SET_USER -> users.set(body, asked.sender());
+      case REMOVE_USER -> users.remove(body, asked.sender());
       case DRAIN,
           UNDRAIN,
           CHECK_STOP,

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 
+import dev.baton.core.api.Sender;
 import dev.baton.server.monitor.Document;
 import dev.baton.server.net.RateLimitedLog;
 import dev.baton.server.security.Caller;
@@ -30,9 +31,11 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   private final AdminGate gate;
   private final RateLimitedLog warnings;
   private final String remoteHost;
+  private final Sender sender;
   private boolean asked;
 
-  AdminConnection(AdminGate gate, RateLimitedLog warnings, String remoteHost) {
+  AdminConnection(AdminGate gate, RateLimitedLog warnings, String remoteHost, Sender sender) {
+    this.sender = sender;
     this.gate = gate;
     this.warnings = warnings;
     this.remoteHost = remoteHost;
@@ -61,7 +64,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
       send(context, response);
     } else {
       var _ =
-          gate.ask(caller, remoteHost, route, ByteBufUtil.getBytes(request.content()))
+          gate.ask(caller, remoteHost, sender, route, ByteBufUtil.getBytes(request.content()))
               .thenAcceptAsync(answer -> send(context, response(answer)), context.executor());
     }
   }

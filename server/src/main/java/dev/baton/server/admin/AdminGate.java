@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.api.Audit;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.OperatorAction;
 import dev.baton.core.proto.Reply;
@@ -53,32 +54,36 @@ public final class AdminGate {
 
   /** Always answers in time. A request that needs no secret may have no caller. */
   CompletableFuture<Answer> ask(
-      Optional<Caller> caller, String host, AdminRoute route, byte[] body) {
+      Optional<Caller> caller, String host, Sender sender, AdminRoute route, byte[] body) {
     var answer =
         new CompletableFuture<Answer>().completeOnTimeout(TOO_LATE, TIMEOUT_SECONDS, SECONDS);
+    boolean byOperator = caller.isPresent() && caller.get().role() == Caller.Role.OPERATOR;
+    var request =
+        new AdminApi.Request(route, body, byOperator, () -> !answer.isDone() && sender.isWaiting());
     if (route == AdminRoute.AUDIT) {
       protocolLoop.execute(() -> audit.list(trail -> answer.complete(new Answer(OK, trail))));
     } else if (!route.isChange()) {
-      pass(route, body, answer);
-    } else if (caller.isEmpty() || caller.get().role() != Caller.Role.OPERATOR) {
+      pass(request, answer);
+    } else if (!byOperator) {
       answer.complete(Answer.refusal(FORBIDDEN, "this secret only reads; use an operator's"));
     } else if (!route.isRecorded()) {
-      pass(route, body, answer);
+      pass(request, answer);
     } else {
       var action =
           OperatorAction.newBuilder()
               .setId(ThreadLocalRandom.current().nextLong())
-              .setOperator(caller.get().name())
+              .setOperator(caller.orElseThrow().name())
               .setHost(host)
               .setRequest(route.path)
               .setBody(Recordable.body(body));
-      change(action.build(), route, body, answer);
+      change(action.build(), request, answer);
     }
     return answer;
   }
 
   private void change(
-      OperatorAction action, AdminRoute route, byte[] body, CompletableFuture<Answer> answer) {
+      OperatorAction action, AdminApi.Request request, CompletableFuture<Answer> answer) {
+    AdminRoute route = request.route();
     // Before init there is no realm to record anything in.
     var intent =
         route == AdminRoute.INIT ? CompletableFuture.completedFuture(Replies.OK) : save(action);
@@ -98,7 +103,7 @@ public final class AdminGate {
                     outcome
                         .thenCompose(result -> conclude(action, route, result))
                         .thenRun(() -> answer.complete(outcome.join()));
-                pass(route, body, outcome);
+                pass(request, outcome);
               }
             });
   }
@@ -143,9 +148,9 @@ public final class AdminGate {
     return saved;
   }
 
-  private void pass(AdminRoute route, byte[] body, CompletableFuture<Answer> answer) {
+  private void pass(AdminApi.Request request, CompletableFuture<Answer> answer) {
     try {
-      CompletableFuture<Answer> asked = api.ask(route, body);
+      CompletableFuture<Answer> asked = api.ask(request);
       var _ = asked.thenAccept(answer::complete);
       // The API drops a request that has been answered, as by the timeout, before its turn.
       var _ = answer.thenAccept(asked::complete);

@@ -1,5 +1,8 @@
 package dev.baton.server.admin;
 
+import dev.baton.core.api.Sender;
+import dev.baton.kafka.socket.ClientSocket;
+import dev.baton.kafka.socket.Stalls;
 import dev.baton.server.net.Encryption;
 import dev.baton.server.net.RateLimitedLog;
 import dev.baton.server.net.Sockets;
@@ -7,10 +10,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +29,7 @@ public final class AdminListener {
   private final EventLoop loop;
   private final Encryption encryption;
   private final AdminGate gate;
+  private final Stalls stalls;
   private final RateLimitedLog warnings =
       new RateLimitedLog(LoggerFactory.getLogger(AdminListener.class));
   private int connections;
@@ -31,6 +38,7 @@ public final class AdminListener {
     this.loop = loop;
     this.encryption = encryption;
     this.gate = gate;
+    this.stalls = new Stalls(List.of(loop));
   }
 
   /** The port stays open until the loop ends. */
@@ -48,7 +56,11 @@ public final class AdminListener {
     var _ = Sockets.closeAfter(channel, MAX_CONNECTION_MS);
     channel.closeFuture().addListener(_ -> connections--);
     encryption.accepted(channel);
-    var connection = new AdminConnection(gate, warnings, channel.remoteAddress().getHostString());
+    var socket = (Socket) ((UnixChannel) channel).fd();
+    long arrivedAfterMs = stalls.polledAtMs();
+    Sender sender = () -> ClientSocket.isEstablished(socket) && !stalls.anySince(arrivedAfterMs);
+    var connection =
+        new AdminConnection(gate, warnings, channel.remoteAddress().getHostString(), sender);
     var wholeRequests =
         new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true) {
           @Override

@@ -69,14 +69,17 @@ final class MoveRequests {
     return new AbandonRequest(fields.name("cluster"), fields.flag("acceptLoss"));
   }
 
-  static Inspection.Request inspection(byte[] body) {
+  /** A viewer cannot load the disks beyond the default rate. */
+  static Inspection.Request inspection(byte[] body, boolean byOperator) {
     var fields = new RequestFields(body, "run", "after", "depth", "topics", "bytesPerSecond");
     return new Inspection.Request(
         fields.count("run", Long.MAX_VALUE),
         fields.count("after", Long.MAX_VALUE),
         oneOf(Inspection.Depth.values(), "depth", fields.name("depth")),
         fields.names("topics"),
-        fields.count("bytesPerSecond", Long.MAX_VALUE));
+        Math.min(
+            fields.count("bytesPerSecond", Long.MAX_VALUE),
+            byOperator ? Long.MAX_VALUE : Inspection.DEFAULT_BYTES_PER_SECOND));
   }
 
   private static List<Risk> risks(RequestFields fields) {

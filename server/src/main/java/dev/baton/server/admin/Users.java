@@ -3,6 +3,7 @@ package dev.baton.server.admin;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Sender;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.User;
@@ -32,7 +33,7 @@ public record Users(Broker broker, boolean enforced) {
 
   public record All(List<Entry> users) {}
 
-  AdminApi.Action set(byte[] body) {
+  AdminApi.Action set(byte[] body, Sender sender) {
     Setting asked = setting(body);
     AccessChange change = Credentials.setting(asked.name(), asked.password(), asked.superUser());
     if (!enforced) {
@@ -40,12 +41,12 @@ public record Users(Broker broker, boolean enforced) {
           "set kafka.sasl on every node first: with users, one without it serves nobody";
       return done -> done.accept(Answer.of(Replies.refused(reason)));
     }
-    return done -> broker.changeAccess(change, reply -> done.accept(Answer.of(reply)));
+    return done -> broker.changeAccess(change, sender, reply -> done.accept(Answer.of(reply)));
   }
 
-  AdminApi.Action remove(byte[] body) {
+  AdminApi.Action remove(byte[] body, Sender sender) {
     AccessChange change = Credentials.removing(new RequestFields(body, "name").name("name"));
-    return done -> broker.changeAccess(change, reply -> done.accept(Answer.of(reply)));
+    return done -> broker.changeAccess(change, sender, reply -> done.accept(Answer.of(reply)));
   }
 
   void list(Consumer<Answer> done) {

@@ -3,7 +3,7 @@ package dev.baton.server.signpost;
 import dev.baton.server.net.Address;
 import dev.baton.server.net.RateLimitedLog;
 import java.io.IOException;
-import java.net.Proxy;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
@@ -29,7 +29,6 @@ public final class Signpost implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 8_000;
 
   private static final int BACKLOG = 1_024;
-  private static final int CONNECT_TIMEOUT_MS = 1_000;
   private static final Duration ACCEPT_RETRY = Duration.ofMillis(100);
   private static final Logger LOG = LoggerFactory.getLogger(Signpost.class);
 
@@ -110,7 +109,7 @@ public final class Signpost implements AutoCloseable {
 
   private void serve(Socket client) {
     try (client;
-        Socket node = dial()) {
+        Socket node = dial(client.getInetAddress())) {
       if (node != null) {
         SocketForwarder.between(client, node);
       }
@@ -122,16 +121,13 @@ public final class Signpost implements AutoCloseable {
   }
 
   /** Takes the targets in turn, and looks each name up anew. Null if none answers. */
-  private @Nullable Socket dial() throws IOException {
+  private @Nullable Socket dial(InetAddress client) {
     int first = turn.getAndIncrement();
     for (int i = 0; i < targets.size(); i++) {
       Address target = targets.get(Math.floorMod(first + i, targets.size()));
-      var node = new Socket(Proxy.NO_PROXY);
       try {
-        node.connect(target.resolve(), CONNECT_TIMEOUT_MS);
-        return node;
+        return NodeDialer.dial(target.resolve(), client);
       } catch (IOException e) {
-        node.close();
         complain("Cannot reach " + target + ": " + e.getMessage());
       }
     }
