@@ -156,7 +156,8 @@ public final class Node {
             ports.observer(),
             directory,
             peers,
-            routes);
+            routes,
+            config.heapBytes());
     replicas = new Replicas(host, config.relaySettings(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
     diskWatch = new DiskWatch(scheduler, host.journal(), directory, peers, host.observer());

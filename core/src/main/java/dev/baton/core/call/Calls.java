@@ -86,18 +86,24 @@ public final class Calls {
 
   private final Map<Integer, Map<Long, Pending>> forwarded = new HashMap<>();
   private final Map<Integer, Integer> resets = new HashMap<>();
+  private final DeadPartitions dead;
+  private final long maxHeldBytes;
   private long lastId;
   private int failedDetours;
   private long longestWriteMs;
   private int heldCalls;
+  private long heldBytes;
   private boolean expiryDue;
   private boolean recallDue;
 
   public Calls(Host host) {
     this.host = host;
+    dead = new DeadPartitions(host.scheduler());
+    maxHeldBytes = Math.max(host.heapBytes() / 8, 64 << 20);
     host.routes()
         .onChange(
             route -> {
+              dead.onSignOfLife(Routes.partition(route));
               releaseSoon(Routes.partition(route));
               if (!recallDue && !host.directory().slowNodes().all().isEmpty()) {
                 recallDue = true;
@@ -217,7 +223,10 @@ public final class Calls {
 
   private void admit(Pending pending) {
     if (held.containsKey(pending.partition) || !dispatch(pending)) {
-      if (heldCalls >= MAX_HELD_CALLS) {
+      if (pending.producedAtMs >= 0 && dead.refuses(pending.partition)) {
+        pending.done.accept(noLeader(pending.partition));
+      } else if (heldCalls >= MAX_HELD_CALLS
+          || (heldBytes >= maxHeldBytes && Requests.isProduce(pending.request))) {
         pending.done.accept(Replies.of(Status.OVERLOADED, "too many requests await a leader"));
       } else {
         hold(pending);
@@ -236,6 +245,7 @@ public final class Calls {
       if (!local.term().takesWrites()) {
         return false;
       }
+      dead.onSignOfLife(pending.partition);
       local.service().handle(pending.request, reply -> retry(pending, reply));
       return true;
     }
@@ -252,6 +262,7 @@ public final class Calls {
     if (!host.directory().isUp(route.getLeader())) {
       return pending.mayDetour && detour(pending, route);
     }
+    dead.onSignOfLife(pending.partition);
     forward(pending, route, route.getLeader());
     return true;
   }
@@ -349,6 +360,7 @@ public final class Calls {
   private void hold(Pending pending) {
     pending.heldSinceMs = host.scheduler().nowMs();
     heldCalls++;
+    heldBytes += pending.request.getSerializedSize();
     held.computeIfAbsent(
             pending.partition, _ -> new PriorityQueue<>(Comparator.comparingLong(call -> call.id)))
         .add(pending);
@@ -374,6 +386,7 @@ public final class Calls {
     long nowMs = host.scheduler().nowMs();
     var expired = new ArrayList<Pending>();
     for (Pending pending = calls.poll(); pending != null; pending = calls.poll()) {
+      heldBytes -= pending.request.getSerializedSize();
       pending.holdLeftMs -= nowMs - pending.heldSinceMs;
       pending.heldForMs += nowMs - pending.heldSinceMs;
       if (pending.holdLeftMs <= 0) {
@@ -384,8 +397,15 @@ public final class Calls {
     }
     for (Pending pending : expired) {
       host.observer().on(Observer.Event.CALL_TIMED_OUT, partition);
-      finish(pending, Replies.of(Status.NO_LEADER, "partition " + partition + " has no leader"));
+      if (pending.producedAtMs >= 0) {
+        dead.onTimedOut(partition);
+      }
+      finish(pending, noLeader(partition));
     }
+  }
+
+  private static Reply noLeader(PartitionId partition) {
+    return Replies.of(Status.NO_LEADER, "partition " + partition + " has no leader");
   }
 
   private void expire() {

@@ -19,6 +19,8 @@ public final class ProtoWriter {
   private static final int MAX_NESTED_BYTES = (1 << (7 * LENGTH_BYTES)) - 1;
   private static final int MAX_SCALAR_FIELD_BYTES = 15;
 
+  private static final int LARGE_BYTES = 4 << 20;
+
   private byte[] bytes;
   private int size;
 
@@ -135,7 +137,10 @@ public final class ProtoWriter {
 
   private void reserve(int more) {
     if (more > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), 2 * size));
+      int needed = Math.addExact(size, more);
+      // A snapshot is followed by a few bytes, for which it must not be doubled.
+      int ahead = needed < LARGE_BYTES ? 2 * size : Math.addExact(needed, needed / 8);
+      bytes = Arrays.copyOf(bytes, Math.max(needed, ahead));
     }
   }
 }

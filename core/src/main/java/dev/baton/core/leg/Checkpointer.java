@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checkpointer {
   private static final int PARTITIONS_PER_TURN = 32;
+  private static final long BYTES_PER_TURN = 4 << 20;
 
   /** Keeps checkpoints to a small share of the journal where the state is large. */
   private static final int MIN_JOURNAL_PER_STATE = 4;
@@ -70,7 +71,7 @@ public final class Checkpointer {
 
   private void writeSome(Iterator<PartitionId> partitions, long start, Written written) {
     long before = host.journal().position();
-    for (int i = 0; i < PARTITIONS_PER_TURN && partitions.hasNext(); i++) {
+    for (int i = 0; i < PARTITIONS_PER_TURN && partitions.hasNext() && !isTurnFull(before); i++) {
       PartitionId partition = partitions.next();
       replicas.checkpoint(partition);
       written.tailBytes += tailBytes(replicas.get(partition));
@@ -78,11 +79,22 @@ public final class Checkpointer {
     written.bytes += host.journal().position() - before;
     long bytes = Math.max(intervalBytes, written.journalBytesNeeded());
     allow(Math.max(bytes, allowedBytes));
-    if (partitions.hasNext()) {
+    if (partitions.hasNext() && isTurnFull(before)) {
+      // It lies in the heap until it is written. Durable actions may be waiting for this
+      // checkpoint,
+      // so the wait is that of a discard.
+      host.journal()
+          .discardBefore(
+              host.journal().startPosition(), () -> writeSome(partitions, start, written));
+    } else if (partitions.hasNext()) {
       host.scheduler().after(1, () -> writeSome(partitions, start, written));
     } else {
       host.store().flush(() -> host.journal().discardBefore(start, () -> finish(start, bytes)));
     }
+  }
+
+  private boolean isTurnFull(long turnStart) {
+    return host.journal().position() - turnStart >= BYTES_PER_TURN;
   }
 
   private static long tailBytes(@Nullable Replica replica) {

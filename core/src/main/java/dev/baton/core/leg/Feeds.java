@@ -207,7 +207,8 @@ final class Feeds {
       }
       long sentBefore = feed.sentIndex;
       if (feed.wantedSnapshot >= 0 || feed.sentIndex < log.baseIndex()) {
-        if (feed.toMember || snapshotsInFlight < FEEDS_OF_A_CROWD) {
+        if ((feed.toMember || snapshotsInFlight < FEEDS_OF_A_CROWD)
+            && hasTurn(replica.linkRoom().snapshots(), feed)) {
           sendSnapshot(feed);
           snapshotsInFlight++;
         }
@@ -233,8 +234,13 @@ final class Feeds {
   void teach(Member pupil, FactsRequest request) {
     long after = request.hasAfterIndex() ? request.getAfterIndex() : -1;
     long commit = persistent.commitIndex();
-    if (after < commit) {
+    if (after < commit && !replica.isDropped()) {
       boolean inLog = after >= log.baseIndex() && log.bytes(after, commit) <= MAX_BYTES_IN_FLIGHT;
+      LinkTurns turns = inLog ? replica.linkRoom().entries() : replica.linkRoom().snapshots();
+      if (!isAdmitted(turns, pupil.getNode())) {
+        turns.await(pupil.getNode(), this, () -> teach(pupil, request));
+        return;
+      }
       AppendMessage facts = after(inLog ? after : commit);
       if (inLog) {
         addEntries(facts, commit);
@@ -244,6 +250,7 @@ final class Feeds {
       facts.quiet = true;
       replica.report(Observer.Event.TAUGHT_LEG);
       replica.host().peers().send(pupil, facts);
+      replica.linkRoom().onQueued(pupil.getNode(), facts);
     }
   }
 
@@ -328,6 +335,20 @@ final class Feeds {
             && !feed.prompted);
   }
 
+  /** If not, the replica is flushed in its turn. */
+  private boolean hasTurn(LinkTurns turns, Feed feed) {
+    if (isAdmitted(turns, feed.node)) {
+      return true;
+    }
+    turns.await(feed.node, replica, replica::flush);
+    return false;
+  }
+
+  /** Everything else depends on control and the catalog, so they never wait. */
+  private boolean isAdmitted(LinkTurns turns, int node) {
+    return turns.admits(node) || ReplicationTargets.isEveryone(replica.id());
+  }
+
   private void sendSnapshot(Feed feed) {
     feed.wantedSnapshot = -1;
     feed.awaitsSnapshot = true;
@@ -353,7 +374,9 @@ final class Feeds {
             ? MAX_BYTES_IN_FLIGHT
             : MAX_BYTES_IN_FLIGHT * FEEDS_OF_A_CROWD / feeds.size();
     window = Math.min(window, room);
-    while (feed.sentIndex < through && (feed.prompted || bytesInFlight(feed) < window)) {
+    while (feed.sentIndex < through
+        && (feed.prompted || bytesInFlight(feed) < window)
+        && hasTurn(replica.linkRoom().entries(), feed)) {
       AppendMessage append = append(feed, feed.sentIndex);
       feed.sentIndex = log.endOfRun(feed.sentIndex, through, Math.min(window, MAX_APPEND_BYTES));
       addEntries(append, feed.sentIndex);
@@ -412,5 +435,6 @@ final class Feeds {
     feed.toldSettled = append.settledIndex;
     feed.toldHistoryWhole = append.historyWhole;
     replica.host().peers().send(feed.node, append);
+    replica.linkRoom().onQueued(feed.node, append);
   }
 }

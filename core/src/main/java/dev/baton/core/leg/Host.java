@@ -19,7 +19,8 @@ public record Host(
     Observer observer,
     NodeDirectory directory,
     Peers peers,
-    RouteTable routes) {
+    RouteTable routes,
+    long heapBytes) {
 
   public Member self() {
     return directory.self();

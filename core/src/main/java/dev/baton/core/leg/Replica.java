@@ -33,6 +33,7 @@ public final class Replica {
   private static final long MAX_KEPT_BYTES = 32 << 20;
 
   private static final long MAX_KEPT_BYTES_ON_NODE = 256 << 20;
+  private static final long MIN_KEPT_BYTES_ON_NODE = 16 << 20;
 
   private final Replicas replicas;
   private final Host host;
@@ -371,6 +372,10 @@ public final class Replica {
     return replicas.pool();
   }
 
+  LinkRoom linkRoom() {
+    return replicas.linkRoom();
+  }
+
   RelaySettings relaySettings() {
     return replicas.relaySettings();
   }
@@ -394,7 +399,8 @@ public final class Replica {
   /** Whether the entries in memory take more than this share of the room for them. */
   boolean keepsOver(double share) {
     Log log = persistent.log();
-    return replicas.pool().bytesInUse() > share * MAX_KEPT_BYTES_ON_NODE
+    long onNode = Math.clamp(host.heapBytes() / 6, MIN_KEPT_BYTES_ON_NODE, MAX_KEPT_BYTES_ON_NODE);
+    return replicas.pool().bytesInUse() > share * onNode
         || log.bytes(log.baseIndex(), persistent.commitIndex()) > share * MAX_KEPT_BYTES;
   }
 

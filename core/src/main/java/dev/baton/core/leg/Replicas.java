@@ -47,6 +47,7 @@ public final class Replicas {
   private final EntryPool pool = new EntryPool();
   private final AppendMessage outgoing = new AppendMessage();
   private final Flusher flusher;
+  private final LinkRoom linkRoom;
   private final Neighbours neighbours;
 
   public Replicas(Host host, RelaySettings relaySettings, ReplicaListener listener) {
@@ -55,6 +56,7 @@ public final class Replicas {
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;
     this.neighbours = new Neighbours(host, this);
+    this.linkRoom = new LinkRoom(host);
     this.flusher = new Flusher(host.scheduler());
     host.routes().onChange(this::dropSoonIfUnneeded);
   }
@@ -310,6 +312,10 @@ public final class Replicas {
 
   Neighbours neighbours() {
     return neighbours;
+  }
+
+  LinkRoom linkRoom() {
+    return linkRoom;
   }
 
   Flusher flusher() {

@@ -54,13 +54,23 @@ public final class DiskWatch {
         before.toBuilder()
             .setDiskFilling(space.isFilling())
             .setDiskLow(space.isLow())
-            .setDiskFull(full));
+            .setDiskFull(full)
+            .setWriteShare(writeShare(space)));
     if (full != before.getDiskFull()) {
       peers.announceNodeState();
       warn(space, full ? "is full, so records are refused" : "has room for records again");
     } else if (space.isLow() != before.getDiskLow()) {
       warn(space, space.isLow() ? "is nearly full, so copies wait" : "has room for copies again");
     }
+  }
+
+  /**
+   * Several leaders write here, and an entry goes to the journal, to a checkpoint or two and to the
+   * store before the disk is next measured. Zero if the disk has room for whatever a heap holds.
+   */
+  private static long writeShare(DiskSpace space) {
+    long share = space.freeBytes() / 16;
+    return share > 256 << 20 ? 0 : Math.max(share, 1);
   }
 
   private void warn(DiskSpace space, String news) {

@@ -47,6 +47,9 @@ final class Outbox {
   /** The recent peak, so that a buffer seldom has to grow. */
   private int usualLiveBytes = 1;
 
+  /** In all buffers but the last. */
+  private long closedLiveBytes;
+
   private long liveInFlight;
   private long bulkInFlight;
 
@@ -81,6 +84,11 @@ final class Outbox {
     onBulkGone(0);
   }
 
+  /** Whether live messages fill the window, or will once they are sent. */
+  boolean isBackedUp() {
+    return liveInFlight + waitingLiveBytes() >= LIVE_WINDOW_BYTES;
+  }
+
   /** Whether something waits, and there is room for it. */
   boolean isReady() {
     return isLiveReady() || isBulkReady();
@@ -90,6 +98,7 @@ final class Outbox {
   void send(Envelope.Builder header, Network network, String address) {
     ProtoWriter messages = isLiveReady() ? live.removeFirst() : null;
     int liveBytes = messages == null ? 0 : messages.size();
+    closedLiveBytes -= live.isEmpty() ? 0 : liveBytes;
     int bulkBytes = 0;
     while (isBulkReady() && liveBytes + bulkBytes < MAX_ENVELOPE_BYTES) {
       Piece piece = nextPiece(MAX_ENVELOPE_BYTES - liveBytes - bulkBytes);
@@ -129,15 +138,21 @@ final class Outbox {
 
   void clear() {
     live.clear();
+    closedLiveBytes = 0;
     dropBulk();
     confirm(Long.MAX_VALUE);
   }
 
   private ProtoWriter openBuffer() {
     if (live.isEmpty() || live.getLast().size() >= MAX_ENVELOPE_BYTES) {
+      closedLiveBytes = waitingLiveBytes();
       live.addLast(buffers.take(usualLiveBytes + usualLiveBytes / 2));
     }
     return live.getLast();
+  }
+
+  private long waitingLiveBytes() {
+    return live.isEmpty() ? 0 : closedLiveBytes + live.getLast().size();
   }
 
   private boolean isLiveReady() {

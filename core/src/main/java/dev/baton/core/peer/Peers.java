@@ -134,6 +134,12 @@ public final class Peers {
     }
   }
 
+  /** Whether more entries for the node would only wait in this one's heap. */
+  public boolean isBackedUp(int node) {
+    Link link = directory.link(node);
+    return link != null && link.outbox.isBackedUp();
+  }
+
   /** Sends news that needs no answer. Unless it is urgent, it leaves a resting link to rest. */
   void tell(int node, List<PeerMessage> news, boolean urgent) {
     Link link = directory.link(node);

@@ -28,7 +28,11 @@ import java.util.stream.IntStream;
 
 /** Serves a user's partition: records, offsets and groups' commits. */
 final class DataService implements Service {
+  /** Of commits, which are too small and too urgent to wait behind records. */
   private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
+
+  private static final Reply CANNOT_KEEP_UP =
+      Replies.of(Status.OVERLOADED, "the partition's members cannot keep up");
 
   private final Host host;
   private final Replica replica;
@@ -39,6 +43,7 @@ final class DataService implements Service {
   private final OutOfOrderBatches outOfOrder;
   private final ScheduledDelivery scheduledDelivery;
   private final LoadMeter loadMeter;
+  private final WriteBudget.Account writes;
   private final ScheduleBudget scheduleBudget;
   private final GroupBudget groupBudget;
   private final ProducerAdmission admission;
@@ -51,12 +56,14 @@ final class DataService implements Service {
       MemberClocks clocks,
       Retention retention,
       ScheduledDelivery scheduledDelivery,
+      WriteBudget writes,
       ScheduleBudget scheduleBudget,
       ProducerBudget producerBudget,
       GroupBudget groupBudget) {
     this.groupBudget = groupBudget;
     this.scheduledDelivery = scheduledDelivery;
     this.scheduleBudget = scheduleBudget;
+    this.writes = writes.open(replica.route().getLeg(), term);
     this.host = host;
     this.admission = new ProducerAdmission(host, replica, term, producerBudget);
     this.minInSync = new MinInSync(replica, term);
@@ -93,23 +100,40 @@ final class DataService implements Service {
     loadMeter.onRequest(records.getPayload().size());
     boolean needsMore = minInSync.exceedsMajority() && !records.getAnyQuorum();
     Reply stored = replica.state().data().acknowledgeRetry(records);
-    Reply tooFew = needsMore ? minInSync.refusal() : null;
-    int full = host.directory().memberWithFullDisk(replica.route().getLeg());
     if (stored != null && needsMore) {
       minInSync.confirm(stored, true, done);
     } else if (stored != null) {
       done.accept(stored);
-    } else if (!Payloads.areIntact(records)) {
+    } else if (writes.isQueueFull()) {
+      done.accept(CANNOT_KEEP_UP);
+    } else {
+      writes.whenRoomFor(
+          records.getSerializedSize(),
+          () -> appendOrRefuse(records, needsMore, done),
+          () -> done.accept(Replies.of(Status.NO_LEADER)));
+    }
+  }
+
+  private void appendOrRefuse(Records records, boolean needsMore, Consumer<Reply> done) {
+    Reply tooFew = needsMore ? minInSync.refusal() : null;
+    int full = host.directory().memberWithFullDisk(replica.route().getLeg());
+    if (!Payloads.areIntact(records)) {
       host.observer().on(Observer.Event.DAMAGE_REFUSED, replica.id());
       done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));
     } else if (tooFew != null) {
       done.accept(tooFew);
-    } else if (full != 0) {
+    } else if (full != 0 || records.getSerializedSize() > writes.diskRoomBytes()) {
       host.observer().on(Observer.Event.REFUSED_FOR_DISK, replica.id());
-      done.accept(Replies.of(Status.DISK_FULL, "the disk of node " + full + " is full"));
-    } else if (term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES || host.journal().isOverrun()) {
-      done.accept(Replies.of(Status.OVERLOADED, "the partition's members cannot keep up"));
-    } else if (records.getScheduledCount() > 0 && !scheduleBudget.hasRoom(replica)) {
+      done.accept(
+          Replies.of(
+              Status.DISK_FULL,
+              full != 0
+                  ? "the disk of node " + full + " is full"
+                  : "a batch may take only a sixteenth of what is free on each replica's disk"));
+    } else if (host.journal().isOverrun()) {
+      done.accept(CANNOT_KEEP_UP);
+    } else if (records.getScheduledCount() > 0
+        && !scheduleBudget.admits(replica, records.getScheduledCount())) {
       done.accept(Replies.of(Status.OVERLOADED, "too many scheduled messages are pending"));
     } else {
       append(records, needsMore ? reply -> minInSync.confirm(reply, false, done) : done);
@@ -128,15 +152,16 @@ final class DataService implements Service {
         return;
       }
     }
+    writes.take(records.getSerializedSize());
     term.propose(
         records,
         stamp(records),
         reply -> {
+          writes.giveBack(records.getSerializedSize());
           outOfOrder.answerOrPark(records, reply, done);
           retention.onAppended();
           if (records.getScheduledCount() > 0) {
             scheduledDelivery.onScheduled(records);
-            scheduleBudget.recountSoon();
           }
         });
   }
@@ -175,8 +200,8 @@ final class DataService implements Service {
       return;
     }
     Reply refusal =
-        term.uncommittedBytes() > MAX_UNCOMMITTED_BYTES
-            ? Replies.of(Status.OVERLOADED, "the partition's members cannot keep up")
+        term.uncommittedBytes() - writes.bytesHeld() > MAX_UNCOMMITTED_BYTES
+            ? CANNOT_KEEP_UP
             : groupBudget.refusal(replica, request.getWrite().getCommit());
     if (refusal == null) {
       log.handle(request, done);

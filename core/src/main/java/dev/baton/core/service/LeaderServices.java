@@ -25,6 +25,8 @@ public final class LeaderServices {
   private final ScheduleBudget scheduleBudget;
   private final ProducerBudget producerBudget;
   private final GroupBudget groupBudget;
+  private final WriteBudget writes;
+  private final WriteBudget deliveries;
   private final RetentionChecks retentionChecks;
   private final long heapBytes;
   private final Calls calls;
@@ -48,6 +50,8 @@ public final class LeaderServices {
     this.host = host;
     this.reader = reader;
     this.scheduleBudget = new ScheduleBudget(host, replicas);
+    this.writes = new WriteBudget(host, Math.clamp(heapBytes / 16, 4 << 20, 256 << 20));
+    this.deliveries = new WriteBudget(host, Math.clamp(heapBytes / 32, 4 << 20, 128 << 20));
     this.producerBudget = new ProducerBudget(host, replicas, producerLimits);
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
     this.retentionChecks = new RetentionChecks(host, catalog);
@@ -63,7 +67,15 @@ public final class LeaderServices {
     if (partition.isData()) {
       var clocks = new MemberClocks(host, replica);
       var retention = new Retention(host, replica, term, clocks, retentionChecks);
-      var scheduledDelivery = new ScheduledDelivery(host, replica, term, reader, clocks, retention);
+      var scheduledDelivery =
+          new ScheduledDelivery(
+              host,
+              replica,
+              term,
+              reader,
+              clocks,
+              retention,
+              deliveries.open(replica.route().getLeg(), term));
       var parts =
           new Led(
               retention,
@@ -74,6 +86,7 @@ public final class LeaderServices {
                   clocks,
                   retention,
                   scheduledDelivery,
+                  writes,
                   scheduleBudget,
                   producerBudget,
                   groupBudget));
@@ -81,7 +94,6 @@ public final class LeaderServices {
       term.whenEnded(() -> led.remove(partition));
       configure(partition, parts);
       calls.serve(partition, term, parts.service());
-      scheduleBudget.recountSoon();
     } else if (partition.equals(PartitionId.CATALOG)) {
       term.whenOpen(
           () -> calls.serve(partition, term, new CatalogService(replica, term, heapBytes)));

@@ -12,6 +12,8 @@ public record ProducerLimits(int perPartition, long perNode, long keptMs) {
   private static final int HEAP_BYTES_PER_PRODUCER = 1_024;
 
   public static ProducerLimits forHeap(long bytes) {
-    return new ProducerLimits(250_000, bytes / HEAP_BYTES_PER_PRODUCER, 3_600_000);
+    long perNode = bytes / HEAP_BYTES_PER_PRODUCER;
+    // A checkpoint holds one partition's table several times over.
+    return new ProducerLimits((int) Math.min(250_000, perNode / 4), perNode, 3_600_000);
   }
 }

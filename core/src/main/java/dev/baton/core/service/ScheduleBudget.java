@@ -3,41 +3,43 @@ package dev.baton.core.service;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.state.DataContent;
 
 /** Counts a node's scheduled messages, for its status and to bound the memory of their index. */
 final class ScheduleBudget {
-  /** A partition's index travels in one snapshot, which must fit a journal record. */
-  private static final long MAX_PARTITION_BYTES = 96_000_000;
-
+  /**
+   * A partition's index travels in one snapshot, and its half of this must fit a journal record.
+   */
   private static final long MAX_NODE_BYTES = 192_000_000;
+
+  private static final long MIN_NODE_BYTES = 1 << 20;
   private static final long RECOUNT_MS = 1_000;
 
   private final Host host;
   private final Replicas replicas;
+  private final long limitBytes;
   private long nodeBytes;
-  private boolean recountDue;
 
   ScheduleBudget(Host host, Replicas replicas) {
     this.host = host;
     this.replicas = replicas;
+    limitBytes = Math.clamp(host.heapBytes() / 11, MIN_NODE_BYTES, MAX_NODE_BYTES);
+    host.scheduler().after(RECOUNT_MS, this::recount);
   }
 
-  boolean hasRoom(Replica replica) {
-    return nodeBytes < MAX_NODE_BYTES
-        && replica.state().data().schedule().indexBytes() < MAX_PARTITION_BYTES;
-  }
-
-  /** Counting goes on for as long as the node has scheduled messages. */
-  void recountSoon() {
-    if (!recountDue) {
-      recountDue = true;
-      host.scheduler().after(RECOUNT_MS, this::recount);
+  /** Counts the messages if there is room for them, here and on the partition's other nodes. */
+  boolean admits(Replica replica, int messages) {
+    long share =
+        Math.min(limitBytes / 2, Shares.least(host, replica.route(), NodeState::getScheduleShare));
+    if (nodeBytes >= limitBytes || replica.state().data().schedule().indexBytes() + 1 >= share) {
+      return false;
     }
+    nodeBytes += (long) messages * Long.BYTES;
+    return true;
   }
 
   private void recount() {
-    recountDue = false;
     nodeBytes = 0;
     long led = 0;
     for (Replica replica : replicas.all()) {
@@ -46,9 +48,12 @@ final class ScheduleBudget {
         led += replica.leadership() == null ? 0 : data.schedule().pending();
       }
     }
-    host.directory().setNodeState(host.directory().nodeState().toBuilder().setScheduled(led));
-    if (nodeBytes > 0) {
-      recountSoon();
+    // Past half of its room a node tells its leaders, as they may have larger heaps.
+    long share = nodeBytes < limitBytes / 2 ? 0 : nodeBytes < limitBytes ? limitBytes / 2 : 1;
+    NodeState own = host.directory().nodeState();
+    if (led != own.getScheduled() || share != own.getScheduleShare()) {
+      host.directory().setNodeState(own.toBuilder().setScheduled(led).setScheduleShare(share));
     }
+    host.scheduler().after(RECOUNT_MS, this::recount);
   }
 }

@@ -40,6 +40,7 @@ final class ScheduledDelivery {
   private final Reader reader;
   private final MemberClocks clocks;
   private final Retention retention;
+  private final WriteBudget.Account budget;
   private Scheduler.@Nullable Timer timer;
   private long timerDueMs = Long.MAX_VALUE;
 
@@ -52,13 +53,15 @@ final class ScheduledDelivery {
       Leadership term,
       Reader reader,
       MemberClocks clocks,
-      Retention retention) {
+      Retention retention,
+      WriteBudget.Account budget) {
     this.host = host;
     this.replica = replica;
     this.term = term;
     this.reader = reader;
     this.clocks = clocks;
     this.retention = retention;
+    this.budget = budget;
     term.whenEnded(this::cancelTimer);
     term.whenOpen(this::resume);
   }
@@ -89,15 +92,25 @@ final class ScheduledDelivery {
   }
 
   private void collect() {
-    List<Schedule.Ticket> due =
-        replica.state().data().schedule().due(clocks.passedMs(), MAX_MESSAGES);
-    if (due.isEmpty()) {
+    Schedule schedule = replica.state().data().schedule();
+    if (schedule.nextDueMs() > clocks.passedMs()) {
       resume();
-    } else if (host.directory().memberWithFullDisk(replica.route().getLeg()) != 0) {
-      wakeAt(clocks.passedMs() + FULL_DISK_RETRY_MS);
+      return;
+    }
+    busy = true;
+    // The messages' sizes are known only once they have been read.
+    long bytes = Math.min(Math.min(schedule.payloadBytes(), MAX_BYTES), budget.diskRoomBytes());
+    budget.whenRoomFor(bytes, () -> startRound(bytes), () -> {});
+  }
+
+  private void startRound(long maxBytes) {
+    if (host.directory().memberWithFullDisk(replica.route().getLeg()) != 0) {
+      host.scheduler().after(FULL_DISK_RETRY_MS, this::resume);
+    } else if (host.journal().isOverrun()) {
+      host.scheduler().after(RETRY_MS, this::resume);
     } else {
-      busy = true;
-      new Round(due).start();
+      new Round(replica.state().data().schedule().due(clocks.passedMs(), MAX_MESSAGES), maxBytes)
+          .start();
     }
   }
 
@@ -117,11 +130,15 @@ final class ScheduledDelivery {
     private final List<Schedule.Ticket> due;
     private final Deque<List<Schedule.Ticket>> unread = new ArrayDeque<>();
     private final Map<Schedule.Ticket, Batch> payloads = new HashMap<>();
+    private final long maxBytes;
     private long bytes;
+    private long largestRead;
     private int reading;
 
-    Round(List<Schedule.Ticket> due) {
+    Round(List<Schedule.Ticket> due, long maxBytes) {
       this.due = due;
+      this.maxBytes = Math.max(maxBytes, 1);
+      budget.take(this.maxBytes);
       for (Schedule.Ticket ticket : due) {
         Schedule.Ticket last = unread.isEmpty() ? null : unread.getLast().getLast();
         if (last == null || last.lane() != ticket.lane() || last.offset() + 1 != ticket.offset()) {
@@ -132,14 +149,14 @@ final class ScheduledDelivery {
     }
 
     void start() {
-      while (reading < READS_AT_ONCE && !unread.isEmpty() && bytes < MAX_BYTES) {
+      while (!unread.isEmpty() && mayRead()) {
         List<Schedule.Ticket> run = unread.removeFirst();
         reading++;
         reader.fetch(
             replica,
             replica.id().lane(run.getFirst().lane()),
             run.getFirst().offset(),
-            (run.size() - 1) * BYTES_PER_NEIGHBOUR,
+            (int) Math.min((run.size() - 1L) * BYTES_PER_NEIGHBOUR, maxBytes - bytes),
             batches -> host.scheduler().soon(() -> onRead(run, batches)));
       }
       if (reading == 0) {
@@ -147,13 +164,21 @@ final class ScheduledDelivery {
       }
     }
 
+    /** The reads so far show how many more at once are likely to fit. */
+    private boolean mayRead() {
+      return bytes + reading * largestRead < maxBytes
+          && reading < Math.min(READS_AT_ONCE, payloads.size() + 1);
+    }
+
     private void onRead(List<Schedule.Ticket> run, List<Batch> batches) {
       reading--;
       int found = Math.min(run.size(), batches.size());
+      long before = bytes;
       for (int i = 0; i < found; i++) {
         payloads.put(run.get(i), batches.get(i));
         bytes += batches.get(i).getPayload().size();
       }
+      largestRead = Math.max(largestRead, bytes - before);
       if (found > 0 && found < run.size()) {
         unread.addFirst(run.subList(found, run.size()));
       }
@@ -162,6 +187,7 @@ final class ScheduledDelivery {
 
     /** It stops at a payload that no holder could give, which keeps the messages in order. */
     private void deliver() {
+      budget.giveBack(maxBytes);
       if (!term.takesWrites()) {
         return;
       }
@@ -186,9 +212,11 @@ final class ScheduledDelivery {
         return;
       }
       host.observer().on(Observer.Event.DELIVERED, replica.id());
+      budget.take(bytes);
       term.propose(
           Entry.newBuilder().setDeliver(deliver),
           reply -> {
+            budget.giveBack(bytes);
             if (Replies.isOk(reply)) {
               timeLateness(due.subList(0, deliver.getMessagesCount()));
             }

@@ -1,7 +1,7 @@
 package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.proto.Member;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import java.util.function.ToLongFunction;
@@ -16,12 +16,17 @@ final class Shares {
 
   /** The least share on the nodes that keep a partition, or soon will. */
   static long least(Host host, Route route, ToLongFunction<NodeState> share) {
-    long least = Long.MAX_VALUE;
-    for (Member member : route.getLeg().getMembersList()) {
-      least = Math.min(least, on(host, member.getNode(), share));
-    }
+    long least = leastOfMembers(host, route.getLeg(), share);
     for (int i = 0; i < route.getPlanned().getNodesCount(); i++) {
       least = Math.min(least, on(host, route.getPlanned().getNodes(i), share));
+    }
+    return least;
+  }
+
+  static long leastOfMembers(Host host, Leg leg, ToLongFunction<NodeState> share) {
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < leg.getMembersCount(); i++) {
+      least = Math.min(least, on(host, leg.getMembers(i).getNode(), share));
     }
     return least;
   }

@@ -67,6 +67,11 @@ public final class Schedule {
     return sum(DueTimes::bytes);
   }
 
+  /** The size of the lanes' payloads, some delivered ones included. */
+  public long payloadBytes() {
+    return histories().mapToLong(History::bytes).sum();
+  }
+
   /** The time of the soonest message, or {@link Long#MAX_VALUE} if there is none. */
   public long nextDueMs() {
     long next = Long.MAX_VALUE;

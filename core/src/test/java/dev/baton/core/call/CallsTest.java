@@ -3,6 +3,7 @@ package dev.baton.core.call;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.RelaySettings;
 import dev.baton.core.leg.Replica;
@@ -74,6 +75,29 @@ class CallsTest {
     realm.settle();
     assertThat(answers).containsExactly(Status.NO_LEADER);
     assertThat(two.received).isEmpty();
+  }
+
+  @Test
+  void writesToAPartitionThatHasHadNoLeaderForLongAreRefusedAtOnceUntilItHasANewRoute() {
+    call(idempotent(1));
+    realm.scheduler.runFor(Calls.MAX_HOLD_MS + 100);
+
+    call(idempotent(1));
+    assertThat(answers).containsExactly(Status.NO_LEADER, Status.NO_LEADER);
+
+    routeTo(1, 1);
+    call(idempotent(1));
+    assertThat(caller.calls.heldCalls()).isOne();
+  }
+
+  @Test
+  void writesAreHeldOnlyUpToAnEighthOfTheHeap() {
+    var payload = ByteString.copyFrom(new byte[32 << 20]);
+    for (int sequence = 0; sequence < 5; sequence++) {
+      call(idempotent(sequence).setPayload(payload));
+    }
+
+    assertThat(answers).containsExactly(Status.OVERLOADED);
   }
 
   @Test

@@ -42,7 +42,8 @@ public final class TestNode implements Peers.Listener {
             observer,
             directory,
             peers,
-            new RouteTable(directory, peers, scheduler));
+            new RouteTable(directory, peers, scheduler),
+            1 << 30);
     calls = new Calls(host);
   }
 

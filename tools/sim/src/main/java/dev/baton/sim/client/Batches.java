@@ -95,7 +95,7 @@ final class Batches {
 
   private Sent sent(int by, int serial, boolean inOrder, int count) {
     long timestamp = clients.realm().timeline().nowMs() + dice.spread(1, MAX_TIMESTAMP_LEAD_MS);
-    Sent batch = Sent.of(partition, by, serial, inOrder, count, timestamp, dice.spread(1, 800));
+    Sent batch = Sent.of(partition, by, serial, inOrder, count, timestamp, clients.nextPadding());
     clients.checks().sent(batch);
     return batch;
   }

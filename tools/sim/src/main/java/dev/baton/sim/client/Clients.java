@@ -25,6 +25,7 @@ public final class Clients {
   private final Map<PartitionId, String> topicNames = new LinkedHashMap<>();
   private int lastSerial;
   private boolean flaky;
+  private int padding;
   private double replyLossChance;
 
   public Clients(Realm realm, Checks checks, Dice dice) {
@@ -40,6 +41,15 @@ public final class Clients {
   public void setFlaky(boolean flaky) {
     this.flaky = flaky;
     loseReplies(flaky ? 0.02 : 0);
+  }
+
+  /** Gives later batches about this size, in place of small ones of all sizes. */
+  public void padBatches(int bytes) {
+    padding = bytes;
+  }
+
+  int nextPadding() {
+    return padding > 0 ? padding : dice.spread(1, 800);
   }
 
   public void loseReplies(double chance) {

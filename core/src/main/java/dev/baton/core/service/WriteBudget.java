@@ -1,0 +1,149 @@
+package dev.baton.core.service;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Leadership;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.NodeState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Bounds the bytes that a node's leaders have on their way to a commit, by its heap and by the
+ * members' disks. Each byte is held several times over in both. What does not fit waits: partitions
+ * take turns, and each keeps its order.
+ */
+final class WriteBudget {
+  /** So that a quiet partition never waits behind the busy ones. */
+  private static final int SMALL_BYTES = 8 << 10;
+
+  private static final long MIN_QUEUE_BYTES = 64 << 20;
+
+  private record Waiter(long bytes, Runnable start, Runnable abandoned) {}
+
+  private final Host host;
+  private final long limitBytes;
+  private final SequencedSet<Account> turns = new LinkedHashSet<>();
+  private long usedBytes;
+  private long waitingBytes;
+  private boolean turnsDue;
+
+  WriteBudget(Host host, long limitBytes) {
+    this.host = host;
+    this.limitBytes = limitBytes;
+  }
+
+  Account open(Leg leg, Leadership term) {
+    var account = new Account(leg);
+    term.whenEnded(account::close);
+    return account;
+  }
+
+  private void giveTurnsSoon() {
+    if (!turnsDue && !turns.isEmpty()) {
+      turnsDue = true;
+      host.scheduler().soon(this::giveTurns);
+    }
+  }
+
+  private void giveTurns() {
+    turnsDue = false;
+    while (!turns.isEmpty()) {
+      Account next = turns.getFirst();
+      long bytes = next.waiters.getFirst().bytes();
+      if (next.hasShareFor(bytes) && !next.fits(bytes)) {
+        return;
+      }
+      // One that is over its share is back as soon as some of that has committed.
+      turns.removeFirst();
+      if (next.hasShareFor(bytes)) {
+        Waiter waiter = next.waiters.removeFirst();
+        waitingBytes -= bytes;
+        next.queueUp();
+        waiter.start().run();
+      }
+    }
+  }
+
+  /** One term's part of the budget. */
+  final class Account {
+    private final Leg leg;
+    private final Deque<Waiter> waiters = new ArrayDeque<>(0);
+    private long bytesHeld;
+    private boolean closed;
+
+    private Account(Leg leg) {
+      this.leg = leg;
+    }
+
+    /** Runs the first action, which then calls {@link #take}, or the second if the term ends. */
+    void whenRoomFor(long bytes, Runnable start, Runnable abandoned) {
+      boolean small = bytesHeld + bytes <= SMALL_BYTES;
+      if (closed) {
+        abandoned.run();
+      } else if (waiters.isEmpty()
+          && (small || (turns.isEmpty() && hasShareFor(bytes) && fits(bytes)))) {
+        start.run();
+      } else {
+        waiters.add(new Waiter(bytes, start, abandoned));
+        waitingBytes += bytes;
+        queueUp();
+        giveTurnsSoon();
+      }
+    }
+
+    /** Each port admits only so much, but any number of nodes may forward theirs to this one. */
+    boolean isQueueFull() {
+      return waitingBytes > Math.max(2 * limitBytes, MIN_QUEUE_BYTES);
+    }
+
+    long bytesHeld() {
+      return bytesHeld;
+    }
+
+    void take(long bytes) {
+      if (!closed) {
+        bytesHeld += bytes;
+        usedBytes += bytes;
+      }
+    }
+
+    void giveBack(long bytes) {
+      take(-bytes);
+      queueUp();
+      giveTurnsSoon();
+    }
+
+    /** The most that the members' disks can take on top of what they have. */
+    long diskRoomBytes() {
+      return Shares.leastOfMembers(host, leg, NodeState::getWriteShare);
+    }
+
+    /** A partition whose members are slow leaves half to the others. */
+    private boolean hasShareFor(long bytes) {
+      return bytesHeld == 0 || bytesHeld + bytes <= limitBytes / 2;
+    }
+
+    private boolean fits(long bytes) {
+      return usedBytes == 0 || usedBytes + bytes <= Math.min(limitBytes, diskRoomBytes());
+    }
+
+    private void queueUp() {
+      if (!waiters.isEmpty()) {
+        turns.add(this);
+      }
+    }
+
+    private void close() {
+      take(-bytesHeld);
+      closed = true;
+      turns.remove(this);
+      while (!waiters.isEmpty()) {
+        waitingBytes -= waiters.getFirst().bytes();
+        waiters.removeFirst().abandoned().run();
+      }
+      giveTurnsSoon();
+    }
+  }
+}

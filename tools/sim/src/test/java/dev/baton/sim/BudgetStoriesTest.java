@@ -1,0 +1,159 @@
+package dev.baton.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Envelope;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.client.Producer;
+import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import dev.baton.sim.world.Witness;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Loads that would fill a small heap or disk, and must wait their turn instead. */
+class BudgetStoriesTest extends Stories {
+  private static final int MIB = 1 << 20;
+
+  /** Each of its budgets for writes has 4 MiB. */
+  private static final long HEAP_BYTES = 64 * MIB;
+
+  @Test
+  void writesToManyPartitionsWaitForRoomAndKeepTheirOrder() {
+    startSmall(30);
+    scenario.clients().padBatches(200_000);
+    var uncommitted = new Uncommitted();
+    realm.machines().forEach(machine -> machine.drive().slowDownEvenly(100));
+    List<Producer> producers = producerForEachPartition();
+
+    producers.forEach(producer -> producer.produce(5));
+    scenario.drain(producers);
+
+    assertThat(uncommitted.peakBytes).isBetween(2L * MIB, 3 * 4L * MIB);
+    assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @Test
+  void messagesThatFallDueTogetherAreDeliveredInTurn() {
+    startSmall(30);
+    scenario.clients().padBatches(200_000);
+    long dueMs = realm.wallClockMs() + 20_000;
+    for (PartitionId each : scenario.clients().partitions()) {
+      scenario.schedule(each, Collections.nCopies(5, dueMs - realm.wallClockMs()));
+    }
+    var uncommitted = new Uncommitted();
+    realm.machines().forEach(machine -> machine.drive().slowDownEvenly(100));
+
+    scenario.runFor(dueMs - realm.wallClockMs());
+    new Recovery(scenario).demandDeliveries();
+
+    assertThat(uncommitted.peakBytes).isBetween(2L * MIB, 3 * 4L * MIB);
+    assertThat(scenario.readAll(partition)).hasSize(5);
+  }
+
+  @Test
+  void aBatchIsRefusedWhileSeveralLikeItWouldRunThroughAMembersReserve() {
+    startSmall(1);
+    scenario.clients().padBatches(2 * MIB);
+    follower(0).drive().shrink(64 * MIB, 8 * MIB);
+    scenario.runFor(1_000);
+    var producer = new ScriptedProducer(scenario, partition);
+
+    assertThat(producer.send(0, leader())).map(Reply::getStatus).contains(Status.DISK_FULL);
+
+    realm.heal();
+    scenario.runFor(1_000);
+    assertThat(producer.store(0)).isZero();
+  }
+
+  @Test
+  void entriesAreKeptForALaggingMemberOnlyAsFarAsTheHeapAllows() {
+    startSmall(6);
+    scenario.clients().padBatches(200_000);
+    Machine lagging = follower(0);
+    lagging.drive().slowDownEvenly(2_000);
+    List<PartitionId> ledElsewhere =
+        scenario.clients().partitions().stream()
+            .filter(it -> !scenario.leader(it).equals(lagging))
+            .toList();
+    long snapshots = count(Event.SNAPSHOT_INSTALLED);
+
+    var producers = ledElsewhere.stream().map(it -> new ScriptedProducer(scenario, it)).toList();
+    for (int sequence = 0; sequence < 50; sequence++) {
+      for (ScriptedProducer producer : producers) {
+        producer.store(sequence);
+      }
+    }
+    realm.heal();
+    scenario.runFor(10_000);
+
+    assertThat(count(Event.SNAPSHOT_INSTALLED)).isGreaterThan(snapshots);
+    assertThat(readFrom(lagging)).hasSize(50);
+  }
+
+  @Test
+  void scheduledMessagesAreRefusedBeforeTheirIndexFillsTheHeap() {
+    start(Layout.roomy(1, 0), 1, realm -> realm.limitHeap(8 * MIB));
+    scenario.clients().padBatches(1);
+    List<Long> tomorrow = Collections.nCopies(33_000, 86_400_000L);
+    scenario.schedule(partition, tomorrow);
+    scenario.schedule(partition, tomorrow);
+    var producer = new Producer(scenario.clients(), partition);
+
+    producer.schedule(0, List.of(86_400_000L));
+    scenario.runFor(2_000);
+
+    assertThat(producer.toString()).contains("OVERLOADED");
+    scenario.write(partition, 1);
+  }
+
+  private void startSmall(int partitions) {
+    start(Layout.roomy(3, 0), partitions, realm -> realm.limitHeap(HEAP_BYTES));
+    scenario.runFor(1_000);
+  }
+
+  private List<Producer> producerForEachPartition() {
+    return scenario.clients().partitions().stream()
+        .map(it -> new Producer(scenario.clients(), it))
+        .toList();
+  }
+
+  /** The entries of data partitions that some leader has sent, and that no node has folded in. */
+  private final class Uncommitted implements Witness {
+    private record Slot(long partition, long index) {}
+
+    private final Map<Slot, Integer> sizes = new HashMap<>();
+    long peakBytes;
+
+    Uncommitted() {
+      realm.addWitness(this);
+    }
+
+    @Override
+    public void sent(Envelope envelope) {
+      for (PeerMessage message : Wires.messagesIn(envelope)) {
+        long index = message.getAppend().getPreviousIndex();
+        for (Entry entry : message.getAppend().getEntriesList()) {
+          sizes.putIfAbsent(new Slot(message.getPartition(), ++index), entry.getSerializedSize());
+        }
+      }
+      peakBytes = Math.max(peakBytes, sizes.values().stream().mapToLong(it -> it).sum());
+    }
+
+    @Override
+    public void applied(Member by, PartitionId partition, long index, Entry entry) {
+      sizes.put(new Slot(partition.packed(), index), 0);
+    }
+  }
+}
