@@ -11,6 +11,10 @@ held back.
 **Fix.** `Outcomes.obstacleTo` refuses every item of a request whose catalog was not confirmed. With only one link down
 the node now [confirms it through another](bug-one-link-lapses-leader.md).
 
-**Cost.** DescribeConfigs and DeleteRecords fail, retriably, while the catalog is out of reach.
+A denial by ACLs is final too, so a node that could not confirm one closes the connection instead.
 
-**Test.** `LateChangesTest.aCatalogThatCannotBeConfirmedGivesNoFinalAnswer`.
+**Cost.** While the catalog is out of reach, DescribeConfigs and DeleteRecords fail retriably, and a client that asks for
+what it may not have is disconnected.
+
+**Test.** `LateChangesTest.aCatalogThatCannotBeConfirmedGivesNoFinalAnswer` and
+`RevocationTest.aNodeThatIsNotSureOfADenialClosesTheConnectionInstead`.

@@ -127,6 +127,16 @@ class RevocationTest extends OnSecuredRealm {
   }
 
   @Test
+  void aNodeThatIsNotSureOfADenialClosesTheConnectionInstead() throws IOException {
+    revoke(READ, TOPIC, ORDERS);
+    realm.run(() -> realm.old.confirmation = done -> done.accept(Replies.of(Status.NO_LEADER)));
+
+    ann.send(fetch(0), BY_NAME);
+
+    assertThat(ann.isClosedByBroker()).isTrue();
+  }
+
+  @Test
   void aRemovedUserWritesNothingMore() throws IOException {
     write(ann, 0, batch(1));
 

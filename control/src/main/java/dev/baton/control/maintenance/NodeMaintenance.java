@@ -5,6 +5,7 @@ import dev.baton.control.controller.UpgradeWatch;
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.Maintenance;
+import dev.baton.core.api.Sender;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
@@ -32,6 +33,7 @@ public final class NodeMaintenance implements Maintenance {
   private final Inquiries inquiries;
   private final CatalogCopy catalog;
   private final Drainer drainer;
+  private final UpgradeWatch watch;
   private final Upgrades upgrades;
 
   public NodeMaintenance(
@@ -40,7 +42,13 @@ public final class NodeMaintenance implements Maintenance {
     this.host = host;
     this.catalog = catalog;
     this.drainer = drainer;
+    this.watch = watch;
     this.upgrades = new Upgrades(host, catalog, inquiries, watch);
+  }
+
+  @Override
+  public Maintenance onBehalfOf(Sender sender) {
+    return new NodeMaintenance(host, catalog.onBehalfOf(sender), inquiries, drainer, watch);
   }
 
   @Override

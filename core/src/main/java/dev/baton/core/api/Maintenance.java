@@ -59,4 +59,7 @@ public interface Maintenance {
 
   /** Drains this node for the rest of its run. Answered when waiting longer would help nobody. */
   void prepareToStop(Runnable done);
+
+  /** The same, with changes made only while the sender waits for them. */
+  Maintenance onBehalfOf(Sender sender);
 }

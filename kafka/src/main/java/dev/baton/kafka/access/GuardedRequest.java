@@ -46,6 +46,17 @@ final class GuardedRequest implements Runnable, Exchange.ResponseFilter {
     if (found.refusesAnything() && exchange.awaitCatalog()) {
       return false;
     }
+    if (found.denial() != null && !exchange.isCatalogConfirmed()) {
+      gate.log()
+          .warn(
+              "Closing "
+                  + exchange.client().describe()
+                  + ": this node cannot reach the catalog, to be sure of denying "
+                  + found.denial());
+      exchange.client().bar();
+      exchange.finish();
+      return false;
+    }
     if (found.denial() != null) {
       gate.log().warn("Denied " + found.denial() + " to " + exchange.client().describe());
     }

@@ -249,7 +249,11 @@ public final class Client {
     clients.confirmCatalog(
         confirmed -> {
           exchange.catalogChecked(confirmed);
-          startHeld();
+          if (AnswerTurns.APIS.contains(exchange.header().apiKey())) {
+            clients.answerTurns.join(connection::hasRoomForAnswers, this::startHeld);
+          } else {
+            startHeld();
+          }
         });
   }
 

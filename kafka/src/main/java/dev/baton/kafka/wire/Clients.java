@@ -14,6 +14,7 @@ public final class Clients {
   private final Mirror broker;
   private final Scheduler scheduler;
   private final CatalogChecks catalogChecks;
+  final AnswerTurns answerTurns;
   private final Set<Client> connected = new LinkedHashSet<>();
   private final ConnectionPhase firstPhase;
   private final RefusalLog log = new RefusalLog(Clients.class);
@@ -24,6 +25,7 @@ public final class Clients {
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.catalogChecks = new CatalogChecks(broker);
+    this.answerTurns = new AnswerTurns(scheduler);
   }
 
   /** While the node is cut off it has no clients. */

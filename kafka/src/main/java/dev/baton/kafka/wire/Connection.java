@@ -179,6 +179,10 @@ final class Connection implements ClientSocket.Owner {
     startRequests();
   }
 
+  boolean hasRoomForAnswers() {
+    return !room.unsent.isFull();
+  }
+
   List<InetAddress> introduced() {
     return socket.introduced();
   }

@@ -94,6 +94,8 @@ public final class AdminApi {
     // The rounds of these two go on after their answer, and what they do is never undone.
     boolean bound = route.isChange() && route != AdminRoute.RECOVER && route != AdminRoute.ABANDON;
     Operator operator = bound ? this.operator.onBehalfOf(asked.sender()) : this.operator;
+    Maintenance maintenance =
+        bound ? this.maintenance.onBehalfOf(asked.sender()) : this.maintenance;
     return switch (route) {
       case HEALTH -> done -> done.accept(Answer.of(Replies.OK));
       case READY -> done -> done.accept(ifReady(Answer.of(Replies.OK)));

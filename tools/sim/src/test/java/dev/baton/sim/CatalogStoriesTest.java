@@ -204,7 +204,7 @@ class CatalogStoriesTest extends Stories {
       case DUTY -> {
         List<Integer> nodes = List.of(witness.id());
         yield new Pair(
-            (node, done) -> node.maintenance().drain(nodes, done),
+            (node, done) -> node.maintenance().onBehalfOf(sender).drain(nodes, done),
             (node, done) -> node.maintenance().undrain(nodes, done),
             seen::isDraining);
       }

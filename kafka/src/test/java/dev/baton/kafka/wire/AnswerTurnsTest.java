@@ -1,0 +1,60 @@
+package dev.baton.kafka.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class AnswerTurnsTest implements Scheduler {
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final List<Integer> built = new ArrayList<>();
+  private final AnswerTurns turns = new AnswerTurns(this);
+  private boolean room = true;
+
+  @Test
+  void answersAreBuiltOneATurnInOrderAndOnlyWhileThereIsRoom() {
+    List.of(1, 2, 3).forEach(answer -> turns.join(() -> room, () -> built.add(answer)));
+
+    takeTurn();
+    assertThat(built).containsExactly(1);
+
+    room = false;
+    takeTurn();
+    assertThat(built).containsExactly(1);
+
+    room = true;
+    takeTurn();
+    takeTurn();
+    assertThat(built).containsExactly(1, 2, 3);
+    assertThat(tasks).isEmpty();
+  }
+
+  private void takeTurn() {
+    tasks.remove().run();
+  }
+
+  @Override
+  public long nowMs() {
+    return 0;
+  }
+
+  @Override
+  public long wallClockMs() {
+    return 0;
+  }
+
+  @Override
+  public Timer after(long delayMs, Runnable action) {
+    tasks.add(action);
+    return () -> tasks.remove(action);
+  }
+
+  @Override
+  public void soon(Runnable action) {
+    tasks.add(action);
+  }
+}
