@@ -70,6 +70,7 @@ record Recovery(
                 transfers,
                 storage.journal(),
                 storage.store(),
+                storage.folder(),
                 new Coordinators(),
                 observer));
     storage.replay(node::recover);

@@ -37,6 +37,14 @@ record Identity(long diskId, int nodeId, String cluster, String format) {
   }
 
   void save(Disk disk) throws IOException {
+    FileKind.save(disk, FILE, encode());
+  }
+
+  void mend(Disk disk) throws IOException {
+    FileKind.mend(disk, FILE, encode());
+  }
+
+  private ByteBuffer encode() {
     byte[] clusterBytes = cluster.getBytes(UTF_8);
     byte[] formatBytes = format.getBytes(UTF_8);
     var fields =
@@ -45,7 +53,7 @@ record Identity(long diskId, int nodeId, String cluster, String format) {
     fields.putLong(diskId).putInt(nodeId);
     fields.putInt(clusterBytes.length).put(clusterBytes);
     fields.putInt(formatBytes.length).put(formatBytes);
-    FileKind.save(disk, FILE, FileKind.IDENTITY.header(fields.flip()));
+    return FileKind.IDENTITY.header(fields.flip());
   }
 
   void requireSameOwner(Identity wanted, Disk disk) throws IOException {

@@ -1,6 +1,7 @@
 package dev.baton.storage;
 
 import dev.baton.core.model.DiskSpace;
+import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.JournalRecord;
@@ -11,9 +12,6 @@ import dev.baton.storage.host.StorageHost;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.host.Workers;
 import dev.baton.storage.journal.FileJournal;
-import dev.baton.storage.packs.PackFiles;
-import dev.baton.storage.run.RecordFiles;
-import dev.baton.storage.segments.SegmentFiles;
 import dev.baton.storage.store.BufferedStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,20 +32,22 @@ public final class NodeStorage implements AutoCloseable {
   private final StorageSettings settings;
   private final RandomGenerator random;
   private final Workers workers;
-  private final BufferedStore store;
+  private final StoreFormat format;
+  private Stores stores;
   private Identity identity;
   private FileJournal journal;
   private Closeable resources = () -> {};
 
   private NodeStorage(
-      Disk disk, Identity identity, RecordFiles files, StorageSettings settings, StorageHost host)
+      Disk disk, Identity identity, StoreFormat format, StorageSettings settings, StorageHost host)
       throws IOException {
     this.disk = disk;
     this.identity = identity;
     this.settings = settings;
     random = host.random();
     workers = new Workers(host);
-    store = new BufferedStore(files, settings, workers);
+    this.format = format;
+    stores = openStores();
     journal = openJournal();
   }
 
@@ -95,13 +95,7 @@ public final class NodeStorage implements AutoCloseable {
     Identity identity =
         found.isPresent() ? found.get() : startBlank(disk, wanted, settings, host.random());
     identity.requireSameOwner(wanted, disk);
-    Disk folder = disk.folder(format.label());
-    RecordFiles files =
-        switch (format) {
-          case SEGMENTS -> SegmentFiles.open(folder, settings);
-          case PACKS -> PackFiles.open(folder, settings);
-        };
-    return new NodeStorage(disk, identity, files, settings, host);
+    return new NodeStorage(disk, identity, format, settings, host);
   }
 
   /** Random and never zero. It stays the same for as long as the journal does. */
@@ -120,25 +114,28 @@ public final class NodeStorage implements AutoCloseable {
       journal.replay(
           record -> {
             consumer.accept(record);
-            store.spillIfFull();
+            stores.current().spillIfFull();
           });
     } catch (DamagedFileException damage) {
       throw new DamagedJournalException(
           "%s in %s is damaged: %s".formatted(identity.journalFolder(), disk, damage.getMessage()),
           damage);
     }
-    store.start(journal::resume);
+    stores.start(journal::resume);
+    stores.current().alsoCheck(this::mendSmallFiles);
   }
 
   /**
-   * After a replay that found damage, sets the journal aside and gives the disk a new id. Stored
-   * records stay. Throw away whatever the failed replay built, ask again for {@link #diskId} and
-   * {@link #journal}, and call {@link #replay} again.
+   * After a replay that found damage, sets the journal and its store aside, and gives the disk a
+   * new id. Throw away whatever the failed replay built, ask again for all that this class gives,
+   * and call {@link #replay} again.
    */
   public void resetJournal() throws IOException {
     String setAside = identity.journalFolder();
     journal.close();
+    stores.current().spillDurably();
     identity = startBlank(disk, identity, settings, random);
+    stores = openStores();
     journal = openJournal();
     LOG.warn("Starting as a blank disk. {} in {} is unused now and may be deleted", setAside, disk);
   }
@@ -147,6 +144,7 @@ public final class NodeStorage implements AutoCloseable {
    * Tells the listener of the disk's room, at once and whenever it changes. Call it on the loop.
    */
   public void watchSpace(Consumer<DiskSpace> listener) throws IOException {
+    BufferedStore store = stores.current();
     var watch =
         new SpaceWatch(disk, workers, store::unwrittenBytes, listener.andThen(this::tidyIfLow));
     store.onWritten(watch::measure);
@@ -170,7 +168,11 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   public RecordStore store() {
-    return store;
+    return stores.current();
+  }
+
+  public DataFolder folder() {
+    return stores;
   }
 
   /**
@@ -188,15 +190,24 @@ public final class NodeStorage implements AutoCloseable {
     }
   }
 
+  private void mendSmallFiles() throws IOException {
+    identity.mend(disk);
+    journal.mendManifest();
+  }
+
   private void tidyIfLow(DiskSpace space) {
     if (space.isLow()) {
-      store.tidy();
+      stores.tidy();
     }
+  }
+
+  private Stores openStores() throws IOException {
+    return new Stores(disk, identity.diskId(), format, settings, workers);
   }
 
   private FileJournal openJournal() throws IOException {
     Disk folder = disk.folder(identity.journalFolder());
-    return new FileJournal(folder, identity.diskId(), settings, workers, store::backlog);
+    return new FileJournal(folder, identity.diskId(), settings, workers, stores.current()::backlog);
   }
 
   private static Identity startBlank(

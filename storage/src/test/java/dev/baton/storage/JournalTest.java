@@ -104,7 +104,7 @@ class JournalTest {
   }
 
   @Example
-  void aResetGivesANewIdAndAnEmptyJournalAndKeepsTheRecords() throws IOException {
+  void aResetGivesANewIdAndAnEmptyJournalAndSetsTheRecordsAside() throws IOException {
     var node = started(1);
     appendDurably(node, 10);
     node.store().add(StoreTest.PARTITION, Samples.batch(0, 100));
@@ -124,7 +124,10 @@ class JournalTest {
 
     assertThat(node.start()).isEqualTo(appended);
     assertThat(node.storage.diskId()).isEqualTo(newId).isNotIn(oldId, 0L);
-    assertThat(node.store().firstMissing(StoreTest.PARTITION, 0)).isEqualTo(1);
+    assertThat(node.store().partitions()).isEmpty();
+    assertThat(node.storage.folder().setAside())
+        .map(aside -> aside.store().firstMissing(StoreTest.PARTITION, 0))
+        .containsExactly(1L);
     assertThat(damaged.list()).contains("1.log");
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.DataFolder;
 import dev.baton.core.proto.Batch;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.simulated.MemoryDisk;
@@ -50,9 +51,11 @@ class StoreTest {
     }
   }
 
-  @Test
-  void whatAFailedSyncLeftInThePageCacheIsNotTakenForStored() throws IOException {
-    start(StoreFormat.SEGMENTS);
+  /** The seed decides whether the device can still read the file. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void whatAFailedSyncLeftInThePageCacheIsNotTakenForStored(long seed) throws IOException {
+    start(StoreFormat.SEGMENTS, seed);
     addAndFlush(0, 2);
     batches(2, 5).forEach(batch -> node.store().add(PARTITION, batch));
     node.disk.failNextSync();
@@ -118,6 +121,51 @@ class StoreTest {
     assertThat(digest(0, 12)).isEqualTo(Samples.digest(batches(0, 12)));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aStoreFromAnotherDiskIsSetAsideWithItsRealmUntilItIsEmpty(StoreFormat format)
+      throws IOException {
+    start(format, 1);
+    node.storage.folder().enterRealm(7);
+    addAndFlush(0, 5);
+    MemoryDisk foreign = folder;
+    start(format, 2);
+    for (String name : foreign.list()) {
+      try (DiskFile from = foreign.open(name);
+          DiskFile to = folder.openOrCreate(name)) {
+        to.write(0, from.read(0, (int) from.size()));
+      }
+    }
+
+    restart();
+
+    assertThat(node.store().partitions()).isEmpty();
+    DataFolder.SetAside aside = node.storage.folder().setAside().getFirst();
+    assertThat(aside.realmId()).isEqualTo(7);
+    assertThat(aside.store().firstMissing(PARTITION, 0)).isEqualTo(5);
+    aside.store().remove(PARTITION, 0, 5);
+    node.settle();
+    restart();
+    assertThat(node.disk.list()).noneMatch(name -> name.contains("aside"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "manifest", "erasures"})
+  void aSmallFileThatOnlyAStartReadsIsMendedByACheck(String name) throws IOException {
+    start(StoreFormat.SEGMENTS);
+    addAndFlush(0, 5);
+    node.store().erase(PARTITION, 3);
+    assertThat(flush()).isTrue();
+    assertThat(node.disk.flipBit(path -> path.endsWith(name))).isPresent();
+
+    node.store().checkLayout(() -> {});
+    node.settle();
+    node.disk.crash();
+    restart();
+
+    assertThat(node.store().firstMissing(PARTITION, 0)).isEqualTo(3);
+  }
+
   private void damageRepairAndCutThePower() throws IOException {
     addAndFlush(0, 12);
     try (DiskFile file = folder.open(recordFiles().getFirst())) {
@@ -179,7 +227,7 @@ class StoreTest {
     assertThat(digest(0, 2000)).isEqualTo(Samples.digest(batches(1800, 2000)));
     node.store().remove(PARTITION, 0, Long.MAX_VALUE);
     node.settle();
-    assertThat(folder.list()).isEmpty();
+    assertThat(folder.list()).containsExactly(StoreOwner.FILE);
   }
 
   @ParameterizedTest
@@ -191,7 +239,7 @@ class StoreTest {
     node.onRest = () -> usedMebibytes.add(folder.usedBytes() >> 20);
     node.settle();
     assertThat(usedMebibytes).containsExactly(13L, 9L, 5L);
-    assertThat(folder.list()).isEmpty();
+    assertThat(folder.list()).containsExactly(StoreOwner.FILE);
   }
 
   @ParameterizedTest
@@ -204,7 +252,7 @@ class StoreTest {
     assertThat(node.failures).hasSize(1);
     node.disk.heal();
     restart();
-    assertThat(folder.list()).isEmpty();
+    assertThat(folder.list()).containsExactly(StoreOwner.FILE);
   }
 
   @ParameterizedTest
@@ -375,7 +423,7 @@ class StoreTest {
   }
 
   private List<String> recordFiles() {
-    return folder.list().stream().filter(name -> !name.endsWith(".index")).toList();
+    return folder.list().stream().filter(name -> name.matches(".*[.](segment|pack)")).toList();
   }
 
   private void addAndFlush(long from, long to) {

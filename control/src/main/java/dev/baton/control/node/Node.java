@@ -37,6 +37,7 @@ import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.history.EarlyCopies;
 import dev.baton.core.history.HistoryPeers;
 import dev.baton.core.history.HistoryRepair;
+import dev.baton.core.history.Leftovers;
 import dev.baton.core.history.Reader;
 import dev.baton.core.history.Releases;
 import dev.baton.core.history.ReplicaInspector;
@@ -57,6 +58,7 @@ import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.Probes;
 import dev.baton.core.peer.RouteTable;
+import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
 import dev.baton.core.port.Observer;
@@ -108,6 +110,7 @@ public final class Node {
       Transfers transfers,
       Journal journal,
       RecordStore store,
+      DataFolder folder,
       GroupShard.CoordinatorFactory coordinators,
       Observer observer) {}
 
@@ -121,6 +124,8 @@ public final class Node {
   private final HistoryPeers historyPeers;
   private final Releases releases;
   private final HistoryRepair historyRepair;
+  private final Scrubber scrubber;
+  private final Leftovers leftovers;
   private final EarlyCopies earlyCopies = new EarlyCopies();
   private final NodeCounter counter;
   private final UsageCollector usage;
@@ -167,7 +172,10 @@ public final class Node {
     historyPeers = new HistoryPeers(host, ports.transfers(), config.heapBytes());
     releases = new Releases(host, calls);
     historyRepair =
-        new HistoryRepair(host, replicas, historyPeers, releases, this::pacedCopyBytesPerSecond);
+        new HistoryRepair(
+            host, replicas, historyPeers, releases, ports.folder(), this::pacedCopyBytesPerSecond);
+    scrubber = new Scrubber(host, replicas, historyRepair, ports.folder());
+    leftovers = new Leftovers(host, replicas, calls, ports.folder());
     counter = new NodeCounter(host, replicas, catalog, historyRepair.copied());
     usage = new UsageCollector(host, replicas, catalog);
     inquiries =
@@ -240,7 +248,8 @@ public final class Node {
       replicas.all().forEach(this::onAdvanced);
       checkpointer.start();
       diskWatch.start();
-      new Scrubber(host.scheduler(), replicas, historyRepair).start();
+      scrubber.start();
+      leftovers.start();
       probes.start();
       new WriteWaits(host, calls::takeLongestWriteMs).start();
       host.peers().start();
@@ -291,6 +300,7 @@ public final class Node {
   public void setDiskSpace(DiskSpace space) {
     diskWatch.setSpace(space);
     counter.setDiskSpace(space);
+    historyRepair.setDiskSpace(space);
   }
 
   /** It is asked, and answers, on the protocol loop when an operator plans a move. */

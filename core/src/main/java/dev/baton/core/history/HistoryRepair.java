@@ -3,9 +3,11 @@ package dev.baton.core.history;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Meter;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.HistoryHeld;
@@ -13,6 +15,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.state.History;
+import dev.baton.core.state.PartitionState;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -22,12 +25,14 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes this node hold all retained history of each partition that it is a member or a standby of,
  * and tells the leader when it does. It does one thing at a time for each partition.
  *
  * <pre>
+ * records are set aside     take back those that a digest proves
  * a hole in the store       copy: a leader from anyone, a follower once its leader has all it can get
  * the holes are filled      flush, and check the digests of what was copied
  * no hole, not yet a member report to a plan that copies first
@@ -55,6 +60,10 @@ public final class HistoryRepair {
     final SequencedSet<Piece> unchecked = new LinkedHashSet<>(0);
 
     boolean unflushed;
+
+    /** The state against which the records that are set aside have been tried. */
+    @Nullable PartitionState reclaimedFor;
+
     int failures;
   }
 
@@ -62,6 +71,7 @@ public final class HistoryRepair {
   private final Replicas replicas;
   private final Verifier verifier;
   private final Copier copier;
+  private final Reclaimer reclaimer;
   private final Releases releases;
   private final Map<PartitionId, Progress> progress = new HashMap<>();
 
@@ -70,12 +80,14 @@ public final class HistoryRepair {
       Replicas replicas,
       HistoryPeers peers,
       Releases releases,
+      DataFolder folder,
       LongSupplier moveBytesPerSecond) {
     this.host = host;
     this.replicas = replicas;
     this.releases = releases;
     this.verifier = new Verifier(host, peers);
     this.copier = new Copier(host, peers, verifier, moveBytesPerSecond, this::onNoRoom);
+    this.reclaimer = new Reclaimer(host, folder);
     host.store().onDamage(this::onDamage);
   }
 
@@ -88,12 +100,17 @@ public final class HistoryRepair {
     copier.onReset();
   }
 
+  public void setDiskSpace(DiskSpace space) {
+    reclaimer.setDiskSpace(space);
+  }
+
   public void onDropped(PartitionId partition) {
     progress.remove(partition);
   }
 
   /** Takes the next step, if any. Calling it too often does no harm. */
   public void reconsider(Replica replica) {
+    reclaimIfDue(replica);
     if (!keepsHistory(host, replica)) {
       return;
     }
@@ -138,18 +155,14 @@ public final class HistoryRepair {
     }
   }
 
-  void checkLayout() {
-    host.store().checkLayout(() -> {});
-  }
-
-  /** Checks one chunk, unless the partition has more urgent work. */
+  /** Checks one chunk, unless it may be being filled. */
   void scrub(Replica replica, Piece piece, Runnable done) {
-    if (!keepsHistory(host, replica) || progressOf(replica).busy) {
+    if (!keepsHistory(host, replica) || (progressOf(replica).busy && !verifier.isHeld(piece))) {
       done.run();
       return;
     }
     Progress state = progressOf(replica);
-    Runnable resume = occupy(replica, state);
+    Runnable resume = state.busy ? () -> reconsider(replica) : occupy(replica, state);
     host.observer().on(Observer.Event.SCRUBBED, replica.id());
     verifier.verify(
         replica,
@@ -184,6 +197,17 @@ public final class HistoryRepair {
       state.busy = false;
       reconsider(replica);
     };
+  }
+
+  /** A former member does this too, as others may still need its copy. */
+  private void reclaimIfDue(Replica replica) {
+    if (!replica.isDropped() && reclaimer.mayHelp(replica)) {
+      Progress state = progressOf(replica);
+      if (!state.busy && !replica.state().equals(state.reclaimedFor)) {
+        state.reclaimedFor = replica.state();
+        reclaimer.reclaim(replica, occupy(replica, state));
+      }
+    }
   }
 
   private void noteHoles(Replica replica, Progress state) {

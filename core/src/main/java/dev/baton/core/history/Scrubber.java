@@ -1,60 +1,119 @@
 package dev.baton.core.history;
 
+import dev.baton.core.history.HistoryRepair.Piece;
+import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
-import dev.baton.core.port.Scheduler;
+import dev.baton.core.port.DataFolder;
+import dev.baton.core.port.DataFolder.ScrubMark;
+import dev.baton.core.state.History;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Reads all stored history slowly, over and over, so that damage is repaired before it spreads. */
+/**
+ * Reads all stored history slowly, over and over, so that damage is repaired before it spreads. A
+ * pass goes once round the store from where the last run had come, so restarts hide no part of it.
+ */
 public final class Scrubber {
   private static final long FIRST_PASS_AFTER_MS = 10_000;
   private static final long BETWEEN_PASSES_MS = 3_600_000;
   private static final long BYTES_PER_MS = 8_000;
   private static final long MIN_CHUNK_MS = 20;
 
-  private final Scheduler scheduler;
+  /** A large store is read faster, so that the pauses of a pass add up to no more. */
+  private static final long MAX_PAUSES_MS = 12 * 3_600_000;
+
+  private static final long SAVE_MARK_MS = 5_000;
+
+  private static final Comparator<ScrubMark> ORDER =
+      Comparator.comparing((ScrubMark it) -> it.key().owner())
+          .thenComparing(ScrubMark::key)
+          .thenComparingLong(ScrubMark::offset);
+
+  /** Those chunks of a partition that lie after the pass's first mark, or the others. */
+  private record Visit(PartitionId partition, boolean afterStart) {}
+
+  private final Host host;
   private final Replicas replicas;
   private final HistoryRepair historyRepair;
+  private final DataFolder folder;
+  private final ScrubMark start;
+  private long savedAtMs;
+  private long speedUp = 1;
 
-  public Scrubber(Scheduler scheduler, Replicas replicas, HistoryRepair historyRepair) {
-    this.scheduler = scheduler;
+  public Scrubber(Host host, Replicas replicas, HistoryRepair historyRepair, DataFolder folder) {
+    this.host = host;
     this.replicas = replicas;
     this.historyRepair = historyRepair;
+    this.folder = folder;
+    start = folder.scrubMark();
   }
 
   public void start() {
-    scheduler.after(FIRST_PASS_AFTER_MS, this::startPass);
+    host.scheduler().after(FIRST_PASS_AFTER_MS, this::startPass);
   }
 
   private void startPass() {
-    historyRepair.checkLayout();
-    nextReplica(replicas.all().stream().map(Replica::id).toList().iterator());
+    host.store().checkLayout(() -> {});
+    savedAtMs = host.scheduler().nowMs();
+    long bytes =
+        replicas.all().stream()
+            .flatMap(replica -> replica.state().content().histories().stream())
+            .mapToLong(History::bytes)
+            .sum();
+    speedUp = 1 + bytes / BYTES_PER_MS / MAX_PAUSES_MS;
+    List<PartitionId> all = replicas.all().stream().map(Replica::id).sorted().toList();
+    nextReplica(
+        Stream.of(true, false)
+            .flatMap(afterStart -> all.stream().map(it -> new Visit(it, afterStart)))
+            .toList()
+            .iterator());
   }
 
-  private void nextReplica(Iterator<PartitionId> partitions) {
-    while (partitions.hasNext()) {
-      Replica replica = replicas.get(partitions.next());
-      List<HistoryRepair.Piece> pieces =
-          replica == null ? List.of() : HistoryRepair.pieces(replica).toList();
-      if (replica != null && !pieces.isEmpty()) {
-        nextPiece(replica, pieces.iterator(), partitions);
+  private void nextReplica(Iterator<Visit> visits) {
+    while (visits.hasNext()) {
+      Visit visit = visits.next();
+      Replica replica = replicas.get(visit.partition());
+      int side = visit.partition().compareTo(start.key().owner());
+      if (replica == null || (side != 0 && (side > 0) != visit.afterStart())) {
+        continue;
+      }
+      List<Piece> pieces =
+          HistoryRepair.pieces(replica)
+              .filter(it -> (ORDER.compare(markOf(it), start) > 0) == visit.afterStart())
+              .sorted(Comparator.comparing(Scrubber::markOf, ORDER))
+              .toList();
+      if (!pieces.isEmpty()) {
+        nextPiece(replica, pieces.iterator(), visits);
         return;
       }
     }
-    scheduler.after(BETWEEN_PASSES_MS, this::startPass);
+    host.scheduler().after(BETWEEN_PASSES_MS, this::startPass);
   }
 
-  private void nextPiece(
-      Replica replica, Iterator<HistoryRepair.Piece> pieces, Iterator<PartitionId> rest) {
+  private void nextPiece(Replica replica, Iterator<Piece> pieces, Iterator<Visit> rest) {
     if (!pieces.hasNext()) {
       nextReplica(rest);
       return;
     }
-    HistoryRepair.Piece piece = pieces.next();
-    long pauseMs = Math.max(piece.chunk().getBytes() / BYTES_PER_MS, MIN_CHUNK_MS);
+    Piece piece = pieces.next();
+    long pauseMs = Math.max(piece.chunk().getBytes() / BYTES_PER_MS, MIN_CHUNK_MS) / speedUp;
     historyRepair.scrub(
-        replica, piece, () -> scheduler.after(pauseMs, () -> nextPiece(replica, pieces, rest)));
+        replica,
+        piece,
+        () -> {
+          if (host.scheduler().nowMs() - savedAtMs >= SAVE_MARK_MS) {
+            savedAtMs = host.scheduler().nowMs();
+            folder.saveScrubMark(markOf(piece));
+          }
+          host.scheduler().after(pauseMs, () -> nextPiece(replica, pieces, rest));
+        });
+  }
+
+  private static ScrubMark markOf(Piece piece) {
+    return new ScrubMark(piece.key(), piece.chunk().getFirstOffset());
   }
 }

@@ -138,11 +138,10 @@ final class Follower {
     long factsEnd = Math.min(append.commitIndex, append.lastIndex());
     if (factsEnd > persistent.commitIndex()) {
       long lastHeld = persistent.log().lastIndex();
-      persistent.add(append.previousIndex, append.entries, factsEnd, factsEnd);
       if (factsEnd > lastHeld && replica.host().directory().nodeState().getDiskFull()) {
-        commitWithoutRoom(lastHeld, factsEnd);
+        commitWithoutRoom(append, lastHeld, factsEnd);
       } else {
-        replica.commit(factsEnd);
+        commit(append, factsEnd);
       }
     }
     return true;
@@ -152,12 +151,17 @@ final class Follower {
    * No leader stops for a full shadow, and a full member may have much to catch up on. What
    * committed without this node is held by others, so it leaves a hole here, as a snapshot would.
    */
-  private void commitWithoutRoom(long lastHeld, long factsEnd) {
+  private void commitWithoutRoom(AppendMessage append, long lastHeld, long factsEnd) {
     if (replica.id().isData()) {
       replica.report(Observer.Event.SKIPPED_FOR_DISK);
       replica.noteChange();
     }
-    persistent.withoutStoringAfter(lastHeld, () -> replica.commit(factsEnd));
+    persistent.withoutStoringAfter(lastHeld, () -> commit(append, factsEnd));
+  }
+
+  private void commit(AppendMessage append, long factsEnd) {
+    persistent.add(append.previousIndex, append.entries, factsEnd, factsEnd);
+    replica.commit(factsEnd);
   }
 
   /**

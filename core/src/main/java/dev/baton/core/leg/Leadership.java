@@ -186,7 +186,11 @@ public final class Leadership {
       barriers
           .removeFirst()
           .done()
-          .accept(Reply.newBuilder().setIndex(persistent.commitIndex()).build());
+          .accept(
+              Reply.newBuilder()
+                  .setIndex(persistent.commitIndex())
+                  .setRouteVersion(replica.route().getVersion())
+                  .build());
     }
     // A plan that is still on its way may cancel the one that the state shows.
     if (takesWrites() && lastPlanIndex <= persistent.commitIndex()) {

@@ -184,7 +184,10 @@ final class PersistentState {
     }
   }
 
-  /** Runs a commit that leaves a hole in the store, in place of the records after an index. */
+  /**
+   * Runs a commit that leaves a hole in the store, in place of the records after an index. So does
+   * a replay of the entries that it adds, or each start would take more of a full disk's reserve.
+   */
   void withoutStoringAfter(long index, Runnable commit) {
     storeThrough = index;
     commit.run();
@@ -219,7 +222,9 @@ final class PersistentState {
         if (entries.getEntriesCount() > 0) {
           replaceAfter(entries.getFirstIndex() - 1, entries.getEntriesList());
         }
-        fold(entries.getCommitIndex(), Outcomes.IGNORE);
+        withoutStoringAfter(
+            entries.getUnstoredFrom() == 0 ? Long.MAX_VALUE : entries.getUnstoredFrom() - 1,
+            () -> fold(entries.getCommitIndex(), Outcomes.IGNORE));
       }
       case CHECKPOINT -> {
         JournalRecord.Checkpoint checkpoint = record.getCheckpoint();
@@ -343,6 +348,9 @@ final class PersistentState {
               out.number(FIRST_INDEX_FIELD_NUMBER, firstIndex);
               writeEntries(firstIndex, JournalRecord.Entries.ENTRIES_FIELD_NUMBER, out);
               out.number(COMMIT_INDEX_FIELD_NUMBER, committedThrough);
+              if (storeThrough < committedThrough) {
+                out.number(JournalRecord.Entries.UNSTORED_FROM_FIELD_NUMBER, storeThrough + 1);
+              }
               out.end(entries);
             });
   }

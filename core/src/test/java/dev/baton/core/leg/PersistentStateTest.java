@@ -66,6 +66,26 @@ class PersistentStateTest {
   }
 
   @Test
+  void aReplayStoresNothingForWhichTheDiskHadNoRoom() {
+    add(persistent, 0, List.of(Samples.entry(1, "acknowledged")), 0);
+    persistent.withoutStoringAfter(
+        1,
+        () -> {
+          add(persistent, 1, List.of(Samples.entry(1, "skipped")), 2);
+          persistent.commit(2, PersistentState.Outcomes.IGNORE);
+        });
+
+    TestNode restarted = new TestRealm().start(1);
+    PersistentState replayed = open(restarted, Samples.emptyPartition());
+    node.journal.records().forEach(replayed::replay);
+
+    assertThat(replayed.commitIndex()).isEqualTo(2);
+    assertThat(restarted.store.batches(Samples.PARTITION))
+        .hasSize(1)
+        .isEqualTo(node.store.batches(Samples.PARTITION));
+  }
+
+  @Test
   void storesThePartOfItsTailThatASnapshotVouchesFor() {
     add(
         persistent,

@@ -32,10 +32,13 @@ public interface Disk {
    */
   DiskFile openDirect(String name) throws IOException;
 
-  /** Replaces any file that has the new name. */
+  /** Replaces any file that has the new name. A folder can be given a name that is free. */
   void rename(String from, String to) throws IOException;
 
-  /** Does nothing if the file is missing. Whoever has it open can still read it. */
+  /**
+   * Takes an empty folder too, and does nothing if the file is missing. Whoever has it open can
+   * still read it.
+   */
   void delete(String name) throws IOException;
 
   /** Whether a hard link, such as a backup's, leads to the file too. */

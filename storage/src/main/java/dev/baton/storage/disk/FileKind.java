@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every kind of file, and the header that each starts with:
@@ -22,8 +24,11 @@ public enum FileKind {
   SEGMENT("BTSG", 1),
   SEGMENT_INDEX("BTSI", 1),
   PACK("BTPK", 1),
-  ERASURES("BTER", 1);
+  ERASURES("BTER", 1),
+  STORE_OWNER("BTOW", 1),
+  SCRUB_MARK("BTSC", 1);
 
+  private static final Logger LOG = LoggerFactory.getLogger(FileKind.class);
   private static final int PREFIX_BYTES = 16;
 
   private final int magic;
@@ -83,6 +88,33 @@ public enum FileKind {
           .orElseThrow(() -> new DamagedFileException("file " + name + " has a damaged header"));
     } catch (NoSuchFileException missing) {
       throw new DamagedFileException("file " + name + " is missing");
+    }
+  }
+
+  /** The same for a file that can be done without. Gives nothing if it is missing or damaged. */
+  public Optional<ByteBuffer> loadIfSound(Disk folder, String name) throws IOException {
+    try {
+      return Optional.of(load(folder, name));
+    } catch (DamagedFileException damage) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether a file that was saved with this header still begins with it. */
+  private static boolean startsWith(Disk folder, String name, ByteBuffer header)
+      throws IOException {
+    try (DiskFile file = folder.open(name)) {
+      return file.read(0, header.remaining()).equals(header);
+    } catch (NoSuchFileException missing) {
+      return false;
+    }
+  }
+
+  /** Saves a file again if it is no longer as it was saved. Only a start would read it. */
+  public static void mend(Disk folder, String name, ByteBuffer header) throws IOException {
+    if (!startsWith(folder, name, header)) {
+      LOG.warn("Writing {} in {} again, as it is damaged or missing", name, folder);
+      save(folder, name, header);
     }
   }
 

@@ -161,6 +161,11 @@ public final class FileJournal implements Journal, Closeable {
     return backlog() == Backlog.OVERRUN || storeBacklog.get() == Backlog.OVERRUN;
   }
 
+  /** Any thread but the protocol loop may call it, after the replay. */
+  public void mendManifest() throws IOException {
+    folder.mendManifest();
+  }
+
   /** Runs the actions that were held back. */
   public void resume() {
     if (!waiters.isEmpty()) {

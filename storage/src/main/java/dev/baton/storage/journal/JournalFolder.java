@@ -37,7 +37,12 @@ final class JournalFolder {
    * @param firstFilePosition the position of the first file's first record
    * @param startPosition where replay starts
    */
-  record Manifest(long firstFile, long lastFile, long firstFilePosition, long startPosition) {}
+  record Manifest(long firstFile, long lastFile, long firstFilePosition, long startPosition) {
+    ByteBuffer encode() {
+      return FileKind.JOURNAL_MANIFEST.header(
+          firstFile, lastFile, firstFilePosition, startPosition);
+    }
+  }
 
   private final Disk folder;
   private final long diskId;
@@ -69,6 +74,10 @@ final class JournalFolder {
       }
     }
     return files;
+  }
+
+  synchronized void mendManifest() throws IOException {
+    FileKind.mend(folder, MANIFEST, manifest.encode());
   }
 
   synchronized Manifest manifest() {
@@ -168,11 +177,7 @@ final class JournalFolder {
   }
 
   private void save(Manifest next) throws IOException {
-    FileKind.save(
-        folder,
-        MANIFEST,
-        FileKind.JOURNAL_MANIFEST.header(
-            next.firstFile(), next.lastFile(), next.firstFilePosition(), next.startPosition()));
+    FileKind.save(folder, MANIFEST, next.encode());
     manifest = next;
   }
 }

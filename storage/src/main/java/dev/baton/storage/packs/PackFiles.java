@@ -106,6 +106,7 @@ public final class PackFiles extends RecordFiles {
 
   @Override
   public void checkLayout() throws IOException {
+    super.checkLayout();
     for (RunFile pack : sizes.keySet()) {
       try {
         Pack.readDirectory(folder, pack);

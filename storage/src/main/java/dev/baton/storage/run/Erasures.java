@@ -64,6 +64,16 @@ public final class Erasures {
 
   synchronized void add(List<Cut> added, long firstSparedFile) throws IOException {
     added.forEach(cut -> put(cut, firstSparedFile));
+    FileKind.save(folder, FILE, encode());
+  }
+
+  synchronized void mend() throws IOException {
+    if (!cuts.isEmpty()) {
+      FileKind.mend(folder, FILE, encode());
+    }
+  }
+
+  private ByteBuffer encode() {
     int count = cuts.values().stream().mapToInt(Map::size).sum();
     var fields = ByteBuffer.allocate(count * FIELDS * Long.BYTES);
     cuts.forEach(
@@ -71,7 +81,7 @@ public final class Erasures {
             ofPartition.forEach(
                 (offset, file) ->
                     fields.putLong(partition.packed()).putLong(offset).putLong(file)));
-    FileKind.save(folder, FILE, FileKind.ERASURES.header(fields.flip()));
+    return FileKind.ERASURES.header(fields.flip());
   }
 
   private void put(Cut cut, long firstSparedFile) {

@@ -57,10 +57,10 @@ public abstract class RecordFiles {
   /** Frees some space or merges some files, and returns whether there may be more to do. */
   public abstract boolean tidy(Rest rest) throws IOException;
 
-  /**
-   * Reads back what only a start needs, and leaves what is damaged for {@link #tidy} to rewrite.
-   */
-  public void checkLayout() throws IOException {}
+  /** Reads back what only a start needs, and repairs it or leaves it for {@link #tidy}. */
+  public void checkLayout() throws IOException {
+    erasures.mend();
+  }
 
   /** Whether {@link #tidy} has yet to rewrite something that {@link #checkLayout} has found. */
   public boolean hasDamagedLayout() {

@@ -5,6 +5,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
+import dev.baton.storage.disk.Writeback;
 import dev.baton.storage.host.StorageSettings;
 import dev.baton.storage.run.CompressionPolicy;
 import dev.baton.storage.run.Mark;
@@ -27,6 +28,8 @@ import java.util.regex.Pattern;
  * them.
  */
 final class Segment {
+  static final String DRAFT_SUFFIX = ".tmp";
+
   private static final Pattern NAME =
       Pattern.compile("(\\d{1,10})-(\\d{1,10})-(\\d{1,19})-(\\d{1,18})\\.(?:segment|index)");
   private static final int HEADER_BYTES = FileKind.headerBytes(0);
@@ -83,18 +86,41 @@ final class Segment {
 
   /** Finds the run's end, and cuts off a torn tail. */
   void recover(boolean hasIndex) throws IOException {
+    long size;
     try (DiskFile file = folder.open(run.file().name())) {
+      size = file.size();
       // A bad header loses nothing, since the name and the blocks say all. This refuses a newer
       // one.
       FileKind.SEGMENT.readHeader(file, run.file().name());
-      if (hasIndex) {
-        recoverIndex(file.size());
-      }
-      if (run.end().position() < file.size()) {
-        adoptTail();
-      }
+    }
+    if (hasIndex) {
+      recoverIndex(size);
+    }
+    if (run.end().position() >= size) {
+      return;
+    }
+    try {
+      adoptTail();
+    } catch (IOException unreadable) {
+      writeAnew();
+      adoptTail();
+    }
+    try (DiskFile file = folder.open(run.file().name())) {
       file.truncate(run.end().position());
     }
+  }
+
+  /** After a failed write, ext4 may refuse to read the file but through the page cache. */
+  private void writeAnew() throws IOException {
+    String draft = run.file().name() + DRAFT_SUFFIX;
+    try (DiskFile from = folder.open(run.file().name());
+        DiskFile to = folder.openOrCreate(draft)) {
+      for (long at = 0; at < from.size(); at += Writeback.STEP_BYTES) {
+        to.write(at, from.read(at, (int) Math.min(Writeback.STEP_BYTES, from.size() - at)));
+      }
+      to.sync();
+    }
+    folder.rename(draft, run.file().name());
   }
 
   private void adoptTail() throws IOException {

@@ -126,6 +126,9 @@ public final class SegmentFiles extends RecordFiles {
     var found = new TreeMap<Long, Segment>();
     for (String name : names) {
       Segment.named(folder, settings, name).ifPresent(it -> found.put(numberOf(it), it));
+      if (name.endsWith(Segment.DRAFT_SUFFIX)) {
+        folder.delete(name);
+      }
     }
     Set<String> present = Set.copyOf(names);
     for (Segment segment : found.values()) {

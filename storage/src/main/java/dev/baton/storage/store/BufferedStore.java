@@ -67,6 +67,12 @@ public final class BufferedStore implements RecordStore {
     writeBehind.spillIfFull();
   }
 
+  /** Makes all that it holds durable, on the calling thread, in place of {@link #start}. */
+  public void spillDurably() throws IOException {
+    writeBehind.spill();
+    files.sync(_ -> true);
+  }
+
   /**
    * Starts writing in the background.
    *
@@ -88,6 +94,11 @@ public final class BufferedStore implements RecordStore {
 
   public long unwrittenBytes() {
     return writeBehind.unwrittenBytes();
+  }
+
+  /** Has {@link #checkLayout} run this too, for the files that lie beside the store. */
+  public void alsoCheck(Workers.Task check) {
+    layoutChecks.include(check);
   }
 
   /** The listener hears, on the protocol loop, whenever the files have grown or shrunk. */

@@ -15,6 +15,7 @@ final class LayoutChecks {
   private final long gapMs;
   private final Runnable tidy;
   private List<Runnable> nextRound = new ArrayList<>();
+  private Workers.Task others = () -> {};
   private boolean busy;
 
   LayoutChecks(RecordFiles files, Workers workers, long gapMs, Runnable tidy) {
@@ -22,6 +23,10 @@ final class LayoutChecks {
     this.workers = workers;
     this.gapMs = gapMs;
     this.tidy = tidy;
+  }
+
+  void include(Workers.Task check) {
+    others = check;
   }
 
   void request(Runnable done) {
@@ -36,8 +41,10 @@ final class LayoutChecks {
     if (busy) {
       List<Runnable> round = nextRound;
       nextRound = new ArrayList<>();
+      Workers.Task check = others;
       workers.onReader(
           () -> {
+            check.run();
             files.checkLayout();
             workers.onLoop(() -> endOnceSound(round));
           });

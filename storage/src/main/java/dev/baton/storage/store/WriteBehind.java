@@ -82,11 +82,15 @@ final class WriteBehind {
 
   /** Writes on the calling thread, for a replay, during which the protocol loop takes no turns. */
   void spillIfFull() throws IOException {
-    Invariants.check(!started, "only a replay writes on the protocol loop");
     if (isWriteDue()) {
-      run(nextPass(takeAll()), _ -> {});
-      finishWriting();
+      spill();
     }
+  }
+
+  void spill() throws IOException {
+    Invariants.check(!started, "only a replay writes on the protocol loop");
+    run(nextPass(takeAll()), _ -> {});
+    finishWriting();
   }
 
   void onWritten(Runnable listener) {

@@ -5,6 +5,7 @@ import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -163,12 +164,13 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public DiskFile open(String name) throws IOException {
-    return new OpenFile(existing(name), 1);
+    return new OpenFile(existing(name), 1, false);
   }
 
   @Override
   public DiskFile openDirect(String name) throws IOException {
-    return new OpenFile(existing(name), SECTOR_BYTES);
+    MemoryFile file = existing(name);
+    return new OpenFile(file, SECTOR_BYTES, file.hasLostWrites() && device.random.nextBoolean());
   }
 
   @Override
@@ -182,6 +184,11 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public void rename(String from, String to) throws IOException {
+    if (folders.containsKey(from)) {
+      device.beforeChange();
+      folders.put(to, folders.remove(from));
+      return;
+    }
     MemoryFile file = existing(from);
     changeNames(
         names -> {
@@ -192,7 +199,11 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public void delete(String name) throws IOException {
+    if (folders.containsKey(name) && !folder(name).list().isEmpty()) {
+      throw new DirectoryNotEmptyException(name);
+    }
     changeNames(names -> names.remove(name));
+    folders.remove(name);
   }
 
   @Override
@@ -253,7 +264,11 @@ public final class MemoryDisk implements Disk {
     private final MemoryFile file;
     private final int alignment;
 
-    OpenFile(MemoryFile file, int alignment) {
+    /** As ext4 may be, past the page cache, where a write has failed. */
+    private final boolean unreadable;
+
+    OpenFile(MemoryFile file, int alignment, boolean unreadable) {
+      this.unreadable = unreadable;
       this.file = file;
       this.alignment = alignment;
     }
@@ -269,7 +284,10 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public ByteBuffer read(long position, ByteBuffer bytes) {
+    public ByteBuffer read(long position, ByteBuffer bytes) throws IOException {
+      if (unreadable) {
+        throw new IOException("Input/output error");
+      }
       int length = bytes.limit();
       return bytes
           .put(alignment == 1 ? file.read(position, length) : file.readDirect(position, length))

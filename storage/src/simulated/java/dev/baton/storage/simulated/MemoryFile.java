@@ -27,6 +27,10 @@ final class MemoryFile {
     return visible.read(position, length);
   }
 
+  boolean hasLostWrites() {
+    return hasLostWrites;
+  }
+
   /** What the device has, once all that is still to be written has reached it. */
   ByteBuffer readDirect(long position, int length) {
     if (!hasLostWrites) {

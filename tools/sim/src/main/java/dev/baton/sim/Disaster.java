@@ -27,7 +27,12 @@ import java.util.Set;
 final class Disaster {
   static final Set<Fault> SPARING_DISKS =
       EnumSet.complementOf(
-          EnumSet.of(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.FLIPPED_BIT, Fault.GARBLED_RECORD));
+          EnumSet.of(
+              Fault.EMPTY_DISK,
+              Fault.OLD_DISK,
+              Fault.FLIPPED_BIT,
+              Fault.BAD_JOURNAL,
+              Fault.GARBLED_RECORD));
 
   private final Scenario scenario;
   private final Realm realm;

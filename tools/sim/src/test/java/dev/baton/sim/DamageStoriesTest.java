@@ -5,16 +5,24 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Inspection;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.port.RecordStore;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Witness;
 import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +113,113 @@ class DamageStoriesTest extends Stories {
     scenario.runFor(3_000);
 
     assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.REFUSED);
+  }
+
+  @Test
+  void aRealmThatIsFoundedOnAnOldStoreServesItsOwnRecordsAndKeepsTheOthers() {
+    Scenario other = Scenario.start(2, 1, 0);
+    other.write(other.createTopic("salaries", 1), 5);
+    other.inspect(Inspection.Depth.ALL);
+    MemoryDisk earlier = other.realm().machines().getFirst().drive().backup();
+    long earlierBytes = earlier.folder("segments").usedBytes();
+
+    start(
+        Layout.of(1, 0),
+        1,
+        it ->
+            it.prepareMachines(
+                machine -> {
+                  machine.restore(earlier);
+                  machine.drive().damageJournal();
+                }));
+    scenario.write(partition, 8);
+
+    assertThat(scenario.readAll(partition)).hasSize(8);
+    scenario.recover();
+    scenario.runFor(5_000);
+    assertThat(setAsideOn(leader()).usedBytes()).isEqualTo(earlierBytes);
+  }
+
+  @Test
+  void theLastCopyOutlivesItsJournalAndIsTakenBackOnceProved() {
+    start(3, 0);
+    scenario.write(partition, 5);
+    scenario.inspect(Inspection.Depth.ALL);
+    List<Batch> log = scenario.readAll(partition);
+    Machine victim = follower(0);
+    victim.kill();
+    victim.drive().damageJournal();
+    for (Machine other : realm.allBut(List.of(victim))) {
+      other.process().run(() -> other.process().store().remove(partition, 0, Long.MAX_VALUE));
+    }
+
+    victim.start();
+
+    scenario.runUntil("the records are held", () -> holdsAny(victim.process().store()));
+    scenario.recover();
+    assertThat(scenario.readAll(partition)).startsWith(log.toArray(Batch[]::new));
+    scenario.runUntil("the space is free", () -> setAsideOn(victim).list().size() == 1);
+  }
+
+  @Test
+  void whatALostJournalLeavesOfAPartitionThatHasMovedOnIsFreedOnlyOnItsLeadersWord() {
+    start(5, 0);
+    scenario.write(partition, 5);
+    Machine first = follower(0);
+    List<Machine> founders = members();
+    first.kill();
+    scenario.runUntil("a replacement", () -> !members().contains(first));
+    awaitRelease();
+    scenario.inspect(Inspection.Depth.ALL);
+    Machine victim = members().stream().filter(it -> !founders.contains(it)).findAny().get();
+    first.start();
+    victim.kill();
+    victim.drive().damageJournal();
+    scenario.runUntil("another replacement", () -> !members().contains(victim));
+    awaitRelease();
+    var mend = drop(PeerMessage::hasCall);
+
+    victim.start();
+    scenario.runFor(3_000);
+    assertThat(setAsideOn(victim).list()).hasSizeGreaterThan(1);
+    mend.mend();
+
+    scenario.runUntil("the space is free", () -> setAsideOn(victim).list().size() == 1);
+    assertThat(members()).doesNotContain(victim);
+    assertThat(holdsAny(victim.process().store())).isFalse();
+  }
+
+  @Test
+  void theScrubberGetsRoundAStoreThatTakesLongerThanAnyRun() {
+    start(1, 0, 400);
+    scenario.clients().partitions().forEach(it -> scenario.write(it, 1));
+    var scrubbed = new HashSet<PartitionId>();
+    realm.addWitness(
+        new Witness() {
+          @Override
+          public void on(Member at, Event event, PartitionId which) {
+            if (event == Event.SCRUBBED) {
+              scrubbed.add(which);
+            }
+          }
+        });
+    Machine only = leader();
+
+    for (int run = 0; run < 2; run++) {
+      only.kill();
+      only.start();
+      scenario.runFor(15_500);
+    }
+
+    assertThat(scrubbed).hasSize(400);
+  }
+
+  private boolean holdsAny(RecordStore store) {
+    return store.partitions().contains(partition);
+  }
+
+  private static MemoryDisk setAsideOn(Machine machine) {
+    return machine.drive().contents().folder("segments-aside-1");
   }
 
   private static List<Reply> init(Machine seed) {

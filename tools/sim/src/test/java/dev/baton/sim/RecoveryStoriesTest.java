@@ -243,6 +243,32 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  void storesThatOutliveTheirJournalsDoNotSplitTheLogAndAreKept() {
+    begin(3, 0);
+    write(2);
+    List<Machine> others = overrule(leader());
+    for (Machine machine : others) {
+      machine.process().run(() -> machine.process().store().flush(() -> {}));
+    }
+    scenario.runFor(100);
+    for (Machine machine : others) {
+      machine.kill();
+      machine.drive().damageJournal();
+      check.diskLost(machine.id());
+    }
+    realm.heal();
+    scenario.runFor(3_000);
+
+    scenario.recoverLostDisks();
+
+    awaitRelease();
+    demandThatAllIsWhole();
+    scenario.runFor(5_000);
+    assertThat(others)
+        .allMatch(it -> it.drive().contents().folder("segments-aside-1").list().size() > 1);
+  }
+
+  @Test
   void suchADiskStartsAgainWhileItsJournalStillHasThem() {
     begin(Layout.wide(3, 0), _ -> {});
     write(2);

@@ -27,5 +27,6 @@ public enum Fault {
   EMPTY_DISK,
   OLD_DISK,
   FLIPPED_BIT,
+  BAD_JOURNAL,
   GARBLED_RECORD
 }

@@ -74,6 +74,7 @@ final class Saboteur {
       case EMPTY_DISK -> among(bound.mayBeWiped(), target, it -> forAWhile(it::wipe, it::start));
       case OLD_DISK -> among(bound.mayBeAltered(), target, this::backUpOrRestore);
       case FLIPPED_BIT -> among(bound.mayBeAltered(), target, this::flipBits);
+      case BAD_JOURNAL -> among(bound.mayBeAltered(), target, this::damageJournal);
       case GARBLED_RECORD -> among(bound.mayBeAltered(), target, Saboteur::garbleRecord);
     }
   }
@@ -201,6 +202,11 @@ final class Saboteur {
     if (dice.nextBoolean()) {
       forAWhile(victim::kill, victim::start);
     }
+  }
+
+  private void damageJournal(Machine victim) {
+    forAWhile(victim::kill, victim::start);
+    victim.drive().damageJournal();
   }
 
   private void among(List<Machine> allowed, Machine preferred, Consumer<Machine> damage) {

@@ -136,6 +136,13 @@ public final class Drive {
     return path;
   }
 
+  /** The next start finds the journal damaged, and the store whole. */
+  public void damageJournal() {
+    contents.list().stream()
+        .filter(folder -> folder.startsWith("journal-"))
+        .forEach(folder -> flipBit((folder + "/manifest")::equals));
+  }
+
   void wipe() {
     trace.headline("wipe " + name);
     contents = new MemoryDisk(dice.nextLong());

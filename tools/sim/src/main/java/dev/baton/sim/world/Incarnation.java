@@ -80,6 +80,7 @@ public final class Incarnation {
                 new SimulatedTransfers(realm, machine, loop),
                 storage.journal(),
                 store,
+                storage.folder(),
                 new Coordinators(),
                 new Reporter()));
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class Realm {
   private final Set<String> retired = new HashSet<>();
   private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
   private long heapBytes = 1 << 30;
+  private Consumer<Machine> preparation = _ -> {};
   private int firstLevel = FeatureLevel.LATEST;
 
   public Realm(Layout layout, Dice dice, Trace.@Nullable Log log) {
@@ -112,6 +114,11 @@ public final class Realm {
     if (layout.newNodes() > 0) {
       bootCluster(NEW, layout.newStore(), layout.firstNewNode(), layout.newNodes(), oldSeeds);
     }
+  }
+
+  /** Has {@link #boot} do this to each machine before its first start. */
+  public void prepareMachines(Consumer<Machine> preparation) {
+    this.preparation = preparation;
   }
 
   /** All machines that have not been destroyed, running or not. */
@@ -246,7 +253,7 @@ public final class Realm {
               .build();
       byAddress.put(address(id), new Machine(this, dice.fork(), info, seeds(firstId, size), link));
     }
-    cluster(name).forEach(Machine::start);
+    cluster(name).forEach(preparation.andThen(Machine::start));
     timeline.runFor(MEETING_MS);
     Incarnation firstSeed = Objects.requireNonNull(machine(firstId).process());
     demand("init of " + name, BOOT_LIMIT_MS, () -> refusalOfInit(firstSeed));

@@ -1,0 +1,32 @@
+package dev.baton.core.port;
+
+import dev.baton.core.model.PartitionId;
+import java.util.List;
+
+/** What a node's disk keeps beside its journal and its store. */
+public interface DataFolder {
+  /**
+   * A store that was written under another journal. Nothing says that its records are the log's, so
+   * they may only be checked against digests, copied and removed.
+   *
+   * @param realmId of the node that wrote it, or zero if that is unknown
+   */
+  record SetAside(RecordStore store, long realmId) {}
+
+  /** How far the slow check of the whole store has come. */
+  record ScrubMark(PartitionId key, long offset) {
+    public static final ScrubMark START = new ScrubMark(new PartitionId(0, 0), 0);
+  }
+
+  /** They are the same for the whole of a run. */
+  List<SetAside> setAside();
+
+  /** Notes, in the background, whose records the store holds. */
+  void enterRealm(long realmId);
+
+  /** The mark that earlier runs have left. */
+  ScrubMark scrubMark();
+
+  /** Saves it in the background. A crash may bring back an earlier one. */
+  void saveScrubMark(ScrubMark mark);
+}

@@ -1,0 +1,18 @@
+# No check read a pack's directory
+
+**Found by** the model tester whose part was storage. A bit was flipped in a pack's directory on each of three nodes,
+with a clean `verify` after each. At the next start all three set the pack aside, and its records were lost.
+
+**Cause.** Checks read through the runs that are known in memory. Only a start read a header or a directory.
+
+**Fix.** `RecordStore.checkLayout` reads them, and ends only when a damaged pack has been rewritten from those runs.
+`verify`, the scrubber and the check before a release all call it. It also writes `identity`, `erasures` and the
+journal's manifest again if they have changed, as they had the same blind spot.
+
+**Not done.** A start does not rebuild a lost directory from the blocks, whose headers do not name their partition.
+
+**Cost.** A read of every directory, at most four times a second while a move or `verify` runs. A release can take a
+quarter of a second longer.
+
+**Tests.** `StoreTest.aPackThatNoStartCouldOpenIsRewrittenByACheck`, `aSmallFileThatOnlyAStartReadsIsMendedByACheck`,
+and `DamageStoriesTest.anInspectionRepairsThePacksThatNoStartCouldOpen`.

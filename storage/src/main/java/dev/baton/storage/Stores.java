@@ -1,0 +1,144 @@
+package dev.baton.storage;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.DataFolder;
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.disk.FileKind;
+import dev.baton.storage.host.StorageSettings;
+import dev.baton.storage.host.Workers;
+import dev.baton.storage.packs.PackFiles;
+import dev.baton.storage.run.RecordFiles;
+import dev.baton.storage.segments.SegmentFiles;
+import dev.baton.storage.store.BufferedStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The store of one journal, and the stores that have been set aside.
+ *
+ * <p>Files name their records by partition and offset alone. Only the journal knows which of them a
+ * recovery has overruled, and which realm's they are. So a store never passes to another journal:
+ * it is renamed, and the new journal begins with an empty one.
+ */
+final class Stores implements DataFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(Stores.class);
+  private static final String ASIDE = "-aside-";
+  private static final String SCRUB_FILE = "scrub";
+
+  private final Disk disk;
+  private final Disk folder;
+  private final StoreFormat format;
+  private final StorageSettings settings;
+  private final Workers workers;
+  private final BufferedStore current;
+  private final List<BufferedStore> all = new ArrayList<>();
+  private final List<SetAside> setAside = new ArrayList<>();
+  private final ScrubMark scrubMark;
+  private StoreOwner owner;
+
+  Stores(Disk disk, long diskId, StoreFormat format, StorageSettings settings, Workers workers)
+      throws IOException {
+    this.disk = disk;
+    this.format = format;
+    this.settings = settings;
+    this.workers = workers;
+    StoreOwner found = StoreOwner.load(disk.folder(format.label())).orElse(null);
+    if (found != null && found.diskId() != diskId) {
+      disk.rename(format.label(), unusedName());
+      disk.syncNames();
+      found = null;
+    }
+    folder = disk.folder(format.label());
+    owner = found == null ? new StoreOwner(diskId, 0) : found;
+    if (found == null) {
+      owner.save(folder);
+    }
+    current = open(folder);
+    all.add(current);
+    for (String name : disk.list()) {
+      if (name.startsWith(format.label() + ASIDE)) {
+        openSetAside(name);
+      }
+    }
+    scrubMark =
+        FileKind.SCRUB_MARK
+            .loadIfSound(disk, SCRUB_FILE)
+            .map(fields -> new ScrubMark(PartitionId.unpack(fields.getLong()), fields.getLong()))
+            .orElse(ScrubMark.START);
+  }
+
+  BufferedStore current() {
+    return current;
+  }
+
+  /** See {@link BufferedStore#start}. */
+  void start(Runnable onRoom) {
+    all.forEach(store -> store.start(store.equals(current) ? onRoom : () -> {}));
+  }
+
+  void tidy() {
+    all.forEach(BufferedStore::tidy);
+  }
+
+  @Override
+  public List<SetAside> setAside() {
+    return setAside;
+  }
+
+  @Override
+  public void enterRealm(long realmId) {
+    if (owner.realmId() != realmId) {
+      StoreOwner next = new StoreOwner(owner.diskId(), realmId);
+      owner = next;
+      workers.inBackground(() -> next.save(folder));
+    }
+  }
+
+  @Override
+  public ScrubMark scrubMark() {
+    return scrubMark;
+  }
+
+  @Override
+  public void saveScrubMark(ScrubMark mark) {
+    workers.inBackground(() -> write(mark));
+  }
+
+  private synchronized void write(ScrubMark mark) throws IOException {
+    FileKind.save(disk, SCRUB_FILE, FileKind.SCRUB_MARK.header(mark.key().packed(), mark.offset()));
+  }
+
+  private String unusedName() throws IOException {
+    List<String> names = disk.list();
+    int number = 1;
+    while (names.contains(format.label() + ASIDE + number)) {
+      number++;
+    }
+    return format.label() + ASIDE + number;
+  }
+
+  private void openSetAside(String name) throws IOException {
+    Disk aside = disk.folder(name);
+    BufferedStore store = open(aside);
+    if (List.of(StoreOwner.FILE).containsAll(aside.list())) {
+      aside.delete(StoreOwner.FILE);
+      disk.delete(name);
+    } else if (!store.partitions().isEmpty()) {
+      LOG.warn("{} holds records of an earlier journal, which count only once proved", aside);
+      all.add(store);
+      setAside.add(new SetAside(store, StoreOwner.load(aside).map(StoreOwner::realmId).orElse(0L)));
+    }
+  }
+
+  private BufferedStore open(Disk records) throws IOException {
+    RecordFiles files =
+        switch (format) {
+          case SEGMENTS -> SegmentFiles.open(records, settings);
+          case PACKS -> PackFiles.open(records, settings);
+        };
+    return new BufferedStore(files, settings, workers);
+  }
+}
