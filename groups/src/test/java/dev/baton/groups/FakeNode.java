@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One node's view of a {@link FakeRealm}. */
 final class FakeNode implements Broker {
@@ -247,7 +248,11 @@ final class FakeNode implements Broker {
 
   @Override
   public NodeInfo node(int id) {
-    return brokers().stream().filter(info -> info.getId() == id).findFirst().orElse(null);
+    return Stream.of(realm.one, realm.two, realm.three)
+        .map(FakeNode::self)
+        .filter(info -> info.getId() == id)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions of 45 s, while coordinators change. */
@@ -32,6 +33,26 @@ final class SilenceTest extends RealmFixture {
     realm.clock.advance(65_000);
     assertThat(shard.current().state().keySet())
         .noneMatch(key -> key.startsWith(ShardLog.SESSIONS_PREFIX));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,1000", "true,1000", "false,4500", "true,4500"})
+  void norAnyLastsAsLongAsItsGrace(boolean classic, int termMs) {
+    Supplier<Errors> heartbeat = join(classic);
+
+    changeCoordinators(120_000 / termMs, termMs);
+
+    assertThat(heartbeat.get()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLivingMemberStaysThroughShortTerms(boolean classic) {
+    Supplier<Errors> heartbeat = join(classic);
+    for (int beat = 0; beat < 5; beat++) {
+      changeCoordinators(44, 1_000);
+      assertThat(heartbeat.get()).isEqualTo(Errors.NONE);
+    }
   }
 
   @Property(tries = 100)

@@ -1,6 +1,7 @@
 package dev.baton.kafka;
 
 import dev.baton.core.proto.NodeStats;
+import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.admin.ConfigsApi;
 import dev.baton.kafka.admin.DeleteRecordsApi;
@@ -61,11 +62,13 @@ final class ClientServices implements AutoCloseable {
    * What all client loops use.
    *
    * @param groups belongs to the protocol loop
+   * @param answerRooms likewise
    * @param sessionPartitions how many partitions all fetch sessions hold
    */
   record Shared(
       Optional<SaslSettings> sasl,
       GroupApi groups,
+      AnswerRooms answerRooms,
       SharedByLoops shedding,
       AtomicLong sessionPartitions) {}
 
@@ -197,7 +200,7 @@ final class ClientServices implements AutoCloseable {
   }
 
   private void addGroupApis() {
-    var groups = new GroupTraffic(broker, shared.groups());
+    var groups = new GroupTraffic(broker, shared.groups(), shared.answerRooms());
     var transactions = new Transactions();
     BiConsumer<Exchange, ApiMessage> serve =
         (exchange, request) -> {

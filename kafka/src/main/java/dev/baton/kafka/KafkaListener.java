@@ -4,6 +4,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.NodeStats;
+import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
@@ -80,6 +81,7 @@ public final class KafkaListener implements AutoCloseable {
         new ClientServices.Shared(
             sasl,
             on(protocolLoop, () -> new GroupApi(broker)),
+            new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
             new SharedByLoops(loops.size(), broker.scheduler()::nowMs),
             new AtomicLong());
     Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop));

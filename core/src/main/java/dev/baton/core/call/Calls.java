@@ -3,6 +3,7 @@ package dev.baton.core.call;
 import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
+import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
@@ -120,7 +121,7 @@ public final class Calls {
   void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
     var pending = new Pending(++lastId, partition, request, done);
     pending.sender = sender;
-    pending.mayDetour = isForSharedState(partition, request);
+    pending.mayDetour = isForSharedState(partition, request) || request.hasGroup();
     if (Requests.isProduce(request)) {
       pending.producedAtMs = host.scheduler().nowMs();
     }
@@ -128,9 +129,7 @@ public final class Calls {
       admit(pending);
     } catch (RuntimeException e) {
       // The core may be half changed, so no caller must take this for a fault of its own request.
-      throw e instanceof IllegalStateException
-          ? e
-          : new IllegalStateException("a call failed: " + e, e);
+      throw e instanceof BrokenInvariant ? e : new BrokenInvariant("a call failed: " + e, e);
     }
   }
 
@@ -269,7 +268,8 @@ public final class Calls {
 
   /**
    * A node cannot serve without control and the catalog, so one broken link must not keep it from
-   * them. Each failure makes the next call try another member.
+   * them. Nor can it list groups without their coordinators. Each failure makes the next call try
+   * another member.
    */
   private boolean detour(Pending pending, Route route) {
     NodeDirectory directory = host.directory();

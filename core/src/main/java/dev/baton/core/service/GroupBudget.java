@@ -53,7 +53,10 @@ final class GroupBudget {
     if (growth <= 0) {
       return null;
     }
-    if (table.heapBytes() >= Shares.least(host, replica.route(), NodeState::getCommitShare)) {
+    // A checkpoint holds one partition's state several times over.
+    long share =
+        Math.min(commitLimit / 4, Shares.least(host, replica.route(), NodeState::getCommitShare));
+    if (table.heapBytes() >= share) {
       return Replies.refused("a node of the partition has no room for more committed offsets");
     }
     if (grownBytes > commitLimit / GROWTH_PER_RECOUNT_ONE_IN) {

@@ -146,7 +146,16 @@ public final class CoordinatorLocator {
     return null;
   }
 
-  void onReached(PartitionId shard) {
+  /** An answer that came round a broken link is no reason for clients to stay here. */
+  void onAnswered(PartitionId shard) {
+    if (leaderToName(shard) == null) {
+      onMissed(shard);
+    } else {
+      onReached(shard);
+    }
+  }
+
+  private void onReached(PartitionId shard) {
     if (!missedSinceMs.isEmpty()) {
       missedSinceMs.remove(shard);
     }

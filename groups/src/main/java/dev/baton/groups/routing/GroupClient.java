@@ -48,6 +48,19 @@ public final class GroupClient {
             .build();
   }
 
+  private GroupClient(Kind kind, Origin origin) {
+    this.kind = kind;
+    this.origin = origin;
+  }
+
+  /**
+   * The same client, for a request that changes nothing and need not wait behind its others. Any
+   * thread may ask.
+   */
+  public GroupClient apart() {
+    return new GroupClient(kind, origin);
+  }
+
   /** Whether the connection must be closed behind its answers, for the client to open another. */
   public boolean mustReconnect() {
     for (int i = 0; i < queues.size(); i++) {

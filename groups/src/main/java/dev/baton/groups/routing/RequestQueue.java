@@ -233,7 +233,7 @@ public final class RequestQueue implements PendingRequest.Caller {
         Request.newBuilder().setGroup(bytes).build(),
         reply -> {
           if (Replies.isOk(reply)) {
-            locator.onReached(shard);
+            locator.onAnswered(shard);
             Token token = reply.getCommit().getToken();
             locator.tokens(shard).hear(token, broker.scheduler().nowMs());
             answered(

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
 
@@ -93,13 +94,13 @@ final class LoopTasks implements CoordinatorTimer<CoordinatorRecord> {
     return pending.values();
   }
 
-  /** Brings a timer forward, if there is one, but leaves it the least time if it had that much. */
-  void hasten(String key, long byMs, long leastMs) {
+  /** Brings a timer forward, if there is one, by a function of the time that it has left. */
+  void hasten(String key, LongUnaryOperator shorten) {
     Task task = pending.get(key);
     if (task != null) {
       long leftMs = task.dueMs - scheduler.nowMs();
       task.timer.cancel();
-      task.setTimer(Math.max(leftMs - byMs, Math.min(leftMs, leastMs)));
+      task.setTimer(shorten.applyAsLong(leftMs));
     }
   }
 

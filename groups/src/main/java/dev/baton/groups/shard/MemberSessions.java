@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * sessions. Whatever was not logged counts in the member's favour, and its mark is removed before
  * it gets an answer. So no member expires before it has been silent for its whole session timeout.
  *
+ * <p>A term may end before any member is overdue. So short terms are counted in the log, and after
+ * a few in a row every member counts as overdue until it is heard.
+ *
  * <p>A member is known by the key of its session's timer.
  */
 final class MemberSessions {
@@ -29,6 +32,15 @@ final class MemberSessions {
 
   /** Every member has this long to find a new coordinator. */
   private static final long GRACE_MS = 5_000;
+
+  /** But not again and again: it is gone once the member is this far past its session's end. */
+  private static final long ALL_GRACE_MS = 30_000;
+
+  /** With an election after it, too little to log the overdue. */
+  private static final long SHORT_TERM_MS = 10_000;
+
+  private static final int SHORT_TERMS_IN_A_ROW = 2;
+  private static final long HURRIED_SWEEP_MS = 250;
 
   /** The usual heartbeat interval, and some slack. */
   private static final long FIRST_HEARTBEAT_MS = 4_000;
@@ -51,6 +63,9 @@ final class MemberSessions {
   private final Map<String, Mark> marks = new HashMap<>();
   private long loadedMs;
   private long servedBeforeMs;
+
+  private long termBeganMs;
+  private int shortTerms;
   private Scheduler.@Nullable Timer sweeper;
 
   /** Members that are {@code waiting} for an answer send nothing, and are not silent. */
@@ -69,20 +84,48 @@ final class MemberSessions {
   /** Call it once the groups have loaded, and before any request. */
   void start() {
     loadedMs = scheduler.nowMs();
+    termBeganMs = scheduler.wallClockMs();
     ByteString served = shard.state().get(ShardLog.SERVED_KEY);
-    servedBeforeMs = served == null ? 0 : ShardLog.parse(ServedTime.parser(), served).getMs();
+    var before =
+        served == null
+            ? ServedTime.getDefaultInstance()
+            : ShardLog.parse(ServedTime.parser(), served);
+    servedBeforeMs = before.getMs();
     ShardLog.forEachUnder(
         shard,
         ShardLog.SESSIONS_PREFIX,
         (session, value) -> {
           long heardMs = ShardLog.parse(ServedTime.parser(), value).getMs();
           marks.put(session, new Mark(heardMs, servedBeforeMs));
-          tasks.hasten(session, servedBeforeMs - heardMs, GRACE_MS);
+          tasks.hasten(session, leftMs -> withGrace(leftMs, leftMs - (servedBeforeMs - heardMs)));
         });
     tasks.onStart(this::onHeard);
+    if (tasks.size() > 0 && shard.featureLevel() >= FeatureLevel.FENCES) {
+      boolean wasShort = Math.abs(termBeganMs - before.getTermBeganMs()) < SHORT_TERM_MS;
+      shortTerms = wasShort ? before.getShortTerms() + 1 : 0;
+      log.append(addServedTime(KeyedWrite.newBuilder()), () -> {});
+    }
     if (!marks.isEmpty() || tasks.size() > 0) {
       sweepLater();
     }
+  }
+
+  private static long withGrace(long sessionMs, long leftMs) {
+    return Math.max(leftMs, Math.clamp(leftMs + ALL_GRACE_MS, 0, Math.min(sessionMs, GRACE_MS)));
+  }
+
+  private boolean isHurried() {
+    return shortTerms >= SHORT_TERMS_IN_A_ROW && scheduler.nowMs() - loadedMs < SHORT_TERM_MS;
+  }
+
+  private KeyedWrite.Builder addServedTime(KeyedWrite.Builder write) {
+    var served =
+        ServedTime.newBuilder()
+            .setMs(servedMs())
+            .setShortTerms(shortTerms)
+            .setTermBeganMs(termBeganMs);
+    write.addPairsBuilder().setKey(ShardLog.SERVED_KEY).setValue(served.build().toByteString());
+    return write;
   }
 
   void onHeard(String session) {
@@ -102,7 +145,7 @@ final class MemberSessions {
 
   private void sweepLater() {
     if (sweeper == null && !log.isEnded()) {
-      sweeper = scheduler.after(SWEEP_MS, this::sweep);
+      sweeper = scheduler.after(isHurried() ? HURRIED_SWEEP_MS : SWEEP_MS, this::sweep);
     }
   }
 
@@ -112,7 +155,7 @@ final class MemberSessions {
     if (shard.featureLevel() >= FeatureLevel.FENCES) {
       var write = KeyedWrite.newBuilder();
       if (markOverdue(write)) {
-        write.addPairsBuilder().setKey(ShardLog.SERVED_KEY).setValue(valueOf(servedMs()));
+        addServedTime(write);
       }
       dropMarksOfEndedSessions(write);
       if (write.getPairsCount() > 0) {
@@ -134,7 +177,8 @@ final class MemberSessions {
     for (LoopTasks.Task timer : tasks.all()) {
       long silentMs = nowMs - timer.startedMs;
       // Clients are advised to send heartbeats at a third of the timeout, or more often.
-      long usualMs = timer.startedMs <= loadedMs ? FIRST_HEARTBEAT_MS : timer.delayMs / 3 + 1_000;
+      long firstMs = isHurried() ? 0 : FIRST_HEARTBEAT_MS;
+      long usualMs = timer.startedMs <= loadedMs ? firstMs : timer.delayMs / 3 + 1_000;
       Mark mark = marks.isEmpty() ? null : marks.get(timer.key);
       if (mark == null
           && silentMs >= usualMs

@@ -1,6 +1,7 @@
 package dev.baton.kafka.shedding;
 
 import dev.baton.core.port.Scheduler;
+import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
@@ -34,21 +35,27 @@ public final class GroupTraffic {
 
   /**
    * A member that is closing commits and then leaves. Had it lost its coordinator in between, it
-   * would not say so, and would keep its partitions until its session expired.
+   * would not say so, and would keep its partitions until its session expired. Its application may
+   * take any time in between, so it is not closed at all after a commit that came early.
    */
   private static final long LEAVE_MS = 50;
 
   /** Less than a leaving node waits for any client. */
   private static final long BUSY_NODE_MS = 60_000;
 
+  /** For how long a client that does not read may keep others' large answers waiting. */
+  private static final long UNREAD_MS = 10_000;
+
   private record Answer(ApiMessage response, boolean mustReconnect) {}
 
   private final Mirror broker;
   private final Scheduler scheduler;
   private final GroupApi groups;
+  private final AnswerRooms rooms;
 
-  /** The groups belong to the protocol loop. */
-  public GroupTraffic(Mirror broker, GroupApi groups) {
+  /** The groups and rooms belong to the protocol loop. */
+  public GroupTraffic(Mirror broker, GroupApi groups, AnswerRooms rooms) {
+    this.rooms = rooms;
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.groups = groups;
@@ -60,6 +67,7 @@ public final class GroupTraffic {
     long nowMs = scheduler.nowMs();
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
     long sparedMs = sparedMs(profile, nowMs);
+    AnswerRoom room = AnswerRooms.small();
     GroupClient sender = client.groupClient();
     RequestHeader header = exchange.header().toKafka();
     exchange.<Answer>ask(
@@ -67,11 +75,15 @@ public final class GroupTraffic {
         (_, done) ->
             groups.handle(
                 sender,
-                new Asker(exchange, sparedMs, new AnswerRoom(Integer.MAX_VALUE, Integer.MAX_VALUE)),
+                new Asker(exchange, sparedMs, room),
                 header,
                 request,
                 response -> done.accept(new Answer(response, sender.mustReconnect()))),
         answer -> {
+          if (room.isExceeded()) {
+            askInTurn(exchange, request, AnswerRooms.Size.MEDIUM);
+            return;
+          }
           ApiMessage response = answer.response();
           exchange.answer(Operations.allowAll(request, response));
           if (answer.mustReconnect()) {
@@ -84,6 +96,51 @@ public final class GroupTraffic {
           } else if (isSentAway(response) && profile.has(Trait.REUSES_COORDINATOR_CONNECTION)) {
             closeOnceAbandoned(client);
           }
+        });
+  }
+
+  /**
+   * Asks again in a larger room, which is held until the answer is written. So that it waits for no
+   * other request meanwhile, it is taken only once the connection's earlier ones are answered, and
+   * the request passes its later ones by.
+   */
+  private void askInTurn(Exchange exchange, ApiMessage request, AnswerRooms.Size size) {
+    if (!exchange.isNextToBeAnswered()) {
+      exchange.whenNextToBeAnswered(() -> askInTurn(exchange, request, size));
+      return;
+    }
+    broker.<AnswerRoom>ask(
+        (_, done) -> rooms.take(size, done), room -> askIn(room, size, exchange, request));
+  }
+
+  private void askIn(
+      AnswerRoom room, AnswerRooms.Size size, Exchange exchange, ApiMessage request) {
+    Client client = exchange.client();
+    Runnable release = () -> broker.ask((_, _) -> rooms.release(size), _ -> {});
+    exchange.whenWritten(release);
+    if (client.isClosed()) {
+      exchange.finish();
+      return;
+    }
+    GroupClient sender = client.groupClient().apart();
+    RequestHeader header = exchange.header().toKafka();
+    exchange.<ApiMessage>ask(
+        broker,
+        (_, done) -> groups.handle(sender, new Asker(exchange, 0, room), header, request, done),
+        response -> {
+          if (room.isExceeded() && size != AnswerRooms.Size.LARGE) {
+            exchange.whenWritten(() -> {});
+            release.run();
+            askInTurn(exchange, request, AnswerRooms.Size.LARGE);
+            return;
+          }
+          Scheduler.Timer unread = scheduler.after(UNREAD_MS, client::closeNow);
+          exchange.whenWritten(
+              () -> {
+                unread.cancel();
+                release.run();
+              });
+          exchange.answer(Operations.allowAll(request, response));
         });
   }
 
@@ -106,7 +163,9 @@ public final class GroupTraffic {
   }
 
   private void committed(Client client, String group) {
-    if (hasFragileCommits(client.profile()) && GroupApi.isServedElsewhere(broker, group)) {
+    if (hasFragileCommits(client.profile())
+        && !client.profile().commits().cameEarly()
+        && GroupApi.isServedElsewhere(broker, group)) {
       scheduler.after(LEAVE_MS, () -> closeBetweenCommits(client));
     }
   }

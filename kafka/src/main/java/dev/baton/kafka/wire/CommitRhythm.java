@@ -5,6 +5,11 @@ public final class CommitRhythm {
   /** The time from one commit to the next is assumed to be no longer than this. */
   private static final long LONGEST_GAP_MS = 6_000;
 
+  /** A timer's commits wait for the application's next poll. */
+  private static final long JITTER_MS = 150;
+
+  private boolean hasCommitted;
+  private boolean cameEarly;
   private long lastAtMs;
   private long lastGapMs = LONGEST_GAP_MS;
   private long shorterGapMs = LONGEST_GAP_MS;
@@ -16,10 +21,17 @@ public final class CommitRhythm {
 
   public void committed(long nowMs) {
     long gapMs = Math.min(nowMs - lastAtMs, LONGEST_GAP_MS);
+    cameEarly = hasCommitted && gapMs < lastGapMs - JITTER_MS;
+    hasCommitted = true;
     // A commit that was held up on its way makes one gap look long, but not two.
     shorterGapMs = Math.min(gapMs, lastGapMs);
     lastGapMs = gapMs;
     lastAtMs = nowMs;
+  }
+
+  /** Whether the last commit came before it was due, as that of a member which is closing does. */
+  public boolean cameEarly() {
+    return cameEarly;
   }
 
   public boolean hasStopped(long nowMs) {

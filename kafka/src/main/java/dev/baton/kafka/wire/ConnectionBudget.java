@@ -128,6 +128,9 @@ final class ConnectionBudget {
     if (exchange.partitionBytes > 0) {
       room.partitions.add(-exchange.partitionBytes);
     }
+    if (exchange.whenWritten != null) {
+      exchange.whenWritten.run();
+    }
   }
 
   /** These requests are small, but a client that pipelines them could pile up huge answers. */

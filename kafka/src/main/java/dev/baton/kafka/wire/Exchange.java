@@ -1,6 +1,7 @@
 package dev.baton.kafka.wire;
 
 import dev.baton.core.api.Sender;
+import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.model.Invariants;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ public final class Exchange implements Sender {
   private boolean finished;
   private boolean nextToBeAnswered;
   private @Nullable Runnable whenNext;
+  @Nullable Runnable whenWritten;
 
   Exchange(Client client, Header header, int requestBytes, NodeRoom room) {
     this.room = room;
@@ -83,6 +85,11 @@ public final class Exchange implements Sender {
 
   public void whenNextToBeAnswered(Runnable action) {
     whenNext = action;
+  }
+
+  /** Runs the action once the answer is in its socket's buffer, or has been dropped. */
+  public void whenWritten(Runnable action) {
+    whenWritten = action;
   }
 
   /** Whether it names so many partitions that they count against the node. */
@@ -183,7 +190,7 @@ public final class Exchange implements Sender {
         (core, back) -> {
           try {
             question.ask(core, answer -> back.accept(() -> then.accept(answer)));
-          } catch (IllegalStateException brokenInvariant) {
+          } catch (BrokenInvariant brokenInvariant) {
             throw brokenInvariant;
           } catch (RuntimeException e) {
             back.accept(() -> client.failed(this, e));

@@ -28,6 +28,12 @@ class CommitRhythmTest {
   }
 
   @Test
+  void theCommitOfAMemberThatClosesComesEarly() {
+    assertThat(commitsAt(5_000, 10_100, 15_100).cameEarly()).isFalse();
+    assertThat(commitsAt(5_000, 10_100, 13_000).cameEarly()).isTrue();
+  }
+
+  @Test
   void onlyASlowCommitterIsWorthWaitingFor() {
     assertThat(commitsAt(1_000, 2_000).leavesRoomFor(200)).isTrue();
     assertThat(commitsAt(50, 100, 1_100).leavesRoomFor(200)).isFalse();

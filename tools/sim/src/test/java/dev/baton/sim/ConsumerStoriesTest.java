@@ -238,6 +238,34 @@ class ConsumerStoriesTest extends Stories {
     assertThat(commitForGood(new Committer(scenario.clients(), other, 0))).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void onePartitionHasOnlyAQuarterOfTheRoomForOffsets() {
+    start(Layout.of(3, 0), 1, it -> it.limitHeap(400_000));
+
+    List<Errors> outcomes = new ArrayList<>();
+    for (int group = 0; group < 70; group++) {
+      outcomes.add(commitForGood(new Committer(scenario.clients(), partition, group)));
+    }
+
+    assertThat(outcomes.subList(0, 40)).containsOnly(Errors.NONE);
+    assertThat(outcomes.subList(60, 70)).containsOnly(Errors.INVALID_COMMIT_OFFSET_SIZE);
+  }
+
+  @Test
+  void aGroupRequestGoesRoundABrokenLinkToItsCoordinator() {
+    start(3, 0);
+    var committer = new Committer(scenario.clients(), partition, 0);
+    Machine coordinator = scenario.leader(committer.shard());
+    Machine asked = scenario.followers(committer.shard()).getFirst();
+    wires.cut(List.of(asked), List.of(coordinator));
+    scenario.runFor(8_000);
+    assertThat(scenario.leader(committer.shard())).isEqualTo(coordinator);
+
+    assertThat(scenario.ask(asked.process(), committer::fetch))
+        .map(Committer.Result::error)
+        .contains(Errors.NONE);
+  }
+
   @ParameterizedTest // 23
   @EnumSource
   void readersThatWaitOnAnEmptyPartitionHearOfItsNextLeader(Change change) {

@@ -1,0 +1,25 @@
+# A kept admin client's resets and deletions were all refused
+
+**Found by** a model tester (groups).
+
+**How it showed.** With no fault, librdkafka and kafka-python got `COORDINATOR_LOAD_IN_PROGRESS` for each reset or
+deletion after a consumer had run. Neither repeats these calls.
+
+**Cause.** The fence against late requests took a connection that was older than the last committer's for an abandoned
+one.
+
+**Fix.** The coordinator hands such a request back untouched, with a token. Its node waits 200 ms, and repeats it with
+that token if the client is still connected and no loop has stalled. That works through any node. It is done for
+deletions, and for non-members' commits without a leader epoch that are another client's or replace a position. The same
+signal keeps a second commit on a closed connection from passing for the retry of the first.
+
+**Cost.** Such a call takes 200 ms longer. One optional field between nodes. A reset or deletion that the network holds
+up, while it holds its client's close for 200 ms more, now applies as it would on Kafka; it was refused before. Two
+older tests now say that their client has hung up.
+
+**Test.** `LateRequestTest.aKeptAdminClientResetsAndDeletesAtTheFirstTry` and
+`aSecondCommitOnAClosedConnectionDoesNotPassForARetry`.
+
+**What is left.** A library that repeats a commit after a newer one sends the very bytes of a seek back, or of a reset
+if it has no leader epoch. So a member's seek back is still refused for 10 s after a change, and a non-member's repeat
+without an epoch still rewinds. `LateRequestTest` has both, as expected to fail.
