@@ -7,6 +7,8 @@ import dev.baton.cli.ScriptedNode.Answer;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.api.UpgradeStatus;
 import dev.baton.server.admin.AdminRoute;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +30,7 @@ class OperatingTest {
   void startNode() throws IOException {
     node = new ScriptedNode();
     node.on(AdminRoute.AUDIT, trail());
+    node.on(AdminRoute.STATUS, oldClusterAtLevel(4));
     Files.writeString(dir.resolve("secret"), "0123456789abcdef".repeat(4));
   }
 
@@ -141,9 +144,72 @@ class OperatingTest {
   }
 
   @Test
+  void retireDoesNotCallNodesOfTheFirstReleaseSignposts() {
+    node.on(AdminRoute.RETIRE, Answer.DONE);
+    assertThat(run("retire", "old").out()).contains("now pass connections on");
+
+    node.on(AdminRoute.STATUS, oldClusterAtLevel(3));
+
+    assertThat(run("retire", "old").out())
+        .contains("[7]", "CLOSED")
+        .doesNotContain("pass connections on");
+  }
+
+  @Test
+  void nodesOfTheFirstReleaseAreSentNoNewFieldAndNeedNoPlanToGoBack() {
+    List<String> limits = node.on(AdminRoute.LIMIT_MOVE, Answer.DONE);
+    List<String> backs = node.on(AdminRoute.MOVE_BACK, Answer.DONE);
+    node.on(AdminRoute.PLAN_MOVE_BACK, new Answer(404, Answer.DONE.body()));
+    node.on(AdminRoute.MOVE_STATUS, move("running", true, 9, 0, 0));
+
+    run("move", "limit", "--copy-rate", "10MB");
+
+    assertThat(limits).containsExactly("{\"copyBytesPerSecond\":10000000}");
+    assertThat(run("move", "back").exitCode()).isZero();
+    assertThat(backs).hasSize(1);
+  }
+
+  @Test
+  void anUpgradeThatHaltsLetsItsRestartCommandEnd() {
+    var restart = List.of(new UpgradeStatus.Restart(7, "old", "a", "host"));
+    node.on(AdminRoute.START_UPGRADE, Answer.DONE);
+    node.on(AdminRoute.ADVANCE_UPGRADE, upgrade("running", restart), upgrade("halted", List.of()));
+    Path started = dir.resolve("started");
+    Stream<String> options =
+        Stream.of("upgrade", "run", "--cluster", "old", "--admin", node.address(), "--secret-file");
+
+    Invocation.of(
+            join(
+                options,
+                dir + "/secret",
+                "--",
+                "sh",
+                "-c",
+                "sleep 2; touch \"$0\"",
+                started.toString()))
+        .assertFailsWith("the upgrade has halted");
+
+    assertThat(started).exists();
+  }
+
+  @Test
   void namesAMissingSecretFile() throws IOException {
     Files.delete(dir.resolve("secret"));
     run("status").assertFailsWith("secret does not exist");
+  }
+
+  private static Answer upgrade(String state, List<UpgradeStatus.Restart> restart) {
+    return new Answer(
+        200,
+        new UpgradeStatus(
+            state, "old", "", List.of(), List.of(7), List.of(), "restarting", "", restart));
+  }
+
+  private static Answer oldClusterAtLevel(int level) {
+    var only = new RealmStatus.NodeStatus(7, "a", "", "", "serving", 0, 0, "", "", level, "");
+    var old = new RealmStatus.ClusterStatus("old", "segments", false, 7, List.of(only));
+    return new Answer(
+        200, new RealmStatus(7, "serving", 3, List.of(old), 0, 0, 0, 0, 0, 0, List.of()));
   }
 
   private static Answer trail(Audit.Action... actions) {

@@ -111,7 +111,7 @@ public final class AdminClient {
   }
 
   public void limitMove(Operator.MoveLimits limits) throws AdminException {
-    call(AdminRoute.LIMIT_MOVE, Bodies.write(limits));
+    call(AdminRoute.LIMIT_MOVE, Bodies.writeSetFields(limits));
   }
 
   public void startMove(MoveRequest request) throws AdminException {

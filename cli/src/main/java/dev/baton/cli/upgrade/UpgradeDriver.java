@@ -10,6 +10,7 @@ import dev.baton.server.AdminException;
 import dev.baton.server.MaintenanceClient;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,10 +48,31 @@ public final class UpgradeDriver {
                   "the upgrade has halted: " + end.reason() + "; mend that, and run this again");
           default -> throw new Failure("the upgrade was " + end.state());
         };
+      } catch (AdminException | RuntimeException failure) {
+        awaitRestarts(onProgress);
+        throw failure;
       } finally {
         threads.shutdownNow();
       }
     }
+  }
+
+  /** A command that was cut short between its stop and its start would leave its node down. */
+  private void awaitRestarts(Consumer<String> onProgress) throws InterruptedException {
+    Deadline deadline = patience();
+    for (List<Integer> nodes = restarting(); !nodes.isEmpty(); nodes = restarting()) {
+      onProgress.accept("The upgrade has stopped. Waiting for the restart of nodes " + nodes);
+      deadline.pauseOrFail(
+          "the upgrade has stopped, and the restart command of nodes %s was killed, so they may be down: see 'baton upgrade status'"
+              .formatted(nodes));
+    }
+  }
+
+  private List<Integer> restarting() {
+    return restarts.entrySet().stream()
+        .filter(it -> !it.getValue().isDone())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private UpgradeStatus drive(ExecutorService threads, Consumer<String> onProgress)
@@ -59,7 +81,7 @@ public final class UpgradeDriver {
     while (true) {
       String obstacle = "";
       try {
-        boolean restarting = !restarts.values().stream().allMatch(Future::isDone);
+        boolean restarting = !restarting().isEmpty();
         reportFailedRestart();
         UpgradeStatus status = realm.advanceUpgrade(request.driver(), restarting);
         if (!status.state().equals("running")) {

@@ -155,7 +155,7 @@ public final class Controller {
     private final MoveScope scope = new MoveScope(catalog.content().move());
     private final Placer placer = new Placer(host.cluster(), host.directory());
     private final Mover.Backlog backlog = mover.new Backlog(scope);
-    private final Standbys standbys = new Standbys(host, placementClient, scope.move());
+    private final Standbys standbys = new Standbys(host, placementClient, scope);
     private final List<Survey.Item> ours = new ArrayList<>();
     private int copies;
     private boolean someStay;

@@ -85,7 +85,7 @@ public final class Lifecycle {
     ControlContent control = requireNonNull(replicas.control());
     if (registrationsSeen != control.registrations()) {
       registrationsSeen = control.registrations();
-      control.nodes().forEach(host.peers()::introduce);
+      control.nodes().forEach(this::introduce);
     }
     if (host.directory().nodeState().getRealmId() == 0) {
       host.directory()
@@ -112,12 +112,17 @@ public final class Lifecycle {
     }
     catalog.content().nodes().stream()
         .filter(node -> !catalog.content().isRetired(node.getCluster()))
-        .forEach(host.peers()::introduce);
+        .forEach(this::introduce);
     boolean removed = maintenance.duty(host.node()) == Duty.REMOVED;
     if (catalog.content().isRetired(host.cluster())
         || (removed && stage() == NodeState.Stage.SERVING)) {
       host.journal().whenDurable(() -> enter(NodeState.Stage.RETIRED));
     }
+  }
+
+  private void introduce(NodeInfo enlisted) {
+    host.directory().markEnlisted(enlisted.getId());
+    host.peers().introduce(enlisted);
   }
 
   private boolean refuseIfUnfit() {

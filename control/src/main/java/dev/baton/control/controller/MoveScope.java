@@ -1,7 +1,10 @@
 package dev.baton.control.controller;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.model.Selection;
+import dev.baton.core.peer.RouteTable;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.Route;
 import dev.baton.core.state.CatalogContent;
@@ -51,6 +54,18 @@ public final class MoveScope {
   }
 
   /**
+   * The cluster on which new topics start: the one that everything is moving to, or else the one
+   * that has the catalog. The catalog's own record goes back to the source at a cancel, even of a
+   * move that has finished.
+   */
+  public static String home(CatalogContent catalog, RouteTable routes) {
+    Route route = routes.get(PartitionId.CATALOG);
+    return route == null || takesEverythingFrom(catalog.move(), catalog.move().getFrom())
+        ? catalog.home()
+        : route.getLeg().getCluster();
+  }
+
+  /**
    * The latest move's limit also paces the copies that rebalancing makes, but not once its source
    * has retired, since nobody can change it then.
    */
@@ -85,6 +100,15 @@ public final class MoveScope {
   /** Of the partitions that it selects, whether this one was off the source before the wave. */
   public boolean wasGoneBefore(Survey.Item item) {
     return !isOnSource(item) && isOfAnotherWave(item.route());
+  }
+
+  /** Whether the partition was created on the target while this wave was on its way out. */
+  boolean beganOnTarget(Survey.Item item) {
+    if (move.getBack() || !item.id().isData() || !selects(item)) {
+      return false;
+    }
+    Leg first = item.topic().getFirstLegs(item.id().index());
+    return first.getCluster().equals(move.getTo()) && first.getWave() == move.getWave();
   }
 
   private boolean isOfAnotherWave(Route route) {

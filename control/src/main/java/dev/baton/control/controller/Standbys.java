@@ -10,7 +10,8 @@ import java.util.Map;
 
 /**
  * One round's care for the standbys of this cluster's partitions. It lets them go once the hold has
- * ended, and replaces one that is being decommissioned. One that is only down keeps its place.
+ * ended, and replaces one that is being decommissioned. One that is only down keeps its place. A
+ * partition that is created during the hold is given some.
  *
  * <p>Its plans carry the id of the move that it has seen. So if a later move holds again, a
  * controller that has yet to hear of it is refused by the partitions that have.
@@ -18,17 +19,19 @@ import java.util.Map;
 final class Standbys {
   private final Host host;
   private final PlacementClient placementClient;
+  private final MoveScope scope;
   private final Move move;
   private final Map<String, Placer> placers = new HashMap<>();
 
-  Standbys(Host host, PlacementClient placementClient, Move move) {
+  Standbys(Host host, PlacementClient placementClient, MoveScope scope) {
     this.host = host;
     this.placementClient = placementClient;
-    this.move = move;
+    this.scope = scope;
+    this.move = scope.move();
   }
 
   void tend(Survey.Item item) {
-    if (!item.route().hasStandbys()
+    if (!(item.route().hasStandbys() || isOwedStandbys(item))
         || item.route().hasPlanned()
         || item.route().getMoveId() > move.getId()
         || placementClient.awaits(item)) {
@@ -42,17 +45,22 @@ final class Standbys {
     }
   }
 
+  private boolean isOwedStandbys(Survey.Item item) {
+    return move.getHold() && host.cluster().equals(move.getTo()) && scope.beganOnTarget(item);
+  }
+
   private Seats withoutLeavers(Survey.Item item, Seats present) {
     List<Integer> staying =
         present.getNodesList().stream()
             .filter(node -> !host.directory().duties().isLeaving(node))
             .toList();
-    if (staying.size() == present.getNodesCount()) {
+    if (!staying.isEmpty() && staying.size() == present.getNodesCount()) {
       return present;
     }
     Placer placer =
         placers.computeIfAbsent(
-            present.getCluster(), cluster -> new Placer(cluster, host.directory()));
+            item.route().hasStandbys() ? present.getCluster() : move.getFrom(),
+            cluster -> new Placer(cluster, host.directory()));
     List<Integer> chosen =
         placer.choose(
             placer.replicas(item.id(), item.topic().getReplicas()), staying, staying, _ -> true);

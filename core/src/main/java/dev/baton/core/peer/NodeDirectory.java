@@ -44,6 +44,7 @@ public final class NodeDirectory {
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
   private final WriterPool outboxBuffers = new WriterPool(MAX_SPARE_OUTBOX_BYTES);
   private final Set<String> retiredClusters = new HashSet<>();
+  private final Set<Integer> enlisted = new HashSet<>();
   private NodeState nodeState = NodeState.getDefaultInstance();
   private @Nullable List<NodeInfo> sortedNodes;
   private @Nullable Map<String, List<NodeInfo>> nodesByCluster;
@@ -106,6 +107,16 @@ public final class NodeDirectory {
     }
   }
 
+  /**
+   * Notes a node that control or the catalog has on record. Any other may be a mistake in a config,
+   * so it counts only while it is up, and may come back under another cluster's name.
+   */
+  public void markEnlisted(int node) {
+    if (enlisted.add(node)) {
+      nodesChanged();
+    }
+  }
+
   public Duties duties() {
     return duties;
   }
@@ -148,12 +159,15 @@ public final class NodeDirectory {
     return stands != null && stands.getStopping();
   }
 
-  /** All known nodes by rising id, alive or not. One that is removed counts only while it is up. */
+  /**
+   * All known nodes by rising id, alive or not. One that is removed, or was never admitted, counts
+   * only while it is up.
+   */
   public List<NodeInfo> nodes() {
     if (sortedNodes == null) {
       sortedNodes =
           everyone()
-              .filter(node -> duties.of(node.getId()) != Duty.REMOVED || isUp(node.getId()))
+              .filter(node -> countsWhileDown(node.getId()) || isUp(node.getId()))
               .sorted(BY_ID)
               .toList();
     }
@@ -292,7 +306,8 @@ public final class NodeDirectory {
     NodeInfo hello = envelope.getHello();
     boolean isNew = !links.containsKey(from.getNode());
     Link link = links.computeIfAbsent(from.getNode(), _ -> newLink(hello));
-    if (!link.info.getCluster().equals(hello.getCluster())) {
+    if (!link.info.getCluster().equals(hello.getCluster())
+        && (link.isHeard() || enlisted.contains(from.getNode()))) {
       return ignore(from, "its id belongs to cluster " + link.info.getCluster());
     }
     if (isNew || !link.info.equals(hello)) {
@@ -331,7 +346,7 @@ public final class NodeDirectory {
 
   void setUp(Link link, boolean up) {
     link.up = up;
-    if (duties.of(link.node()) == Duty.REMOVED) {
+    if (!countsWhileDown(link.node())) {
       nodesChanged();
     }
     if (link.nodeState.getSuspectsCount() > 0) {
@@ -380,6 +395,13 @@ public final class NodeDirectory {
       addresses = everyone().map(NodeInfo::getPeerAddress).collect(Collectors.toSet());
     }
     return addresses.contains(address);
+  }
+
+  private boolean countsWhileDown(int node) {
+    return duties.of(node) != Duty.REMOVED
+        && (enlisted.contains(node)
+            || !enlisted.contains(self.getNode())
+            || lastNodeState(node).getRealmId() != 0);
   }
 
   private void compare(NodeState before, NodeState after) {

@@ -2,6 +2,7 @@ package dev.baton.core.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.testing.Samples;
@@ -143,6 +144,35 @@ class PeersTest {
     realm.settle();
 
     assertThat(one.received).isEmpty();
+    assertThat(one.sees(2)).isFalse();
+  }
+
+  @Test
+  void aNodeThatWasNeverAdmittedMayComeBackInAnotherCluster() {
+    realm.start(Samples.node(3, "zone3").setCluster("mian"));
+    realm.settle();
+    realm.stop(3);
+    realm.scheduler.runFor(10_000);
+
+    realm.start(3);
+    realm.settle();
+
+    assertThat(List.of(one.sees(3), two.sees(3))).containsOnly(true);
+    assertThat(one.host.directory().nodesOf("mian")).isEmpty();
+  }
+
+  @Test
+  void onlyANodeThatIsOnRecordIsListedWhileDownAndKeepsItsCluster() {
+    realm.start(3);
+    realm.settle();
+    List.of(1, 2).forEach(one.host.directory()::markEnlisted);
+    List.of(2, 3).forEach(realm::stop);
+    realm.scheduler.runFor(10_000);
+    assertThat(one.host.directory().nodes()).map(NodeInfo::getId).containsExactly(1, 2);
+
+    realm.start(Samples.node(2, "zone2").setCluster("mian"));
+    realm.settle();
+
     assertThat(one.sees(2)).isFalse();
   }
 

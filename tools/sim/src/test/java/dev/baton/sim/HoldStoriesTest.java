@@ -52,6 +52,21 @@ class HoldStoriesTest extends OperatorStories {
   }
 
   @Test
+  void aTopicThatIsCreatedDuringTheHoldGoesBackWithNoCopy() {
+    goOutHeld(3, 3);
+    partition = scenario.createTopic("later", 1);
+    scenario.write(partition, 20);
+    scenario.runFor(10_000);
+    assertThat(status().wayBack().bytesToCopy()).isZero();
+    long copies = count(Event.HISTORY_COPIED);
+
+    finish(back());
+
+    assertThat(isOn(OLD)).isTrue();
+    assertThat(count(Event.HISTORY_COPIED)).isEqualTo(copies);
+  }
+
+  @Test
   void aStandbyThatWasAwayOrWipedCatchesUpBeforeItIsNeeded() {
     goOutHeld(3, 3);
     realm.machine(2).kill();

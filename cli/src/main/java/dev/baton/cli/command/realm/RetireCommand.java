@@ -4,9 +4,13 @@ import dev.baton.cli.console.Deadline;
 import dev.baton.cli.console.ProgressDisplay;
 import dev.baton.cli.operate.Admin;
 import dev.baton.cli.option.MoveOptions;
+import dev.baton.core.api.RealmStatus;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -18,6 +22,16 @@ import picocli.CommandLine.Parameters;
     name = "retire",
     description = "Retire a cluster. Its nodes go on as signposts to the remaining ones.")
 public final class RetireCommand extends RealmCommand {
+  private static final String PASSING_ON =
+      """
+      Its nodes now pass connections on to the remaining nodes. Before you switch one off, put
+      'baton signpost' or a new node at its address.""";
+
+  private static final String CLOSING =
+      """
+      Nodes %s run release 0.1.0, and have CLOSED their Kafka ports. Stop them, and put
+      'baton signpost' or a new node at each address now.""";
+
   @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
 
@@ -37,6 +51,14 @@ public final class RetireCommand extends RealmCommand {
   @Override
   public Integer call() throws IOException, InterruptedException, AdminException {
     Admin admin = target.connect();
+    List<Integer> closing = nodesWithoutSignpost(admin);
+    if (!closing.isEmpty()) {
+      output
+          .commentary()
+          .printf(
+              "Nodes %s will close their Kafka ports once retired: have 'baton signpost' ready.%n",
+              closing);
+    }
     if (waits) {
       try (ProgressDisplay progress = new ProgressDisplay(output.commentary())) {
         admin.awaitRetired(cluster, accept.get(), Deadline.after(timeout), progress::show);
@@ -49,9 +71,19 @@ public final class RetireCommand extends RealmCommand {
         """
         Cluster %s is retired, and its data is no longer needed.
         Its Kafka addresses must keep answering for as long as any client is configured with them:
-        running clients go back to them after a fault. Its nodes now pass connections on to the
-        remaining nodes. Before you switch one off, put 'baton signpost' or a new node at its address."""
-            .formatted(cluster));
+        running clients go back to them after a fault.
+        %s"""
+            .formatted(cluster, closing.isEmpty() ? PASSING_ON : CLOSING.formatted(closing)));
     return ExitCode.OK;
+  }
+
+  private List<Integer> nodesWithoutSignpost(Admin admin)
+      throws AdminException, InterruptedException {
+    return admin.obtain(AdminClient::status).clusters().stream()
+        .filter(it -> it.name().equals(cluster))
+        .flatMap(it -> it.nodes().stream())
+        .filter(node -> node.maxFeatureLevel() < FeatureLevel.FENCES)
+        .map(RealmStatus.NodeStatus::id)
+        .toList();
   }
 }
