@@ -82,7 +82,10 @@ final class KafkaPort {
         nodes.stream().filter(node -> !node.equals(advertised)).map(Address::parse).toList();
     try {
       signpost =
-          Signpost.start(List.of(new Address(address.getHostString(), address.getPort())), targets);
+          Signpost.start(
+              List.of(new Address(address.getHostString(), address.getPort())),
+              targets,
+              tls.isPresent() ? Address.parse(advertised).host() : null);
     } catch (IOException e) {
       throw new StartupException(String.valueOf(e.getMessage()));
     }

@@ -75,10 +75,7 @@ public final class Placer {
   public Placer(String cluster, NodeDirectory directory) {
     this.cluster = cluster;
     this.directory = directory;
-    this.nodes =
-        directory.nodesOf(cluster).stream()
-            .filter(node -> !directory.duties().isLeaving(node.getId()))
-            .toList();
+    this.nodes = staying();
     spread = new Spread(cluster, directory, nodes);
     var seenInZone = new HashMap<String, Integer>();
     var placeInZone = new HashMap<NodeInfo, Integer>();
@@ -123,6 +120,21 @@ public final class Placer {
     replaceByRanks(seats);
     replaceByRanks(leads);
     step = nodes.size();
+  }
+
+  String cluster() {
+    return cluster;
+  }
+
+  /** Whether one that was made now for that cluster would choose from the same nodes. */
+  boolean isCurrentFor(String wanted) {
+    return cluster.equals(wanted) && nodes.equals(staying());
+  }
+
+  private List<NodeInfo> staying() {
+    return directory.nodesOf(cluster).stream()
+        .filter(node -> !directory.duties().isLeaving(node.getId()))
+        .toList();
   }
 
   /** How many members a partition gets here, given the replication factor that was asked for. */

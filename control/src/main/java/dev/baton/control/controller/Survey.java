@@ -1,13 +1,17 @@
 package dev.baton.control.controller;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Globs;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.Slices;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -26,6 +30,8 @@ public final class Survey {
       return id.isData() ? topic.getName() + "-" + id.index() : id.toString();
     }
   }
+
+  private static final int MAX_PATTERNS = 1_000;
 
   private Survey() {}
 
@@ -50,7 +56,27 @@ public final class Survey {
         () -> done.accept(items));
   }
 
-  /** The same items, each looked up only when its topic's turn comes. */
+  /** Refuses globs that match no topic. One is likely a slip, which must not pass for success. */
+  public static void checkMatched(
+      Host host, List<String> globs, Collection<Topic> topics, Consumer<Reply> done) {
+    var idle = new Globs(globs);
+    if (idle.patterns() > MAX_PATTERNS) {
+      done.accept(Replies.refused("give at most " + MAX_PATTERNS + " patterns with a *"));
+      return;
+    }
+    Slices.run(
+        host.scheduler(),
+        topics.iterator(),
+        topic -> idle.removeMatching(topic.getName()),
+        () ->
+            done.accept(
+                idle.isEmpty()
+                    ? Replies.OK
+                    : Replies.refused(
+                        "no topic matches " + globs.stream().filter(idle::has).toList())));
+  }
+
+  /** The items, each looked up only when its topic's turn comes. */
   public static Iterator<Item> lazily(CatalogContent catalog, RouteTable routes) {
     var topics = new ArrayList<>(catalog.topics().all());
     Collections.rotate(topics, -1); // The group shards go from first to last.

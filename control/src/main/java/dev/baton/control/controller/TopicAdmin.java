@@ -56,8 +56,7 @@ public final class TopicAdmin implements Broker.Topics {
 
   @Override
   public int nodesForNewTopics() {
-    return new Placer(catalog.content().home(), host.directory())
-        .replicas(ANY_DATA, Integer.MAX_VALUE);
+    return new Placer(home(), host.directory()).replicas(ANY_DATA, Integer.MAX_VALUE);
   }
 
   @Override
@@ -155,14 +154,19 @@ public final class TopicAdmin implements Broker.Topics {
                 }));
   }
 
+  private String home() {
+    return MoveScope.home(catalog.content(), host.routes());
+  }
+
+  /** Creations may overlap for so long that a move or a change of nodes falls in between. */
   private void withPlacer(Consumer<Placer> action) {
-    if (placing.placer != null) {
+    if (placing.placer != null && placing.placer.isCurrentFor(home())) {
       action.accept(placing.placer);
       return;
     }
     placing.awaiting.add(action);
     if (placing.awaiting.size() == 1) {
-      var fresh = new Placer(catalog.content().home(), host.directory());
+      var fresh = new Placer(home(), host.directory());
       fresh.countAll(
           host,
           () -> {
@@ -181,7 +185,7 @@ public final class TopicAdmin implements Broker.Topics {
       int replicas,
       Function<List<Leg>, CatalogChange.Builder> change,
       Consumer<Reply> done) {
-    String home = catalog.content().home();
+    String home = counted.cluster();
     int count = counted.replicas(ANY_DATA, replicas);
     if (replicas > count && replicas > Placer.DEFAULT_REPLICAS) {
       done.accept(

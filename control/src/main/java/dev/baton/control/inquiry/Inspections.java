@@ -61,23 +61,22 @@ public final class Inspections {
 
   /** The catalog is confirmed first, since an old copy could leave topics out. */
   public void page(Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed) {
-    catalog.confirm(
-        reply -> {
-          long nowMs = host.scheduler().nowMs();
-          runs.values().removeIf(run -> nowMs - run.askedAtMs > ABANDONED_AFTER_MS);
-          // A topic that is deleted between pages is no mistake of the caller's.
-          Reply verdict =
-              Replies.isOk(reply) && request.after() == 0
-                  ? Selection.checkMatched(request.topics(), catalog.topics())
-                  : reply;
-          if (!Replies.isOk(verdict)) {
-            failed.accept(verdict);
-          } else if (runs.size() >= MAX_RUNS && !runs.containsKey(request.run())) {
-            failed.accept(Replies.of(Status.OVERLOADED, MAX_RUNS + " inspections are under way"));
-          } else {
-            begin(request, nowMs, done);
-          }
-        });
+    Consumer<Reply> admit = Replies.then(_ -> admit(request, done, failed), failed);
+    // A topic that is deleted between pages is no mistake of the caller's.
+    Consumer<Reply> check =
+        _ -> Survey.checkMatched(host, request.topics(), catalog.topics(), admit);
+    catalog.confirm(request.after() == 0 ? Replies.then(check, failed) : admit);
+  }
+
+  private void admit(
+      Inspection.Request request, Consumer<Inspection> done, Consumer<Reply> failed) {
+    long nowMs = host.scheduler().nowMs();
+    runs.values().removeIf(run -> nowMs - run.askedAtMs > ABANDONED_AFTER_MS);
+    if (runs.size() >= MAX_RUNS && !runs.containsKey(request.run())) {
+      failed.accept(Replies.of(Status.OVERLOADED, MAX_RUNS + " inspections are under way"));
+    } else {
+      begin(request, nowMs, done);
+    }
   }
 
   private void begin(Inspection.Request request, long nowMs, Consumer<Inspection> done) {

@@ -12,7 +12,6 @@ import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
-import dev.baton.core.model.Selection;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Move;
@@ -144,13 +143,12 @@ final class Moves {
           numbered(current, next)
               .setWave(isSame(current, next) ? current.getWave() : hasWaves() ? next.getId() : 0);
           Reply verdict = validate(next.build());
-          if (Replies.isOk(verdict) && !isSame(current, next)) {
-            verdict = checkSelection(next.build());
-          }
-          if (Replies.isOk(verdict)) {
-            action.accept(current, next);
-          } else {
+          if (!Replies.isOk(verdict)) {
             failed.accept(verdict);
+          } else if (isSame(current, next)) {
+            action.accept(current, withinLimitsOf(current, next));
+          } else {
+            checkSelection(next.build(), Replies.then(_ -> action.accept(current, next), failed));
           }
         });
   }
@@ -200,15 +198,39 @@ final class Moves {
     return catalog.content().checkEnds(move);
   }
 
-  private Reply checkSelection(Move move) {
+  private void checkSelection(Move move, Consumer<Reply> done) {
     List<String> globs =
         Stream.concat(move.getTopicsList().stream(), move.getExcludedList().stream()).toList();
-    Reply matched = Selection.checkMatched(globs, catalog.topics());
-    return Replies.isOk(matched)
-            && !globs.isEmpty()
-            && routes(new MoveScope(move)).findAny().isEmpty()
-        ? Replies.refused("that selection has no partition")
-        : matched;
+    if (globs.isEmpty()) {
+      done.accept(Replies.OK);
+      return;
+    }
+    Consumer<List<Survey.Item>> judge =
+        selected ->
+            done.accept(
+                selected.isEmpty()
+                    ? Replies.refused("that selection has no partition")
+                    : Replies.OK);
+    Survey.checkMatched(
+        host,
+        globs,
+        catalog.topics(),
+        Replies.then(
+            _ -> Survey.take(host, catalog.content(), new MoveScope(move)::selects, judge), done));
+  }
+
+  /** A start may be repeated after the move was slowed down, so it raises no limit. */
+  private static Move.Builder withinLimitsOf(Move current, Move.Builder next) {
+    return next.setHandoffsPerSecond(
+            (int) lower(current.getHandoffsPerSecond(), next.getHandoffsPerSecond()))
+        .setMaxWaitMs((int) lower(current.getMaxWaitMs(), next.getMaxWaitMs()))
+        .setCopyBytesPerSecond(
+            lower(current.getCopyBytesPerSecond(), next.getCopyBytesPerSecond()));
+  }
+
+  /** Zero is a limit that was not given. */
+  private static long lower(long one, long other) {
+    return one == 0 || other == 0 ? Math.max(one, other) : Math.min(one, other);
   }
 
   private void begin(Move current, Move.Builder next, List<Risk> accept, Consumer<Reply> done) {

@@ -21,36 +21,51 @@ import org.slf4j.LoggerFactory;
  * Passes each connection on an old address through to a node of the new cluster. That node's first
  * Metadata answer names the new addresses, and the client goes there by itself.
  *
- * <p>It reads none of the bytes. So it holds no key, user or catalog, and TLS and SASL run from the
- * client to the node.
+ * <p>It decrypts nothing. So it holds no key, user or catalog, and TLS and SASL run from the client
+ * to the node.
  */
 public final class Signpost implements AutoCloseable {
   /** Each takes two of the process's open files. */
   private static final int MAX_CONNECTIONS = 8_000;
 
   private static final int BACKLOG = 1_024;
+  private static final int HELLO_TIMEOUT_MS = 10_000;
   private static final Duration ACCEPT_RETRY = Duration.ofMillis(100);
   private static final Logger LOG = LoggerFactory.getLogger(Signpost.class);
 
   private final List<Address> targets;
+  private final @Nullable String tlsHost;
+  private final CertifiedHosts certified = new CertifiedHosts();
   private final List<ServerSocket> ports = new ArrayList<>();
   private final List<Thread> acceptors = new ArrayList<>();
   private final Semaphore room = new Semaphore(MAX_CONNECTIONS);
   private final AtomicInteger turn = new AtomicInteger();
   private final RateLimitedLog warnings = new RateLimitedLog(LOG);
 
-  private Signpost(List<Address> targets) {
+  private Signpost(List<Address> targets, @Nullable String tlsHost) {
+    this.tlsHost = tlsHost;
     this.targets = List.copyOf(targets);
   }
 
   /** Listens on all the addresses, or else on none. */
   public static Signpost start(List<Address> addresses, List<Address> targets) throws IOException {
+    return start(addresses, targets, null);
+  }
+
+  /**
+   * The same for a node's own port, which becomes a signpost unasked.
+   *
+   * @param tlsHost the node's advertised host, if the port has TLS. A client is then passed only to
+   *     a node whose certificate it would accept. Any other is closed, and tries its next address.
+   */
+  public static Signpost start(
+      List<Address> addresses, List<Address> targets, @Nullable String tlsHost) throws IOException {
     for (Address target : targets) {
       if (addresses.contains(target)) {
         throw new IllegalArgumentException("a signpost cannot point to itself, at " + target);
       }
     }
-    var signpost = new Signpost(targets);
+    var signpost = new Signpost(targets, tlsHost);
     for (Address address : addresses) {
       try {
         signpost.listen(address);
@@ -108,10 +123,16 @@ public final class Signpost implements AutoCloseable {
   }
 
   private void serve(Socket client) {
-    try (client;
-        Socket node = dial(client.getInetAddress())) {
-      if (node != null) {
-        SocketForwarder.between(client, node);
+    try (client) {
+      client.setSoTimeout(HELLO_TIMEOUT_MS);
+      byte[] hello =
+          tlsHost == null ? new byte[0] : ServerName.readFirstRecord(client.getInputStream());
+      client.setSoTimeout(0);
+      try (Socket node = dial(client.getInetAddress(), dialledHosts(client, hello))) {
+        if (node != null) {
+          node.getOutputStream().write(hello);
+          SocketForwarder.between(client, node);
+        }
       }
     } catch (IOException | InterruptedException _) {
       // Either end has gone, and closing both tells the other.
@@ -120,11 +141,29 @@ public final class Signpost implements AutoCloseable {
     }
   }
 
+  /** The hosts of which the client may look for one in a certificate. None without TLS. */
+  private List<String> dialledHosts(Socket client, byte[] hello) {
+    return tlsHost == null
+        ? List.of()
+        : ServerName.in(hello)
+            .map(List::of)
+            .orElse(List.of(tlsHost, client.getLocalAddress().getHostAddress()));
+  }
+
   /** Takes the targets in turn, and looks each name up anew. Null if none answers. */
-  private @Nullable Socket dial(InetAddress client) {
+  private @Nullable Socket dial(InetAddress client, List<String> hosts) {
     int first = turn.getAndIncrement();
     for (int i = 0; i < targets.size(); i++) {
       Address target = targets.get(Math.floorMod(first + i, targets.size()));
+      if (!hosts.isEmpty() && !certified.include(target, hosts)) {
+        complain(
+            "Passing no client to "
+                + target
+                + ", which shows no certificate for "
+                + tlsHost
+                + " or the host dialled");
+        continue;
+      }
       try {
         return NodeDialer.dial(target.resolve(), client);
       } catch (IOException e) {

@@ -5,12 +5,14 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.MoveAdmin;
 import dev.baton.sim.client.NodeAdmin;
+import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
@@ -22,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a command calls safe is so, whichever node is asked. */
 class SafetyStoriesTest extends MaintenanceStories {
@@ -201,6 +204,48 @@ class SafetyStoriesTest extends MaintenanceStories {
 
     scenario.clients().partitions().forEach(each -> scenario.write(each, 1));
     assertThat(members()).doesNotContain(node);
+  }
+
+  @Test
+  void underAControllerOfAnotherBuildANodeOfThisOneGivesThemAway() {
+    start(6, 0, 6);
+    requireInSync(3);
+    Machine upgraded = realm.machine(6);
+    upgraded.kill();
+    upgraded.install("v2", FeatureLevel.LATEST);
+    upgraded.start();
+    scenario.runFor(30_000);
+    Machine controller = scenario.leader(PartitionId.control(OLD));
+    List<Machine> others = realm.allBut(List.of(controller, upgraded));
+    partition =
+        scenario.clients().partitions().stream()
+            .filter(it -> others.contains(scenario.leader(it)))
+            .findFirst()
+            .orElseThrow();
+    Machine node =
+        scenario.followers(partition).stream().filter(others::contains).findFirst().orElseThrow();
+    // A controller of a released build would send no such plan.
+    wires.drop(
+        (from, _, message) ->
+            from != upgraded.id()
+                && isOurs(message)
+                && message.getCall().getRequest().getWrite().hasPlan());
+
+    drain(node);
+
+    scenario.runUntil("the seat has gone", () -> !members().contains(node));
+  }
+
+  @Test
+  @ExpectedToFail("the catalog's fold counts the topics of every cluster, and must stay as it is")
+  void aTopicOnAnotherClusterDoesNotBarADecommission() {
+    start(4, 4);
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist(
+        "create", (via, next) -> admin.create(via, "wide", 1, 4, next), Replies::isOk);
+    Machine unused = realm.cluster(NEW).getLast();
+
+    assertThat(order((core, done) -> core.decommission(ids(unused), done)).getReason()).isEmpty();
   }
 
   @Test

@@ -22,16 +22,6 @@ import picocli.CommandLine.Parameters;
     name = "retire",
     description = "Retire a cluster. Its nodes go on as signposts to the remaining ones.")
 public final class RetireCommand extends RealmCommand {
-  private static final String PASSING_ON =
-      """
-      Its nodes now pass connections on to the remaining nodes. Before you switch one off, put
-      'baton signpost' or a new node at its address.""";
-
-  private static final String CLOSING =
-      """
-      Nodes %s run release 0.1.0, and have CLOSED their Kafka ports. Stop them, and put
-      'baton signpost' or a new node at each address now.""";
-
   @Parameters(paramLabel = "CLUSTER", description = "The cluster's name.")
   String cluster = "";
 
@@ -73,8 +63,19 @@ public final class RetireCommand extends RealmCommand {
         Its Kafka addresses must keep answering for as long as any client is configured with them:
         running clients go back to them after a fault.
         %s"""
-            .formatted(cluster, closing.isEmpty() ? PASSING_ON : CLOSING.formatted(closing)));
+            .formatted(cluster, whatAnswersNow(closing)));
     return ExitCode.OK;
+  }
+
+  private String whatAnswersNow(List<Integer> closing) {
+    return closing.isEmpty()
+        ? """
+          Its nodes now pass connections on to the remaining nodes: with TLS, to those whose certificates
+          name the old hosts. Before you switch one off, put 'baton signpost' or a new node at its address."""
+        : """
+          Nodes %s run release 0.1.0, and have CLOSED their Kafka ports. Stop them, and put
+          'baton signpost' or a new node at each address now."""
+            .formatted(closing);
   }
 
   private List<Integer> nodesWithoutSignpost(Admin admin)
