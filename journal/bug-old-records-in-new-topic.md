@@ -14,6 +14,9 @@ no reader needs to know of any doubt. What is set aside may be the last copy. `R
 matches the log's digest, and `Leftovers` frees the rest once the leader has confirmed that it is not needed. Another
 realm's records are never deleted.
 
+**A second thought.** Taking records back takes time, and `recover --accept-loss` wrote off meanwhile what no store in
+use held. A node now says that it is still at it, and `recover` and `abandon` give up none of that partition's history.
+
 **Rejected.** Marking ranges as unproven in place needs a check at every reader, a mark that outlasts restarts and
 merges, and an erasure when the log brings a batch for such an offset. An earlier release would forget the marks.
 Erasing the store loses the last copy. Refusing `init` leaves a single node with no way on.

@@ -23,6 +23,9 @@ public final class Gaps {
    */
   public static Trim.Builder trimFor(PartitionId partition, List<Copy> copies, boolean stranded) {
     Trim.Builder trim = Trim.newBuilder().setLost(true);
+    if (copies.stream().anyMatch(Copy::getReclaiming)) {
+      return trim;
+    }
     for (Span latest : copies.getFirst().getSpansList()) {
       long wholeFrom = stranded ? latest.getEnd() : latest.getMovedEnd();
       for (OffsetRange offsetRange : heldLatestFirst(latest.getKey(), copies)) {

@@ -31,6 +31,7 @@ record HoldingsCollector(Host host, Replicas replicas) {
               .setIndex(replica.state().index())
               .setBelowFloor(isBelowFloor(replica))
               .setLast(SurvivingLog.lastEntryOf(replica))
+              .setReclaiming(replica.isReclaiming())
               .setLeading(replica.leadership() != null)
               .setCommittedOffset(replica.id().isData() ? replica.state().data().endOffset() : 0);
       replica

@@ -18,8 +18,14 @@ import java.util.stream.Collectors;
 public record LostRecords(PartitionId key, Chunk chunk, List<Kept> kept, List<OffsetRange> lost) {
   public record Kept(int node, OffsetRange offsetRange) {}
 
-  /** Those that one copy's state knows of, given what all copies have stored. */
+  /**
+   * Those that one copy's state knows of, given what all copies have stored. None is lost while a
+   * copy is still taking records back.
+   */
   public static List<LostRecords> in(Copy reference, List<Copy> copies) {
+    if (copies.stream().anyMatch(Copy::getReclaiming)) {
+      return List.of();
+    }
     return reference.getSpansList().stream()
         .flatMap(
             span ->

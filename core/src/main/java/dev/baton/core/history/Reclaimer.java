@@ -55,6 +55,7 @@ final class Reclaimer {
 
   /** Nothing else may fill the replica's holes until {@code done} runs. */
   void reclaim(Replica replica, Runnable done) {
+    replica.setReclaiming(true);
     jobs.add(new Job(replica, done));
     if (jobs.size() == 1) {
       host.scheduler().soon(jobs.getFirst()::nextChunk);
@@ -124,6 +125,7 @@ final class Reclaimer {
         }
       }
       jobs.removeFirst();
+      replica.setReclaiming(false);
       if (!jobs.isEmpty()) {
         host.scheduler().soon(jobs.getFirst()::nextChunk);
       }

@@ -47,6 +47,7 @@ public final class Replica {
   private @Nullable Leadership leadership;
   private @Nullable Watchers watchers;
   private boolean historyWhole;
+  private boolean reclaiming;
   private boolean changed;
   private boolean flushDue;
 
@@ -105,6 +106,15 @@ public final class Replica {
 
   public boolean leaderHasHistory() {
     return follower.leaderHasHistory();
+  }
+
+  /** Whether the store may yet get some of the history from what is set aside on this disk. */
+  public boolean isReclaiming() {
+    return reclaiming;
+  }
+
+  public void setReclaiming(boolean underWay) {
+    reclaiming = underWay;
   }
 
   public void setHistoryWhole(boolean whole) {

@@ -154,6 +154,10 @@ class DamageStoriesTest extends Stories {
     }
 
     victim.start();
+    victim.process().reportDiskSpace(1 << 20, 1L << 30);
+    scenario.runFor(3_000);
+    assertThat(scenario.recoverLostDisks()).as("given up while it waits for room").isEmpty();
+    victim.process().reportDiskSpace(1L << 30, 1L << 30);
 
     scenario.runUntil("the records are held", () -> holdsAny(victim.process().store()));
     scenario.recover();
