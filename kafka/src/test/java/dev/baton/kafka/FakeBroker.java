@@ -41,6 +41,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean cutOff;
   boolean starved;
   Set<Integer> silentNodes = Set.of();
+  Set<PartitionId> lostLeads = Set.of();
   boolean hasReplicas = true;
 
   /** Without it, every fetch reads from the store. */
@@ -138,6 +139,11 @@ final class FakeBroker implements Broker, Broker.Topics {
     }
     FakeRealm.Log log = realm.logs.get(partition);
     return log == null ? null : log.route;
+  }
+
+  @Override
+  public Set<PartitionId> lostLeads() {
+    return lostLeads;
   }
 
   @Override

@@ -31,13 +31,38 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What single libraries need, spelled out in their requests. */
 class LibrariesTest extends OnFakeRealm {
   @ParameterizedTest
-  @CsvSource({"kgo, true", "renamed-franz, true", "apache-kafka-java, false", "librdkafka, false"})
-  void offersEpochValidationUnlessTheLibraryFollowsHintsWithoutIt(String software, boolean offered)
-      throws IOException {
+  @CsvSource({
+    "kgo, true",
+    "renamed-franz, true",
+    "apache-kafka-java, true",
+    "librdkafka, true",
+    "kafka-python, false"
+  })
+  void offersEpochValidation(String software, boolean offered) throws IOException {
     var versions = client.call(hello(software), 3, ApiVersionsResponseData.class);
 
     assertThat(versions.apiKeys().find(ApiKeys.OFFSET_FOR_LEADER_EPOCH.id) != null)
         .isEqualTo(offered);
+  }
+
+  @Test
+  void anEpochThatThePartitionHasNeverHadHasNoEnd() throws IOException {
+    realm.reroute(TOPIC, 0, route -> route.setLeaderEpoch(2));
+    realm.reroute(TOPIC, 1, route -> route.setLeaderEpoch(2).setLeader(2));
+
+    assertThat(validate(client, 0, 2).endOffset()).isZero();
+    assertThat(validate(client, 0, 3))
+        .isEqualTo(new EpochEndOffset().setLeaderEpoch(-1).setEndOffset(-1));
+    assertThat(validate(client, 1, 3).errorCode())
+        .as("only the leader can tell")
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
+  void javaIsNeverMadeToRewindToTheEndOfARecreatedTopic() throws IOException {
+    client.call(hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+
+    assertThat(validate(client, 0).endOffset()).isEqualTo(Long.MAX_VALUE);
   }
 
   /** The consumer has read offset 1, which the old leader showed it under epoch 0. */
@@ -127,7 +152,13 @@ class LibrariesTest extends OnFakeRealm {
   }
 
   private static EpochEndOffset validate(RawClient consumer, int partition) throws IOException {
-    var response = consumer.call(epochEnd(partition, 0), 4, OffsetForLeaderEpochResponseData.class);
+    return validate(consumer, partition, 0);
+  }
+
+  private static EpochEndOffset validate(RawClient consumer, int partition, int epoch)
+      throws IOException {
+    var response =
+        consumer.call(epochEnd(partition, epoch), 4, OffsetForLeaderEpochResponseData.class);
     return response.topics().find(TOPIC).partitions().getFirst();
   }
 

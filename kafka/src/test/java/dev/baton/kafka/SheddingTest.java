@@ -159,7 +159,23 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
-  void sendsOffsetLookupsToTheLeader() throws Exception {
+  void answersOffsetLookupsItselfIfARefusalWouldFailTheCall() throws Exception {
+    client.call(
+        HELLO.duplicate().setClientSoftwareName("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.move(TOPIC, 0);
+    realm.skipMs(1_000);
+
+    var response = client.call(Samples.listOffsets(0, -1), 7, ListOffsetsResponseData.class);
+
+    assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isZero();
+  }
+
+  @Test
+  void sendsJavasOffsetLookupsToTheLeader() throws Exception {
+    client.call(
+        HELLO.duplicate().setClientSoftwareName("apache-kafka-java"),
+        3,
+        ApiVersionsResponseData.class);
     var latest = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(-1);
     var topic =
         new ListOffsetsRequestData.ListOffsetsTopic().setName(TOPIC).setPartitions(List.of(latest));
@@ -178,7 +194,8 @@ class SheddingTest extends OnFakeRealm {
 
   @ParameterizedTest
   @ValueSource(strings = {"not open", "not serving", "older than the consumer's"})
-  void servesFromItsShadowWhileTheLeaderIs(String state) throws IOException {
+  void servesFromItsShadowForAMomentWhileTheLeaderIs(String state) throws IOException {
+    realm.stopClock();
     realm.run(() -> realm.fresh.serving = !state.equals("not serving"));
     realm.reroute(TOPIC, 0, route -> route.setLeader(2).setOpen(!state.equals("not open")));
     FetchRequestData request = fetch(0).setMaxWaitMs(700);
@@ -190,8 +207,12 @@ class SheddingTest extends OnFakeRealm {
         .setCurrentLeaderEpoch(state.startsWith("older") ? 9 : 0);
 
     var response = client.call(request, BY_NAME, FetchResponseData.class);
+    realm.skipMs(2_000);
+    var later = client.call(request, BY_NAME, FetchResponseData.class);
 
     assertThat(partitions(response).getFirst().errorCode()).isZero();
+    assertThat(partitions(later).getFirst().errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @Test

@@ -58,6 +58,7 @@ import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.Probes;
 import dev.baton.core.peer.RouteTable;
+import dev.baton.core.peer.StaleRoutes;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
@@ -134,6 +135,7 @@ public final class Node {
   private final FirstLegs firstLegs;
   private final Controller controller;
   private final Probes probes;
+  private final StaleRoutes staleRoutes;
   private final Lifecycle lifecycle;
   private final LeaderServices services;
   private final Broker broker;
@@ -192,6 +194,7 @@ public final class Node {
     firstLegs = new FirstLegs(host, replicas);
     controller = new Controller(host, replicas, catalog, calls);
     probes = new Probes(directory, peers, scheduler, ports.journal());
+    staleRoutes = new StaleRoutes(directory, peers, routes, scheduler, this::leads);
     var slowPeers = new SlowPeers(host, replicas);
     directory.onFitnessChanged(
         () -> {
@@ -211,6 +214,7 @@ public final class Node {
             catalog,
             new TopicAdmin(host, catalog),
             reader,
+            staleRoutes,
             counter,
             urgentListeners,
             lifecycle);
@@ -251,6 +255,7 @@ public final class Node {
       scrubber.start();
       leftovers.start();
       probes.start();
+      staleRoutes.start();
       new WriteWaits(host, calls::takeLongestWriteMs).start();
       host.peers().start();
     }
@@ -318,6 +323,11 @@ public final class Node {
 
   public Maintenance maintenance() {
     return maintenance;
+  }
+
+  private boolean leads(PartitionId partition) {
+    Replica replica = replicas.get(partition);
+    return replica != null && replica.leadership() != null;
   }
 
   private void onUrgentChange() {
@@ -394,6 +404,7 @@ public final class Node {
         case CALL -> calls.onCall(from, partition, message.getCall());
         case ANSWER -> calls.onAnswer(from, message.getAnswer());
         case ROUTE -> host.routes().offer(message.getRoute());
+        case ROUTE_REQUEST -> staleRoutes.onRequest(from, partition, message.getRouteRequest());
         case HISTORY_REQUEST ->
             historyPeers.onRequest(from, partition, message.getHistoryRequest());
         case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());

@@ -19,6 +19,7 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Routes;
+import dev.baton.core.peer.StaleRoutes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
@@ -46,6 +47,7 @@ record NodeBroker(
     CatalogCopy catalog,
     Broker.Topics topics,
     Reader reader,
+    StaleRoutes staleRoutes,
     NodeCounter counter,
     List<Runnable> urgentListeners,
     Lifecycle lifecycle)
@@ -102,6 +104,11 @@ record NodeBroker(
   }
 
   @Override
+  public Set<PartitionId> lostLeads() {
+    return staleRoutes.lostLeads();
+  }
+
+  @Override
   public boolean isVacating() {
     return MoveScope.takesEverythingFrom(catalog.content().move(), host.cluster());
   }
@@ -129,7 +136,7 @@ record NodeBroker(
 
   @Override
   public boolean isCutOff() {
-    if (isStarved()) {
+    if (isStarved() || staleRoutes.isStranded()) {
       return true;
     }
     List<NodeInfo> cluster = host.directory().nodesOf(host.cluster());

@@ -5,6 +5,7 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,14 @@ public interface RealmView {
 
   /** Never null for a partition that the catalog shows. */
   @Nullable Route route(PartitionId partition);
+
+  /**
+   * Partitions whose routes name this node, though it has ceased to lead them and has not heard who
+   * does. The set never changes: another takes its place.
+   */
+  default Set<PartitionId> lostLeads() {
+    return Set.of();
+  }
 
   /** Whether a move is taking everything away from this node's cluster, or has done so. */
   boolean isVacating();

@@ -6,6 +6,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Consecutive batches of a partition in one buffer, laid out as a store has them. History goes from
@@ -23,6 +24,7 @@ public final class PackedBatches {
 
   private ByteBuffer bytes;
   private int size;
+  private IntPredicate mayOutgrow = _ -> true;
 
   private PackedBatches(ByteBuffer bytes) {
     this.bytes = bytes;
@@ -38,6 +40,13 @@ public final class PackedBatches {
   public static PackedBatches in(ByteBuffer room) {
     var empty = new PackedBatches(room);
     empty.clear();
+    return empty;
+  }
+
+  /** The same, where a first batch that outgrows the buffer needs leave for its bytes of heap. */
+  public static PackedBatches in(ByteBuffer room, IntPredicate mayOutgrow) {
+    PackedBatches empty = in(room);
+    empty.mayOutgrow = mayOutgrow;
     return empty;
   }
 
@@ -69,7 +78,7 @@ public final class PackedBatches {
   /** Copies the cursor's present batch, unless there is no room for it. */
   public boolean offer(BatchCursor batch) {
     if (batch.bytes() > bytes.limit() - size) {
-      if (!isEmpty()) {
+      if (!isEmpty() || !mayOutgrow.test(batch.bytes())) {
         return false;
       }
       bytes = ByteBuffer.allocate(HEADER_BYTES + batch.bytes());

@@ -2,12 +2,14 @@ package dev.baton.core.history;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.codec.PackedBatches;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.ReadMemory;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.PendingReplies;
 import dev.baton.core.peer.SlowNodes;
@@ -20,6 +22,7 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.TransferRequest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,13 +50,23 @@ public final class HistoryPeers {
   private final Host host;
   private final Transfers transfers;
   private final PeerReads reads;
+
+  /** A search may wait for other nodes' reads, so it must never hold their room. */
+  private final PeerReads searches;
+
+  private PeerReads.Source searcher = (_, _, _, done) -> done.accept(HistoryReply.newBuilder());
   private final PendingReplies<HistoryReply> replies = new PendingReplies<>(NOTHING);
   private final PendingReplies<PackedBatches> transferred = new PendingReplies<>(NO_BATCHES);
 
   public HistoryPeers(Host host, Transfers transfers, long heapBytes) {
     this.host = host;
     this.transfers = transfers;
-    this.reads = new PeerReads(host, heapBytes / HEAP_DIVISOR);
+    this.reads = new PeerReads(host, heapBytes / HEAP_DIVISOR, this::readStore);
+    this.searches =
+        new PeerReads(
+            host,
+            heapBytes / HEAP_DIVISOR / 2,
+            (key, request, memory, done) -> searcher.read(key, request, memory, done));
   }
 
   /** Asks the partition's other holders in turn, and gives nothing if none has the offset. */
@@ -97,6 +110,43 @@ public final class HistoryPeers {
         done);
   }
 
+  /** See {@link Broker#readByTime}. */
+  void searchAtLeader(
+      PartitionId partition,
+      long offset,
+      long timestamp,
+      ReadMemory memory,
+      Consumer<Broker.Reading> done) {
+    Route route = host.routes().get(partition);
+    if (route == null
+        || route.getLeader() == host.node()
+        || !host.directory().isUp(route.getLeader())) {
+      done.accept(Reader.failure(Status.NO_LEADER));
+      return;
+    }
+    askOnLink(
+        route.getLeader(),
+        partition,
+        HistoryRequest.newBuilder().setOffset(offset).setTimestamp(timestamp),
+        reply -> {
+          memory.reuse();
+          List<Batch> found =
+              reply.hasStartOffset()
+                  ? memory.copy(Digests.intactPrefix(reply.getBatchesList()))
+                  : List.of();
+          done.accept(
+              reply.hasStartOffset() && found.size() == reply.getBatchesCount()
+                  ? new Broker.Reading(
+                      Status.OK, found, reply.getStartOffset(), reply.getEndOffset())
+                  : Reader.failure(Status.NO_LEADER));
+        });
+  }
+
+  /** Names what serves other nodes' {@link #searchAtLeader}. */
+  void onSearch(PeerReads.Source source) {
+    searcher = source;
+  }
+
   /** The node that a fetch would ask first, or zero. */
   int firstHolder(Replica replica, int skip) {
     return holders(replica, skip).stream().filter(host.directory()::isUp).findFirst().orElse(0);
@@ -127,7 +177,7 @@ public final class HistoryPeers {
 
   public void onRequest(Member from, PartitionId key, HistoryRequest request) {
     if (!request.hasDigestTo()) {
-      reads.add(from, key, request);
+      (request.hasTimestamp() ? searches : reads).add(from, key, request);
       return;
     }
     host.store()
@@ -147,6 +197,7 @@ public final class HistoryPeers {
 
   public void onReset(int node) {
     reads.onReset(node);
+    searches.onReset(node);
     stopAsking(node);
   }
 
@@ -166,6 +217,22 @@ public final class HistoryPeers {
   public void passOverStarved() {
     SlowNodes slow = host.directory().slowNodes();
     slow.all().stream().filter(slow::isStarved).forEach(this::stopAsking);
+  }
+
+  private void readStore(
+      PartitionId key,
+      HistoryRequest request,
+      ReadMemory memory,
+      Consumer<HistoryReply.Builder> done) {
+    host.store()
+        .read(
+            key,
+            request.getOffset(),
+            request.getMaxBytes(),
+            memory,
+            batches ->
+                done.accept(
+                    HistoryReply.newBuilder().addAllBatches(Digests.intactPrefix(batches))));
   }
 
   private <T> void askInTurn(

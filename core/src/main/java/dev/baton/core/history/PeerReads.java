@@ -1,10 +1,8 @@
 package dev.baton.core.history;
 
 import dev.baton.core.leg.Host;
-import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
-import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.HistoryReply;
 import dev.baton.core.proto.HistoryRequest;
 import dev.baton.core.proto.Member;
@@ -13,9 +11,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 
 /**
  * Reads records for other nodes, which may ask for far more than their links can carry. Requests
@@ -28,6 +26,14 @@ final class PeerReads {
 
   private static final int MIN_READ_BYTES = 64 << 10;
   private static final int MAX_READ_BYTES = 2 << 20;
+
+  interface Source {
+    void read(
+        PartitionId key,
+        HistoryRequest request,
+        ReadMemory memory,
+        Consumer<HistoryReply.Builder> done);
+  }
 
   private record Read(Member from, PartitionId key, HistoryRequest request, long bytes) {}
 
@@ -43,14 +49,16 @@ final class PeerReads {
 
   private final Host host;
   private final long limitBytes;
+  private final Source source;
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final SequencedSet<Peer> turns = new LinkedHashSet<>();
   private long heldBytes;
   private boolean starting;
 
-  PeerReads(Host host, long limitBytes) {
+  PeerReads(Host host, long limitBytes, Source source) {
     this.host = host;
     this.limitBytes = limitBytes;
+    this.source = source;
   }
 
   void add(Member from, PartitionId key, HistoryRequest request) {
@@ -89,31 +97,24 @@ final class PeerReads {
     hold(peer, read.bytes());
     var memory = new ReadMemory(read.bytes());
     HistoryRequest request = read.request();
-    host.store()
-        .read(
-            read.key(),
-            request.getOffset(),
-            request.getMaxBytes(),
-            memory,
-            batches -> {
-              if (batches.isEmpty() && memory.refusedCost() > 0) {
-                peer.urgent.addFirst(
-                    new Read(read.from(), read.key(), request, memory.refusedCost()));
-              } else {
-                answer(peer, read, batches, memory.usedBytes());
-              }
-              release(peer, read.bytes());
-            });
+    source.read(
+        read.key(),
+        request,
+        memory,
+        reply -> {
+          if (reply.getBatchesCount() == 0 && memory.refusedCost() > 0) {
+            peer.urgent.addFirst(new Read(read.from(), read.key(), request, memory.refusedCost()));
+          } else {
+            answer(peer, read.from(), reply.setId(request.getId()), memory.usedBytes());
+          }
+          release(peer, read.bytes());
+        });
   }
 
-  private void answer(Peer peer, Read read, List<Batch> batches, long bytes) {
-    HistoryReply.Builder reply =
-        HistoryReply.newBuilder()
-            .setId(read.request().getId())
-            .addAllBatches(Digests.intactPrefix(batches));
+  private void answer(Peer peer, Member to, HistoryReply.Builder reply, long bytes) {
     hold(peer, bytes);
-    host.peers().send(read.from(), PeerMessage.newBuilder().setHistoryReply(reply).build());
-    host.peers().whenBulkSent(read.from().getNode(), () -> release(peer, bytes));
+    host.peers().send(to, PeerMessage.newBuilder().setHistoryReply(reply).build());
+    host.peers().whenBulkSent(to.getNode(), () -> release(peer, bytes));
   }
 
   private void hold(Peer peer, long bytes) {

@@ -12,6 +12,8 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.HistoryReply;
+import dev.baton.core.proto.HistoryRequest;
 import dev.baton.core.proto.Status;
 import dev.baton.core.state.DataContent;
 import java.util.List;
@@ -36,6 +38,7 @@ public final class Reader {
     this.calls = calls;
     this.peers = peers;
     this.repair = repair;
+    peers.onSearch(this::searchForPeer);
   }
 
   public void read(
@@ -79,21 +82,60 @@ public final class Reader {
     }
   }
 
+  /** The leader searches in place of a node that has no replica, or one that is behind. */
   public void readByTime(
       PartitionId partition,
       long offset,
       long timestamp,
       ReadMemory memory,
       Consumer<Broker.Reading> done) {
+    search(
+        partition,
+        offset,
+        timestamp,
+        memory,
+        done,
+        () -> peers.searchAtLeader(partition, offset, timestamp, memory, done));
+  }
+
+  private void searchForPeer(
+      PartitionId partition,
+      HistoryRequest request,
+      ReadMemory memory,
+      Consumer<HistoryReply.Builder> done) {
+    HistoryReply.Builder reply = HistoryReply.newBuilder();
+    search(
+        partition,
+        request.getOffset(),
+        request.getTimestamp(),
+        memory,
+        found -> {
+          if (found.status() == Status.OK) {
+            reply.setStartOffset(found.startOffset()).setEndOffset(found.endOffset());
+          }
+          done.accept(reply.addAllBatches(found.batches()));
+        },
+        () -> done.accept(reply));
+  }
+
+  private void search(
+      PartitionId partition,
+      long offset,
+      long timestamp,
+      ReadMemory memory,
+      Consumer<Broker.Reading> done,
+      Runnable ifBehind) {
     calls.call(
         partition,
         Requests.BARRIER,
         bounds -> {
           Replica replica = replicas.get(partition);
-          if (replica == null
-              || !Replies.isOk(bounds)
-              || replica.state().index() < bounds.getIndex()) {
+          if (!Replies.isOk(bounds)) {
             done.accept(failure(Status.NO_LEADER));
+            return;
+          }
+          if (replica == null || replica.state().index() < bounds.getIndex()) {
+            ifBehind.run();
             return;
           }
           if (timestamp != Long.MAX_VALUE) {
@@ -105,7 +147,7 @@ public final class Reader {
           Consumer<Broker.Reading> unlessExpired =
               found -> {
                 if (found.status() == Status.OK && found.startOffset() != start) {
-                  readByTime(partition, offset, timestamp, memory, done);
+                  search(partition, offset, timestamp, memory, done, ifBehind);
                 } else {
                   done.accept(found);
                 }

@@ -13,10 +13,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** A store that can be written and inspected. Its asynchronous half is left to the simulator. */
 public final class MemoryStore implements RecordStore {
   private final Map<PartitionId, NavigableMap<Long, Batch>> partitions = new HashMap<>();
+
+  public long readBytes;
 
   /** By base offset. */
   public NavigableMap<Long, Batch> batches(PartitionId partition) {
@@ -70,7 +73,9 @@ public final class MemoryStore implements RecordStore {
       int maxBytes,
       ReadMemory memory,
       Consumer<List<Batch>> done) {
-    throw new UnsupportedOperationException();
+    List<Batch> first = memory.copy(Stream.ofNullable(batches(partition).get(offset)).toList());
+    readBytes += memory.usedBytes();
+    done.accept(first);
   }
 
   @Override

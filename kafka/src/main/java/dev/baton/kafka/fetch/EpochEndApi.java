@@ -4,9 +4,12 @@ import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
@@ -22,6 +25,9 @@ import org.apache.kafka.common.protocol.Errors;
  * <p>Consumers read only what has committed, so every epoch is said to end where the log does. Its
  * true end would be wrong: a fetch shows newer batches under the epoch that the consumer knows, so
  * the consumer would seem to have read past it, and would rewind.
+ *
+ * <p>A partition's epoch only rises, so one that it has never had is of a deleted topic of the same
+ * name. That has no end, and the consumer resets its position.
  */
 public final class EpochEndApi {
   private final Mirror broker;
@@ -50,7 +56,7 @@ public final class EpochEndApi {
               MetadataCache.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
           answer.setErrorCode(error.code());
         } else if (asked.leaderEpoch() >= 0) {
-          findEnd(partition, asked.leaderEpoch(), answer, gather);
+          findEnd(exchange, partition, asked.leaderEpoch(), answer, gather);
         }
       }
       response.topics().add(topicAnswer);
@@ -59,19 +65,32 @@ public final class EpochEndApi {
   }
 
   /** Through a read barrier, as this node's own replica may end before the consumer's position. */
-  private void findEnd(PartitionId partition, int epoch, EpochEndOffset answer, Gather gather) {
+  private void findEnd(
+      Exchange exchange, PartitionId partition, int epoch, EpochEndOffset answer, Gather gather) {
     gather.partStarted();
     broker.call(
         partition,
         Requests.BARRIER,
         reply -> {
-          if (Replies.isOk(reply)) {
-            answer.setLeaderEpoch(epoch).setEndOffset(reply.getOffset());
-          } else {
+          Route route = Replies.isOk(reply) ? broker.route(partition) : null;
+          if (route != null && epoch <= route.getLeaderEpoch()) {
+            answer.setLeaderEpoch(epoch).setEndOffset(endFor(exchange.client(), reply.getOffset()));
+          } else if (route == null
+              || !route.getOpen()
+              || route.getLeader() != broker.self().getId()) {
+            // Only at the leader does the barrier prove that the route's epoch is the latest.
             answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
           }
           gather.partDone();
         });
+  }
+
+  /**
+   * A position past the log's end is in a deleted topic too. Going on from the end would skip the
+   * new topic's records, so such a consumer is left to find out by a fetch, which makes it reset.
+   */
+  private static long endFor(Client client, long endOffset) {
+    return client.profile().has(Trait.REWINDS_TO_EPOCH_END) ? Long.MAX_VALUE : endOffset;
   }
 
   private boolean namesMissingPartition(OffsetForLeaderEpochRequestData request) {

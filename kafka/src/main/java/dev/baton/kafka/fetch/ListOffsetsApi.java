@@ -20,6 +20,7 @@ import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.HashSet;
@@ -115,10 +116,17 @@ public final class ListOffsetsApi {
         || version >= SPECIAL_TIMESTAMPS.getOrDefault(timestamp, Integer.MAX_VALUE);
   }
 
-  /** Any node could answer, but Java's admin client keeps to a leader until that one refuses. */
+  /**
+   * Any node can answer, but a client keeps to a leader until that one refuses or closes. One that
+   * would fail the call is served, and counts as at work here until a close sends it on.
+   */
   private boolean shed(PartitionId partition, Client client) {
     Redirect redirect = redirects.of(broker.route(partition));
     if (redirect == null || redirects.consumerDueInMs(partition, client) > 0) {
+      return false;
+    }
+    if (!client.profile().has(Trait.RETRIES_LOOKUPS)) {
+      client.profile().served(broker.scheduler().nowMs());
       return false;
     }
     redirects.sent(client, redirect);

@@ -300,6 +300,10 @@ final class LongPoll {
     Route route = requireNonNull(tail.route());
     PartitionId partition = tail.partition;
     long endOffset = tail.endOffset();
+    if (redirects.isLedHere(route) && broker.lostLeads().contains(partition)) {
+      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return;
+    }
     if (!redirects.isLedHere(route) && shed(cursor, partition, route, endOffset >= 0)) {
       return;
     }
@@ -340,6 +344,10 @@ final class LongPoll {
     // kafka-python delivers a record twice if both the old and the new leader answer with it.
     if (exchange.version() < FIRST_FOLLOWER_VERSION) {
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);
+      return true;
+    }
+    if (redirect == null && !redirects.isWorthServing(partition, route)) {
+      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return true;
     }
     if (redirect == null) {

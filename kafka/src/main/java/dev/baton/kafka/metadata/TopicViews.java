@@ -1,6 +1,7 @@
 package dev.baton.kafka.metadata;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
@@ -30,10 +31,13 @@ final class TopicViews {
   record View(
       long routesVersion, List<MetadataResponsePartition> partitions, Set<Integer> absentLeaders) {}
 
+  private static final long GUESS_MS = 3_000;
+
   private final Mirror broker;
   private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final Map<Integer, View> views = new HashMap<>();
+  private Set<PartitionId> lostLeads = Set.of();
   private long servingVersion;
   private long catalogVersion;
 
@@ -62,7 +66,8 @@ final class TopicViews {
   }
 
   private void dropOutdated() {
-    if (servingVersion != metadataCache.servingVersion()) {
+    if (servingVersion != metadataCache.servingVersion() || !lostLeads.equals(broker.lostLeads())) {
+      lostLeads = broker.lostLeads();
       servingVersion = metadataCache.servingVersion();
       views.clear();
     }
@@ -82,16 +87,34 @@ final class TopicViews {
       return false;
     }
     // Clients give up sooner on "no leader" than on a dead one, so the last known one is named.
-    partition.setLeaderId(route.getLeader()).setLeaderEpoch(route.getLeaderEpoch());
-    if (!serving.containsKey(route.getLeader())) {
-      view.absentLeaders().add(route.getLeader());
+    boolean lost = lostLeads.contains(id);
+    int leader = lost ? likelySuccessor(route, serving) : route.getLeader();
+    partition.setLeaderId(leader).setLeaderEpoch(route.getLeaderEpoch());
+    if (!serving.containsKey(leader)) {
+      view.absentLeaders().add(leader);
     }
     for (Member member : route.getLeg().getMembersList()) {
       Integer node = member.getNode();
-      boolean up = node == route.getLeader() || serving.containsKey(node);
+      boolean up = node == leader || serving.containsKey(node);
       partition.replicaNodes().add(node);
       (up ? partition.isrNodes() : partition.offlineReplicas()).add(node);
     }
-    return true;
+    return !lost;
+  }
+
+  /**
+   * A successor would be among the members that this node cannot reach. Each is named in turn, as
+   * some may be dead. Told of no leader, a client would only ask this node again.
+   */
+  private int likelySuccessor(Route route, Map<Integer, Endpoint> serving) {
+    List<Integer> unreached =
+        Routes.nodes(route.getLeg()).stream()
+            .filter(node -> node != route.getLeader() && !serving.containsKey(node))
+            .filter(node -> broker.node(node) != null)
+            .toList();
+    long turn = broker.scheduler().nowMs() / GUESS_MS;
+    return unreached.isEmpty()
+        ? route.getLeader()
+        : unreached.get(Math.floorMod(turn, unreached.size()));
   }
 }

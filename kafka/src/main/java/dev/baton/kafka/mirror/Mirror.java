@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -211,6 +212,11 @@ public final class Mirror implements RealmView {
   }
 
   @Override
+  public Set<PartitionId> lostLeads() {
+    return nodes.lostLeads();
+  }
+
+  @Override
   public boolean isVacating() {
     return nodes.vacating();
   }
@@ -277,12 +283,18 @@ public final class Mirror implements RealmView {
       catalog = update.catalog();
     }
     boolean wasCutOff = nodes.cutOff();
+    Set<PartitionId> lostBefore = nodes.lostLeads();
     if (update.nodes() != nodes) {
       nodes = update.nodes();
       indexNodes();
     }
     if (!update.routes().isEmpty()) {
       reroute(update.routes());
+    }
+    if (nodes.lostLeads() != lostBefore) {
+      nodes.lostLeads().stream()
+          .filter(partition -> !lostBefore.contains(partition))
+          .forEach(partition -> routeListeners.forEach(listener -> listener.accept(partition)));
     }
     if (nodes.cutOff() && !wasCutOff) {
       cutOffListener.run();

@@ -1,6 +1,7 @@
 package dev.baton.kafka.mirror;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.NodeInfo;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ record NodesSnapshot(
     List<NodeInfo> brokers,
     List<NodeInfo> shedding,
     Set<Integer> silent,
+    Set<PartitionId> lostLeads,
     boolean vacating,
     boolean draining,
     boolean slow,
@@ -28,6 +30,7 @@ record NodesSnapshot(
         broker.brokers(),
         broker.sheddingBrokers(),
         silent,
+        broker.lostLeads(),
         broker.isVacating(),
         broker.isDraining(),
         broker.isSlow(),

@@ -88,13 +88,13 @@ public final class Leaders implements AutoCloseable {
   /** Whether clients have a reason to be here: a partition or a group shard. */
   public boolean leadsAnything() {
     followCatalog();
-    return countLedBy(self) > 0
+    return countLedBy(self) > broker.lostLeads().stream().filter(PartitionId::isData).count()
         || IntStream.range(0, PartitionId.GROUP_SHARDS)
             .anyMatch(shard -> leads(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
   }
 
   public boolean leads(PartitionId id) {
-    return leads(broker.route(id));
+    return leads(broker.route(id)) && !broker.lostLeads().contains(id);
   }
 
   @Override

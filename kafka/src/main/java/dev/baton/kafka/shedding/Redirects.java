@@ -83,6 +83,15 @@ public final class Redirects {
     return leaderAgeMs(partition) < HOLD_MS;
   }
 
+  /**
+   * Whether to serve a consumer that cannot be sent to the leader. Past a change of leader, this
+   * node's replica may get no entries, and the consumer would never learn of it.
+   */
+  public boolean isWorthServing(PartitionId partition, Route route) {
+    return isWorthHolding(partition)
+        || (isComingHere(route) && metadataCache.serving().containsKey(route.getLeader()));
+  }
+
   /** Whether a producer that writes here may still have batches on their way from another node. */
   boolean expectsNewcomers(PartitionId partition, @Nullable Route route) {
     if (route == null) {

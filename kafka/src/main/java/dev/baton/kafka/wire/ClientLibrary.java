@@ -9,8 +9,10 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.PIPELINES_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_SEQUENCES;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.REWINDS_TO_EPOCH_END;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_SEQUENCES;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
@@ -27,7 +29,8 @@ public enum ClientLibrary {
       "",
       SURVIVES_CLOSE,
       REFRESHES_ON_CLOSE,
-      SKIPS_VALIDATION,
+      RETRIES_LOOKUPS,
+      REWINDS_TO_EPOCH_END,
       KEEPS_UNLISTED_BROKERS,
       FRAGILE_COMMITS,
       PIPELINES_COMMITS,
@@ -38,7 +41,7 @@ public enum ClientLibrary {
       "",
       SURVIVES_CLOSE,
       REFRESHES_ON_CLOSE,
-      SKIPS_VALIDATION,
+      REWINDS_TO_EPOCH_END,
       KEEPS_COORDINATOR,
       PIPELINES_COMMITS,
       FETCHES_PAST_SILENT_BROKER,
@@ -54,10 +57,11 @@ public enum ClientLibrary {
       Redirection.NONE,
       "it rejoins its group, and a busy producer holds up retire until its own metadata refresh",
       REUSES_SEQUENCES),
-  FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE),
+  FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE, RETRIES_LOOKUPS),
   SARAMA(
       Redirection.REFUSE,
       "it rejoins its group",
+      RETRIES_LOOKUPS,
       OVERLOOKS_CLOSE,
       REUSES_SEQUENCES,
       SKIPS_SEQUENCES),
@@ -118,8 +122,14 @@ public enum ClientLibrary {
      */
     OVERLOOKS_CLOSE,
 
-    /** Where OffsetForLeaderEpoch is not offered, it follows a new leader a round trip sooner. */
+    /** It works without OffsetForLeaderEpoch, and has not been tried with it. */
     SKIPS_VALIDATION,
+
+    /** Told that its position is past an epoch's end, it goes on from that end, with no reset. */
+    REWINDS_TO_EPOCH_END,
+
+    /** It takes a refused ListOffsets to the new leader, and not to the application. */
+    RETRIES_LOOKUPS,
 
     /** It keeps its connection to a broker that has left Metadata. */
     KEEPS_UNLISTED_BROKERS,

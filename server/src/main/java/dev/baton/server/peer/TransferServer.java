@@ -8,7 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Answers other nodes' {@link TransferClient}s on the transfer loop. The store fills the buffer
@@ -21,6 +22,9 @@ public final class TransferServer {
   /** With its headers under a mebibyte, beyond which Netty pools no buffer. */
   private static final int MAX_PAYLOAD_BYTES = 800 << 10;
 
+  /** The heap for batches that are larger than a buffer. Any room will do for one more. */
+  static final long MAX_OUTGROWN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+
   private static final int MAX_REQUEST_BYTES = 1 << 10;
 
   /** Called on the protocol loop. */
@@ -31,7 +35,8 @@ public final class TransferServer {
   private final ProtocolLoop protocolLoop;
   private final EventLoop loop;
   private final Store store;
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private final AtomicLong outgrownBytes = new AtomicLong();
   private int answers;
 
   public TransferServer(ProtocolLoop protocolLoop, EventLoop loop, Store store) {
@@ -52,7 +57,9 @@ public final class TransferServer {
   }
 
   private void answerSome() {
-    while (answers < MAX_ANSWERS && !waiting.isEmpty()) {
+    while (answers < MAX_ANSWERS
+        && outgrownBytes.get() < MAX_OUTGROWN_BYTES
+        && !waiting.isEmpty()) {
       waiting.remove().run();
     }
   }
@@ -90,20 +97,41 @@ public final class TransferServer {
       int roomBytes =
           PackedBatches.roomFor(Math.clamp(request.getMaxBytes(), 0, MAX_PAYLOAD_BYTES));
       ByteBuf room = channel.alloc().directBuffer(roomBytes);
-      PackedBatches answer = PackedBatches.in(room.nioBuffer(0, roomBytes));
-      Runnable reply = () -> LoopBridge.run(loop, () -> reply(answer, room));
-      LoopBridge.run(protocolLoop, () -> store.serve(request, answer, reply));
+      var growth = new Growth();
+      PackedBatches answer = PackedBatches.in(room.nioBuffer(0, roomBytes), growth::tryTake);
+      Runnable end =
+          () -> {
+            room.release();
+            outgrownBytes.addAndGet(-growth.bytes);
+            answers--;
+            answerSome();
+          };
+      Runnable reply =
+          () -> {
+            if (growth.refused && answer.isEmpty()) {
+              waiting.addFirst(() -> read(request));
+              end.run();
+            } else {
+              asked = false;
+              send(answer.bytes()).addListener(_ -> end.run());
+            }
+          };
+      LoopBridge.run(
+          protocolLoop, () -> store.serve(request, answer, () -> LoopBridge.run(loop, reply)));
     }
+  }
 
-    private void reply(PackedBatches answer, ByteBuf room) {
-      asked = false;
-      send(answer.bytes())
-          .addListener(
-              _ -> {
-                room.release();
-                answers--;
-                answerSome();
-              });
+  /** One answer's part of {@link #outgrownBytes}. The store's thread takes it. */
+  private final class Growth {
+    long bytes;
+    boolean refused;
+
+    boolean tryTake(int more) {
+      refused =
+          outgrownBytes.getAndUpdate(used -> used < MAX_OUTGROWN_BYTES ? used + more : used)
+              >= MAX_OUTGROWN_BYTES;
+      bytes += refused ? 0 : more;
+      return !refused;
     }
   }
 }

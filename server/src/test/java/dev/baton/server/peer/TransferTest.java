@@ -1,6 +1,7 @@
 package dev.baton.server.peer;
 
 import static dev.baton.server.security.TestFiles.issue;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransferTest {
   private static final PartitionId PARTITION = new PartitionId(16, 0);
   private static final long UNANSWERED = 1_000;
+  private static final long LARGE = 16_000_000;
 
   private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
   private final ProtocolLoop loop = new ProtocolLoop(fatal::add);
@@ -48,6 +50,8 @@ class TransferTest {
   private final Secret secret = new Secret(Loopback.SECRET);
   private final BlockingQueue<Channel> accepted = new LinkedBlockingQueue<>();
   private final BlockingQueue<TransferRequest> unanswered = new LinkedBlockingQueue<>();
+
+  private final BlockingQueue<Runnable> largeReads = new LinkedBlockingQueue<>();
 
   @TempDir Path dir;
   private TransferClient client;
@@ -79,6 +83,27 @@ class TransferTest {
     var answers = IntStream.range(0, 100).mapToObj(this::fetch).toList();
     for (int i = 0; i < answers.size(); i++) {
       assertThat(answers.get(i).get()).contains(List.of(batch(i)));
+    }
+  }
+
+  @Test
+  void largeBatchesAreReadOnlyAsFarAsTheHeapForThemGoes() throws Exception {
+    start(Encryption.NONE);
+    int fit = (int) (TransferServer.MAX_OUTGROWN_BYTES / LARGE + 1);
+    var answers = IntStream.range(0, fit + 3).mapToObj(_ -> fetch(LARGE)).toList();
+    var held = new ArrayList<Runnable>();
+    for (int i = 0; i < fit; i++) {
+      held.add(Loopback.next(largeReads));
+    }
+
+    assertThat(largeReads.poll(300, MILLISECONDS)).isNull();
+
+    held.forEach(loop::execute);
+    for (int i = 0; i < 3; i++) {
+      loop.execute(Loopback.next(largeReads));
+    }
+    for (var answer : answers) {
+      assertThat(answer.get().orElseThrow()).hasSize(1);
     }
   }
 
@@ -133,8 +158,12 @@ class TransferTest {
       unanswered.add(request);
     } else {
       var stored = PackedBatches.of(List.of(batch((int) request.getOffset())));
-      answer.offer(stored.batches(PARTITION, 0, Long.MAX_VALUE));
-      done.run();
+      if (answer.offer(stored.batches(PARTITION, 0, Long.MAX_VALUE))
+          && request.getOffset() == LARGE) {
+        largeReads.add(done);
+      } else {
+        done.run();
+      }
     }
   }
 

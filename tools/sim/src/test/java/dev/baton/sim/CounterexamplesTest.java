@@ -115,6 +115,8 @@ class CounterexamplesTest extends Stories {
     scenario.recover();
 
     realm.wires().cut(realm.cluster(OLD), realm.cluster(NEW));
+    // Or their neighbours would tell them of the new leg, and the floor would not be needed.
+    realm.wires().drop((_, _, message) -> message.hasRouteRequest());
     for (int i = 0; i < members.size(); i++) {
       members.get(i).restore(backups.get(i));
     }

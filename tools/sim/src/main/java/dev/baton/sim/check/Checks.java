@@ -96,6 +96,7 @@ public final class Checks {
 
   /** A consumer was given a batch. */
   public void shown(PartitionId partition, Batch batch) {
+    order.intact(partition, batch);
     placed(order.identify(partition, batch), batch.getBaseOffset());
     epochs.read(partition, batch);
   }

@@ -71,6 +71,13 @@ final class OneDenseOrder {
     }
   }
 
+  void intact(PartitionId partition, Batch batch) {
+    Violation.unless(
+        !Garbling.isGarbled(batch),
+        this,
+        () -> "%s served a damaged batch at %d".formatted(partition, batch.getBaseOffset()));
+  }
+
   /** Finds who sent a batch that was read. */
   Sent identify(PartitionId partition, Batch batch) {
     Sent original = sent.get(Garbling.original(batch));

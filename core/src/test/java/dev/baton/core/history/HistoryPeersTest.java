@@ -1,0 +1,66 @@
+package dev.baton.core.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.HistoryRequest;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.testing.TestNode;
+import dev.baton.core.testing.TestRealm;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HistoryPeersTest {
+  private static final PartitionId KEY = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
+  private static final int HEAP_BYTES = 128 << 20;
+  private static final int BATCH_BYTES = 1_000_000;
+  private static final int REQUESTS = 40;
+
+  private final TestRealm realm = new TestRealm();
+  private final TestNode holder = realm.start(1);
+  private final TestNode asker = realm.start(2);
+  private final HistoryPeers peers = new HistoryPeers(holder.host, null, HEAP_BYTES);
+
+  @BeforeEach
+  void store() {
+    ByteString payload = ByteString.copyFrom(new byte[BATCH_BYTES]);
+    holder.store.add(
+        KEY,
+        Batch.newBuilder()
+            .setCount(1)
+            .setPayload(payload)
+            .setChecksum(Digests.checksum(payload))
+            .build());
+    realm.settle();
+  }
+
+  @Test
+  void readsOnlyAsFastAsTheLinkTakesTheAnswersAndLetsUrgentOnesPass() {
+    LongStream.range(0, REQUESTS).forEach(id -> ask(id, false));
+    ask(REQUESTS, true);
+
+    assertThat(holder.store.readBytes).isLessThan(HEAP_BYTES / 32 + BATCH_BYTES);
+
+    realm.settle();
+    List<Long> answered =
+        asker.received.stream()
+            .map(PeerMessage::getHistoryReply)
+            .filter(reply -> reply.getBatchesCount() == 1)
+            .map(reply -> reply.getId())
+            .toList();
+    assertThat(answered).hasSize(REQUESTS + 1);
+    assertThat(answered.indexOf((long) REQUESTS)).isLessThan(REQUESTS / 4);
+  }
+
+  private void ask(long id, boolean urgent) {
+    peers.onRequest(
+        asker.host.self(),
+        KEY,
+        HistoryRequest.newBuilder().setId(id).setMaxBytes(1).setUrgent(urgent).build());
+  }
+}

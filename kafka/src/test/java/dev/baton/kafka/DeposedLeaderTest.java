@@ -1,0 +1,58 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.BY_NAME;
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.partitions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Member;
+import java.io.IOException;
+import java.util.Set;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** The old node's route still names it, but it has stepped down and cannot reach the other. */
+class DeposedLeaderTest extends OnFakeRealm {
+  @Test
+  void endsAWaitingFetchWithAnError() throws Exception {
+    client.send(fetch(0), BY_NAME);
+    realm.await(() -> !realm.log(TOPIC, 0).watchers.isEmpty());
+
+    depose();
+
+    assertThat(partitions(client.receive(FetchResponseData.class)).getFirst().errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
+  void namesAndListsAMemberThatMayLeadInItsPlace() throws IOException {
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+
+    depose();
+
+    var response = client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    assertThat(response.topics().find(TOPIC).partitions())
+        .extracting(p -> p.leaderId())
+        .containsExactly(2, 1);
+    assertThat(response.brokers()).extracting(b -> b.nodeId()).containsExactly(1, 2);
+  }
+
+  private void depose() {
+    realm.reroute(
+        TOPIC,
+        0,
+        route ->
+            route.setLeg(route.getLeg().toBuilder().addMembers(Member.newBuilder().setNode(2))));
+    realm.run(
+        () -> {
+          realm.fresh.serving = false;
+          realm.old.lostLeads = Set.of(new PartitionId(realm.topic(TOPIC).getNumber(), 0));
+        });
+    realm.skipMs(10);
+  }
+}
