@@ -13,6 +13,8 @@ whom it reaches. A route counts only if its leader confirms it, with a quorum an
 stop if the nodes that stay do not have, between them, all that the stopping ones have. Silence is a no. `safe-to-stop`,
 `drain`, `decommission`, `move release`, `retire`, an upgrade's steps and SIGTERM all use it. The question is the
 `holdings` inquiry that both releases answer, with an optional field that makes a new node's answer shorter.
+A node of a released build still judges alone. So the command asks a new node if `--admin` lists one, and does not take
+an old node's yes after its no.
 
 **Cost.** One answer from every node for each yes, with a route for each partition. The node's own view is tried first,
 so a wait for a drain costs nothing more. A drain or SIGTERM (up to its 25 s) now waits for a refill.

@@ -193,6 +193,21 @@ class OperatingTest {
   }
 
   @Test
+  void aNodeOfAReleasedBuildDoesNotOverruleOneThatHasAskedTheOthers() throws IOException {
+    List<String> oldNodeAsked = node.on(AdminRoute.RETIRE, Answer.DONE);
+    try (var upgraded = new ScriptedNode()) {
+      upgraded.takesCensus = true;
+      upgraded.on(AdminRoute.STATUS, oldClusterAtLevel(4));
+      upgraded.on(AdminRoute.RETIRE, Answer.notYet("node 7 has clients"));
+      String both = node.address() + "," + upgraded.address();
+
+      Invocation.of("retire", "old", "--admin", both, "--secret-file", dir + "/secret")
+          .assertFailsWith("node 7 has clients");
+    }
+    assertThat(oldNodeAsked).isEmpty();
+  }
+
+  @Test
   void namesAMissingSecretFile() throws IOException {
     Files.delete(dir.resolve("secret"));
     run("status").assertFailsWith("secret does not exist");

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.Bodies;
+import dev.baton.server.admin.HttpCall;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,6 +34,8 @@ final class ScriptedNode implements AutoCloseable {
 
   private final Set<AdminRoute> scripted = EnumSet.noneOf(AdminRoute.class);
 
+  volatile boolean takesCensus;
+
   ScriptedNode() throws IOException {
     server.start();
     on(AdminRoute.READY, Answer.DONE);
@@ -57,9 +60,12 @@ final class ScriptedNode implements AutoCloseable {
     return requests;
   }
 
-  private static void send(HttpExchange exchange, Answer answer) throws IOException {
+  private void send(HttpExchange exchange, Answer answer) throws IOException {
     try (exchange) {
       byte[] body = Bodies.write(answer.body());
+      if (takesCensus) {
+        exchange.getResponseHeaders().set(HttpCall.CENSUS_HEADER, "1");
+      }
       exchange.sendResponseHeaders(answer.code(), body.length);
       exchange.getResponseBody().write(body);
     }

@@ -49,6 +49,15 @@ public final class AdminClient {
   private static final Set<AdminRoute> FOR_CERTAIN_NODES =
       Set.of(AdminRoute.INIT, AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER);
 
+  /** A node of a released build would judge these by its own routes and links. */
+  private static final Set<AdminRoute> VERDICTS =
+      Set.of(
+          AdminRoute.CHECK_STOP,
+          AdminRoute.DECOMMISSION,
+          AdminRoute.RELEASE_MOVE,
+          AdminRoute.RETIRE,
+          AdminRoute.ADVANCE_UPGRADE);
+
   /** A little longer than a node takes to answer that it has given up. */
   private static final long MAX_ANSWER_WAIT_MS = 12_000;
 
@@ -188,10 +197,17 @@ public final class AdminClient {
     var search = new NodeSearch(nodes, access.tls(), timeout.toMillis(), searchPatience.toMillis());
     AdminException failure = null;
     int opinions = 0;
+    boolean judged = false;
+    if (VERDICTS.contains(route)) {
+      search.preferCensus();
+    }
     while (opinions < MAX_OPINIONS || FOR_CERTAIN_NODES.contains(route)) {
       Address node = next(search).orElse(null);
       if (node == null) {
         break;
+      }
+      if (judged && !search.takesCensus(node)) {
+        continue;
       }
       Response answer;
       try {
@@ -216,6 +232,9 @@ public final class AdminClient {
         failure = latest;
       }
       opinions++;
+      // An upgrade's "not yet" is no failure, and it must be able to go back from a faulty build.
+      judged |=
+          VERDICTS.contains(route) && route != AdminRoute.ADVANCE_UPGRADE && answer.takesCensus();
     }
     throw failure != null
         ? failure

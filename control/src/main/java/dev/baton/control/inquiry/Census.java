@@ -90,6 +90,14 @@ public final class Census {
     return accounts.values();
   }
 
+  /**
+   * How long to hold back a no. Commands ask again at once, and in a large realm a census is much
+   * work, most of all for a node of a released build.
+   */
+  public long restMs() {
+    return Math.min(PATIENCE_MS, 3 * (host.scheduler().nowMs() - startedAtMs));
+  }
+
   public boolean hasAnswered(int node) {
     return links.containsKey(node);
   }

@@ -88,7 +88,11 @@ final class Hazards {
           tallies.forEach(
               (predicate, it) ->
                   reasons.add(StopSurvey.describe(it.partitions(), it.example(), predicate)));
-          done.accept(reasons);
+          if (reasons.isEmpty()) {
+            done.accept(reasons);
+          } else {
+            host.scheduler().after(census.restMs(), () -> done.accept(reasons));
+          }
         });
   }
 

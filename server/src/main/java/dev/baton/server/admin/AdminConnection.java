@@ -93,6 +93,7 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   private static FullHttpResponse response(Answer answer) {
     var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, answer.code());
     response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    response.headers().set(HttpCall.CENSUS_HEADER, "1");
     if (answer.body() instanceof Document document) {
       response.content().writeBytes(document.bytes());
       response

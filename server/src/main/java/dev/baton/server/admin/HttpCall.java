@@ -16,9 +16,12 @@ import org.jspecify.annotations.Nullable;
  * than Netty or the JDK's newer client.
  */
 public final class HttpCall {
-  /** An HTTP status code and its body. */
+  /** An HTTP status code and its body, and whether the node sent {@link #CENSUS_HEADER}. */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Response(int code, byte[] body) {}
+  public record Response(int code, byte[] body, boolean takesCensus) {}
+
+  /** Marks a node that asks the others before it calls anything safe, as no released build does. */
+  public static final String CENSUS_HEADER = "Baton-Census";
 
   private static final int MAX_ANSWER_BYTES = 64 << 20;
 
@@ -59,7 +62,10 @@ public final class HttpCall {
               ? connection.getInputStream()
               : Objects.requireNonNullElse(
                   connection.getErrorStream(), InputStream.nullInputStream());
-      return new Response(code, answer.readNBytes(MAX_ANSWER_BYTES));
+      return new Response(
+          code,
+          answer.readNBytes(MAX_ANSWER_BYTES),
+          connection.getHeaderField(CENSUS_HEADER) != null);
     } finally {
       connection.disconnect();
     }

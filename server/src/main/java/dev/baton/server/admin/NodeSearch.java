@@ -11,11 +11,13 @@ import java.net.ConnectException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
@@ -34,15 +36,19 @@ public final class NodeSearch {
 
   private static final int MAX_FAILURES_NAMED = 3;
 
-  private record Probe(Address node, boolean serving, @Nullable String failure) {}
+  private record Probe(
+      Address node, boolean serving, boolean takesCensus, @Nullable String failure) {}
 
   private final Queue<Address> unprobed;
   private final @Nullable SSLSocketFactory tls;
   private final long deadlineNanos;
   private final long patienceMs;
   private final BlockingQueue<Probe> finished = new LinkedBlockingQueue<>();
+  private final Queue<Address> secondBest = new ArrayDeque<>();
   private final Queue<Address> notServing = new ArrayDeque<>();
   private final Map<Address, String> failures = new LinkedHashMap<>();
+  private final Set<Address> censusTakers = new HashSet<>();
+  private boolean prefersCensus;
   private int running;
   private boolean anyAnswered;
 
@@ -54,6 +60,16 @@ public final class NodeSearch {
     unprobed = new ArrayDeque<>(nodes);
     deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMs);
     nodes.forEach(node -> failures.put(node, "no answer in time"));
+  }
+
+  /** From now on, nodes of a released build come after the others that serve. */
+  public void preferCensus() {
+    prefersCensus = true;
+  }
+
+  /** Whether the node said so in its answer to a probe. */
+  public boolean takesCensus(Address node) {
+    return censusTakers.contains(node);
   }
 
   public long remainingMs() {
@@ -82,12 +98,16 @@ public final class NodeSearch {
         continue;
       }
       anyAnswered = true;
-      if (probe.serving()) {
+      if (probe.takesCensus()) {
+        censusTakers.add(probe.node());
+      }
+      if (probe.serving() && (probe.takesCensus() || !prefersCensus)) {
         return Optional.of(probe.node());
       }
-      notServing.add(probe.node());
+      (probe.serving() ? secondBest : notServing).add(probe.node());
     }
-    return remainingMs() > 0 ? Optional.ofNullable(notServing.poll()) : Optional.empty();
+    Queue<Address> rest = secondBest.isEmpty() ? notServing : secondBest;
+    return remainingMs() > 0 ? Optional.ofNullable(rest.poll()) : Optional.empty();
   }
 
   /** Notes that a node failed after its probe. */
@@ -111,12 +131,14 @@ public final class NodeSearch {
 
   private Probe probe(Address node) {
     try {
-      int code =
-          HttpCall.send(node, tls, AdminRoute.READY, null, new byte[0], remainingMs()).code();
+      HttpCall.Response answer =
+          HttpCall.send(node, tls, AdminRoute.READY, null, new byte[0], remainingMs());
+      int code = answer.code();
       boolean isNode = code == HTTP_OK || code == HTTP_UNAVAILABLE;
-      return new Probe(node, code == HTTP_OK, isNode ? null : "not a Baton admin port");
+      return new Probe(
+          node, code == HTTP_OK, answer.takesCensus(), isNode ? null : "not a Baton admin port");
     } catch (IOException e) {
-      return new Probe(node, false, describe(e));
+      return new Probe(node, false, false, describe(e));
     }
   }
 
