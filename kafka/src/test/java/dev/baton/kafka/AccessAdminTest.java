@@ -114,13 +114,6 @@ class AccessAdminTest extends OnSecuredRealm {
   }
 
   @Test
-  void refusesAHostThatIsLongerThanAnyAddress() {
-    AclBinding padded = acl("orders", PatternType.LITERAL, "0".repeat(50) + "::1");
-
-    assertFails(root.createAcls(List.of(padded)).all(), InvalidRequestException.class);
-  }
-
-  @Test
   void aDeletionThatFindsNothingStillKeepsOutLateAdditions() throws Exception {
     root.deleteAcls(List.of(acl("orders", PatternType.LITERAL, "*").toFilter())).all().get();
 

@@ -22,9 +22,6 @@ import org.apache.kafka.common.resource.ResourceType;
 final class Acls {
   private static final String NAME = "\\P{Cntrl}{1,255}";
 
-  /** The longest IPv6 range, written with an IPv4 address at its end. */
-  private static final int MAX_HOST_CHARS = 49;
-
   private Acls() {}
 
   static Acl checked(AclCreation asked) {
@@ -36,9 +33,6 @@ final class Acls {
         binding.pattern().resourceType() != ResourceType.CLUSTER
             || asked.resourceName().equals(Resource.CLUSTER_NAME),
         "the cluster's only name is " + Resource.CLUSTER_NAME);
-    require(
-        asked.host().length() <= MAX_HOST_CHARS,
-        "a host has at most " + MAX_HOST_CHARS + " characters");
     // Kafka takes a host's name and never matches it, so that a denial would silently do nothing.
     var _ = HostPattern.parse(asked.host());
     return of(binding);

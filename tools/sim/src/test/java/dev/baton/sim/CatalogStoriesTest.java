@@ -147,6 +147,10 @@ class CatalogStoriesTest extends Stories {
     assertThat(ask(cut, CatalogStoriesTest::confirm).getStatus()).isEqualTo(Status.OK);
     assertThat(orders(cut.process()).getConfigsMap()).containsEntry(KEY, "1");
     assertThat(ask(cut, configure("2", Sender.SELF)).getStatus()).isEqualTo(Status.OK);
+
+    cut.kill();
+    cut.start();
+    scenario.runUntil("it serves again", () -> cut.process().isServing());
   }
 
   @Test
