@@ -16,6 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** KIP-848 members, whose requests and answers cross changes of their epochs. */
 final class MemberEpochTest extends RealmFixture {
@@ -111,6 +112,20 @@ final class MemberEpochTest extends RealmFixture {
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     assertThat(client.await(classic).errorCode()).isZero();
     assertThat(other.subscribe("a", TOPIC).errorCode()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Java sends no leave if it closes between being sent on and finding the new node")
+  void aMemberThatClosesJustAsItIsSentOnDoesNotKeepItsPartitions() {
+    var java = Connection.ofJava(realm.one);
+    var joined = java.subscribe("a", TOPIC);
+    shard.handOff(realm.two);
+    assertThat(java.beat(staying(joined)).errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+
+    java.hungUp = true;
+    realm.clock.advance(20_000);
+
+    assertThat(count(new Connection(realm.two).subscribe("b", TOPIC))).isEqualTo(2);
   }
 
   /**

@@ -58,6 +58,9 @@ public final class Committers {
 
     private final Map<PartitionId, Committer> partitions = new HashMap<>();
 
+    /** The connection that last took over any of its offsets. */
+    long lastAdmitted;
+
     private Group(String name) {
       this.name = name;
       inherited = topicIndex.of(name);
@@ -162,11 +165,7 @@ public final class Committers {
     return recent.connection() == pending.origin().getConnection()
         || sequencer.wasSentHereSince(pending, recent.since())
         || Sequencer.wasSentAfter(pending, token.getShardEpoch(), token.getCounter())
-        || hasWrittenLast(group, pending.origin().getConnection());
-  }
-
-  private boolean hasWrittenLast(String group, long connection) {
-    return of(group).partitions.values().stream().anyMatch(last -> last.connection == connection);
+        || of(group).lastAdmitted == pending.origin().getConnection();
   }
 
   /** A token after which no group of this name was deleted. */

@@ -237,7 +237,10 @@ public final class OffsetWriter {
       }
       writes.removeIf(write -> write.last == null);
       if (validate()) {
-        writes.forEach(write -> known.keep(write.partition, requireNonNull(write.last)));
+        for (Write write : writes) {
+          known.keep(write.partition, requireNonNull(write.last));
+          known.lastAdmitted = pending.origin().getConnection();
+        }
         stampAndSend();
       }
     }

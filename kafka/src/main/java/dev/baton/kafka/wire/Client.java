@@ -2,6 +2,7 @@ package dev.baton.kafka.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.model.BrokenInvariant;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.mirror.TaskQueue;
@@ -283,7 +284,7 @@ public final class Client {
   void guard(Exchange exchange, Runnable step) {
     try {
       step.run();
-    } catch (IllegalStateException brokenInvariant) {
+    } catch (BrokenInvariant brokenInvariant) {
       // Only a broken invariant halts the node.
       throw brokenInvariant;
     } catch (RuntimeException e) {
