@@ -116,7 +116,9 @@ class GateTest {
     try (Socket client = Loopback.connect(node.port)) {
       node.audit.beforeAnswer =
           () -> {
-            CloseHelper.close(client::shutdownOutput);
+            if (!client.isOutputShutdown()) {
+              CloseHelper.close(client::shutdownOutput);
+            }
             outcomes.add(node.audit.saved.getLast().getOutcome());
           };
       String request =
