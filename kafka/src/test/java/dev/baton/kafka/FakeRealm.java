@@ -268,7 +268,9 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
       }
       log.startOffset = Math.max(log.startOffset, before);
       log.changed(null);
-    } else if (isRetry(log, request.getWrite().getRecords())) {
+    } else if (request.hasFindRetry() && !isRetry(log, request.getFindRetry())) {
+      return Replies.refused("the batch is not stored");
+    } else if (request.hasFindRetry() || isRetry(log, request.getWrite().getRecords())) {
       reply
           .setOffset(-1)
           .setPresumedRetry(true)

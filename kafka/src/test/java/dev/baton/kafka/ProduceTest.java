@@ -13,6 +13,7 @@ import static dev.baton.kafka.Samples.records;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Records;
@@ -22,6 +23,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.kafka.wire.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +31,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -119,22 +123,88 @@ class ProduceTest extends OnFakeRealm {
   }
 
   @Test
-  void acknowledgesAForgottenRetryWithNoOffsetRatherThanSearchFarForIt() throws IOException {
+  void believesARetryThatItCannotFindOnlyOfALibraryThatNeverReusesASequence() throws IOException {
     for (int i = 0; i < 20; i++) {
       var later = new SimpleRecord(2, new byte[1_000_000]);
       write(client, 0, MemoryRecords.withRecords(Compression.NONE, later));
     }
     write(client, 0, sentAt(1, 7, 0));
 
-    var answer = write(client, 0, sentAt(1, 7, 0));
-
-    assertThat(answer.errorCode()).isZero();
-    assertThat(answer.baseOffset()).isEqualTo(-1);
-    try (var sarama = new RawClient(realm.old, "sarama")) {
-      assertThat(write(sarama, 0, sentAt(1, 7, 0)).errorCode())
-          .as("unless its library reuses sequences")
-          .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+    assertThat(write(client, 0, sentAt(1, 7, 0)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+    realm.run(() -> realm.old.hasReplicas = false);
+    assertThat(write(client, 0, sentAt(1, 7, 0)).errorCode())
+        .isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+    try (var java = new RawClient(realm.old)) {
+      java.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+      var answer = write(java, 0, sentAt(1, 7, 0));
+      assertThat(answer.errorCode()).isZero();
+      assertThat(answer.baseOffset()).isEqualTo(-1);
     }
+  }
+
+  @Test
+  void acknowledgesTheRetryOfABatchThatIsOverALimitWhichWasLoweredSince() throws IOException {
+    var large = new SimpleRecord(1, new byte[2 << 20]);
+    MemoryRecords stored =
+        MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, large);
+    var asAppended =
+        Records.newBuilder()
+            .setProducerId(7)
+            .setCount(1)
+            .setMaxTimestamp(1)
+            .setPayload(ByteString.copyFrom(stored.buffer()));
+    realm.run(() -> FakeRealm.append(realm.log(Samples.TOPIC, 0), asAppended.build()));
+
+    var retry = write(client, 0, stored);
+    var next =
+        write(
+            client,
+            0,
+            MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 1, large));
+
+    assertThat(retry.errorCode()).isZero();
+    assertThat(retry.baseOffset()).isZero();
+    assertThat(next.errorCode()).isEqualTo(Errors.MESSAGE_TOO_LARGE.code());
+  }
+
+  @Test
+  void startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved() throws IOException {
+    write(client, 0, sentAt(1, 7, 0));
+    realm.run(() -> realm.log(Samples.TOPIC, 0).startOffset = 1);
+    realm.run(() -> realm.log(Samples.TOPIC, 0).batches.clear());
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+
+    assertThat(write(client, 0, sentAt(1, 7, 0)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+  }
+
+  @Test
+  void searchesFarForAForgottenProducersBatchThatOnlySeemsNew() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      var later = new SimpleRecord(Long.MAX_VALUE - 1, new byte[1_000_000]);
+      write(client, 0, MemoryRecords.withRecords(Compression.NONE, later));
+    }
+    MemoryRecords batch = sentAt(realm.wallClockMs(), 7, 0);
+    write(client, 0, batch);
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+
+    assertThat(write(client, 0, batch).baseOffset()).isEqualTo(20);
+  }
+
+  @Test
+  void letsAForgottenProducerSendANewScheduledMessageInANewEpoch() throws IOException {
+    var due = new RecordHeader("baton-deliver-at", "1".getBytes(StandardCharsets.UTF_8));
+    var record = new SimpleRecord(realm.wallClockMs(), null, new byte[1], new Header[] {due});
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+
+    var answer =
+        write(
+            client,
+            0,
+            MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 1, record));
+
+    assertThat(answer.errorCode()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
   }
 
   @Test
@@ -190,7 +260,7 @@ class ProduceTest extends OnFakeRealm {
     assertThat(write(client, 0, sentAt(1, 7, 0)).errorCode())
         .as("the leader can look for it")
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    assertThat(write(client, 0, fresh).errorCode()).isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
+    assertThat(write(client, 0, fresh).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer;
+import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
@@ -89,6 +90,8 @@ final class DataService implements Service {
       commit(request, done);
     } else if (request.hasBarrier()) {
       term.barrier(reply -> done.accept(Replies.isOk(reply) ? withBounds(reply) : reply));
+    } else if (request.hasFindRetry()) {
+      findRetry(request.getFindRetry(), term.lastIndex(), done);
     } else if (request.hasReadCommit()) {
       readCommit(request.getReadCommit(), done);
     } else {
@@ -98,23 +101,49 @@ final class DataService implements Service {
 
   private void produce(Records records, Consumer<Reply> done) {
     loadMeter.onRequest(records.getPayload().size());
-    boolean needsMore = minInSync.exceedsMajority() && !records.getAnyQuorum();
-    Reply stored = replica.state().data().acknowledgeRetry(records);
-    if (stored != null && needsMore) {
-      minInSync.confirm(stored, true, done);
-    } else if (stored != null) {
-      done.accept(stored);
-    } else if (writes.isQueueFull()) {
+    if (acknowledgeRetry(records, done)) {
+      return;
+    }
+    if (writes.isQueueFull()) {
       done.accept(CANNOT_KEEP_UP);
     } else {
       writes.whenRoomFor(
           records.getSerializedSize(),
-          () -> appendOrRefuse(records, needsMore, done),
+          () -> appendOrRefuse(records, done),
           () -> done.accept(Replies.of(Status.NO_LEADER)));
     }
   }
 
-  private void appendOrRefuse(Records records, boolean needsMore, Consumer<Reply> done) {
+  /** The batch may be among the entries that have yet to commit, up to that index. */
+  private void findRetry(Records records, long lastIndex, Consumer<Reply> done) {
+    Consumer<Reply> look =
+        confirmed -> {
+          if (confirmed.getIndex() < lastIndex) {
+            findRetry(records, lastIndex, done);
+          } else if (!acknowledgeRetry(records, done)) {
+            done.accept(Replies.refused("the batch is not stored"));
+          }
+        };
+    term.barrier(Replies.then(look, done));
+  }
+
+  /** Returns false, with no answer, unless the batch is known to be stored. */
+  private boolean acknowledgeRetry(Records records, Consumer<Reply> done) {
+    Reply stored = replica.state().data().acknowledgeRetry(records);
+    if (stored != null && needsMoreCopies(records)) {
+      minInSync.confirm(stored, true, done);
+    } else if (stored != null) {
+      done.accept(stored);
+    }
+    return stored != null;
+  }
+
+  private boolean needsMoreCopies(Records records) {
+    return minInSync.exceedsMajority() && !records.getAnyQuorum();
+  }
+
+  private void appendOrRefuse(Records records, Consumer<Reply> done) {
+    boolean needsMore = needsMoreCopies(records);
     Reply tooFew = needsMore ? minInSync.refusal() : null;
     int full = host.directory().memberWithFullDisk(replica.route().getLeg());
     if (!Payloads.areIntact(records)) {
@@ -158,7 +187,7 @@ final class DataService implements Service {
         stamp(records),
         reply -> {
           writes.giveBack(records.getSerializedSize());
-          outOfOrder.answerOrPark(records, reply, done);
+          outOfOrder.answerOrPark(records, withRetention(reply), done);
           retention.onAppended();
           if (records.getScheduledCount() > 0) {
             scheduledDelivery.onScheduled(records);
@@ -174,16 +203,27 @@ final class DataService implements Service {
   /** Only after a barrier: another leader, which did not see the producer go, may have taken it. */
   private void refuseIfStillLost(Records records, Consumer<Reply> done) {
     if (hasUnrecordedLoss(records)) {
-      done.accept(ProducerTable.FORGOTTEN);
+      done.accept(withRetention(ProducerTable.FORGOTTEN));
     } else {
       append(records, done);
     }
   }
 
+  /** The port searches the log for a forgotten producer's batch, and must know what it can miss. */
+  private Reply withRetention(Reply reply) {
+    Chunk oldest =
+        reply.getStatus() == Status.PRODUCER_FORGOTTEN
+            ? replica.state().data().records().first()
+            : null;
+    return oldest == null
+        ? reply
+        : reply.toBuilder().setRetainedSinceMs(oldest.getLastAppendMs()).build();
+  }
+
   private Stamp stamp(Records records) {
     int level = host.directory().nodeState().getFeatureLevel();
     boolean ages = records.hasProducerId() && level >= FeatureLevel.STEADY_AGES;
-    long nowMs = clocks.appendMs();
+    long nowMs = scheduledDelivery.appendMsFor(records, clocks.appendMs());
     return new Stamp(
         ages ? Math.min(level, FeatureLevel.FENCES) : 0,
         nowMs,

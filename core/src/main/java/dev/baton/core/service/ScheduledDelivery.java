@@ -43,6 +43,7 @@ final class ScheduledDelivery {
   private final WriteBudget.Account budget;
   private Scheduler.@Nullable Timer timer;
   private long timerDueMs = Long.MAX_VALUE;
+  private long lastAppendMs;
 
   /** One delivery at a time, and none until the inherited entries have committed. */
   private boolean busy = true;
@@ -64,6 +65,29 @@ final class ScheduledDelivery {
     this.budget = budget;
     term.whenEnded(this::cancelTimer);
     term.whenOpen(this::resume);
+  }
+
+  /**
+   * The time to give a batch, which picks its messages' lanes. Messages for one time are delivered
+   * from the longest lane first, which is their order only if that time never falls.
+   */
+  long appendMsFor(Records records, long nowMs) {
+    if (records.getScheduledCount() == 0) {
+      return nowMs;
+    }
+    if (lastAppendMs == 0) {
+      lastAppendMs =
+          replica.tail().stream()
+              .map(Entry::getRecords)
+              .filter(inherited -> inherited.getScheduledCount() > 0)
+              .mapToLong(Records::getAppendTimeMs)
+              .reduce(replica.state().data().schedule().lastAppendMs(), Math::max);
+    }
+    lastAppendMs = Math.max(lastAppendMs, nowMs);
+    long latestDueMs =
+        records.getScheduledList().stream().mapToLong(Scheduled::getDueMs).max().orElseThrow();
+    // Any time from then on picks the same lanes, and the batch's other records age from it.
+    return Math.max(nowMs, Math.min(lastAppendMs, latestDueMs));
   }
 
   void onScheduled(Records records) {

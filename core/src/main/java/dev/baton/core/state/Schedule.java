@@ -72,6 +72,15 @@ public final class Schedule {
     return histories().mapToLong(History::bytes).sum();
   }
 
+  /** The latest time that any of the lanes' batches was given, or zero. */
+  public long lastAppendMs() {
+    return histories()
+        .flatMap(history -> history.chunks().stream())
+        .mapToLong(ChunkOrBuilder::getLastAppendMs)
+        .max()
+        .orElse(0);
+  }
+
   /** The time of the soonest message, or {@link Long#MAX_VALUE} if there is none. */
   public long nextDueMs() {
     long next = Long.MAX_VALUE;

@@ -8,7 +8,9 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.produce.OldRetries.Miss;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -24,20 +26,15 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * that it goes back from the producer's later batches, to see what is stored under those sequences.
  */
 final class FirstOffsets {
-  /** The search would cost too much, or could not find such a batch. */
-  private static final long UNKNOWN = -1;
+  private static final long NO_MATCH = -1;
 
   /** Other records are stored under the batch's sequences. */
   private static final long TAKEN = -2;
 
-  /** No retained batch is the first copy, if that has the same timestamps. */
-  private static final long ABSENT = -3;
-
-  /** This node has no replica, or no time. Another try may find it. */
-  private static final long NOT_SEARCHED = -4;
-
-  /** A producer is forgotten after an idle hour. The other half is for its clock to be wrong. */
-  private static final long SURELY_NEW_MS = 30 * 60_000;
+  /**
+   * For a batch that passes for new if it is not found. Mostly the log has little that is newer.
+   */
+  private static final int MAX_SEARCHED_BYTES_IF_NEW = 256 << 20;
 
   private static final int MAX_SEARCHED_BYTES = 16 << 20;
   private static final int READ_BYTES = 256 << 10;
@@ -62,11 +59,16 @@ final class FirstOffsets {
     this.broker = broker;
   }
 
-  /** Gives what the log shows, or else the table's verdict. */
+  /** Gives what the log shows, or else what may be said without it. */
   void find(
       Client client, PartitionId partition, Records retry, Reply verdict, Consumer<Reply> done) {
     if (retry.getScheduledCount() > 0 || queued.size() == MAX_QUEUED) {
-      done.accept(unfound(retry, verdict, retry.getScheduledCount() > 0 ? UNKNOWN : NOT_SEARCHED));
+      done.accept(
+          unfound(
+              client,
+              retry,
+              verdict,
+              retry.getScheduledCount() > 0 ? Miss.UNKNOWN : Miss.NOT_SEARCHED));
       return;
     }
     var search = new Search(client, partition, retry, verdict, done);
@@ -77,23 +79,10 @@ final class FirstOffsets {
     }
   }
 
-  /**
-   * A producer that is told that it was forgotten sends the same records again as new ones. So it
-   * is told only if they are not stored: they are too young for that, or the whole search has shown
-   * it.
-   */
-  private Reply unfound(Records retry, Reply verdict, long outcome) {
-    if (verdict.getStatus() != Status.PRODUCER_FORGOTTEN
-        || outcome == ABSENT
-        || retry.getMaxTimestamp() > broker.scheduler().wallClockMs() - SURELY_NEW_MS) {
-      return verdict;
-    }
-    return outcome == NOT_SEARCHED
-        ? Replies.of(Status.NOT_YET, "this node cannot look for the batch's first copy now")
-        : Replies.of(
-            Status.MAY_BE_STORED,
-            "the partition may have forgotten this idle producer, and this batch is so old that it"
-                + " may be stored already");
+  private Reply unfound(Client client, Records retry, Reply verdict, Miss miss) {
+    return Replies.isOk(verdict)
+        ? OldRetries.ofPresumed(verdict, miss, client.profile().has(Trait.NUMBERS_RECORDS_ONCE))
+        : OldRetries.ofForgotten(verdict, miss, retry, broker.scheduler().wallClockMs());
   }
 
   private void startNext() {
@@ -118,6 +107,7 @@ final class FirstOffsets {
     long readFrom = Long.MAX_VALUE;
 
     boolean reachedEnd;
+    boolean wasTrimmed;
     long stepBack = FIRST_STEP_BACK;
     long bytesLeft = MAX_SEARCHED_BYTES;
 
@@ -129,12 +119,15 @@ final class FirstOffsets {
       this.done = done;
       this.verdict = verdict;
       before = verdict.getStoredBefore();
+      if (!Replies.isOk(verdict) && OldRetries.seemsNew(retry, broker.scheduler().wallClockMs())) {
+        bytesLeft = MAX_SEARCHED_BYTES_IF_NEW;
+      }
     }
 
     void giveUpIfQueued() {
       if (!started) {
         queued.remove(this);
-        done.accept(unfound(retry, verdict, NOT_SEARCHED));
+        done.accept(unfound(client, retry, verdict, Miss.NOT_SEARCHED));
       }
     }
 
@@ -142,7 +135,7 @@ final class FirstOffsets {
     void start() {
       started = true;
       if (client.isClosed()) {
-        end(NOT_SEARCHED);
+        miss(Miss.NOT_SEARCHED);
         return;
       }
       long until = before == 0 ? Long.MAX_VALUE : before;
@@ -157,7 +150,7 @@ final class FirstOffsets {
 
     void goBack() {
       if (before <= verdict.getStartOffset() || bytesLeft < 0) {
-        end(reachedEnd ? ABSENT : UNKNOWN);
+        miss(!reachedEnd ? Miss.UNKNOWN : wasTrimmed ? Miss.ABSENT : Miss.NEVER_STORED);
         return;
       }
       long until = before;
@@ -175,15 +168,21 @@ final class FirstOffsets {
 
     void scan(Broker.Reading reading, long until, Runnable otherwise) {
       if (reading.status() != Status.OK) {
-        end(NOT_SEARCHED);
+        miss(Miss.NOT_SEARCHED);
         return;
       }
+      wasTrimmed |= reading.startOffset() > 0;
       reachedEnd |= reading.batches().isEmpty() && readFrom >= reading.endOffset();
       long next = until;
       for (Batch batch : reading.batches()) {
         long found = compare(batch);
-        if (found != UNKNOWN) {
-          end(found);
+        if (found != NO_MATCH) {
+          end(
+              found == TAKEN
+                  ? Replies.of(
+                      Status.OUT_OF_SEQUENCE,
+                      "other records are stored under sequence " + retry.getFirstSequence())
+                  : verdict.toBuilder().clearStatus().setOffset(found).build());
           return;
         }
         bytesLeft -= batch.getPayload().size();
@@ -199,7 +198,7 @@ final class FirstOffsets {
     long compare(Batch batch) {
       if (batch.getPayload().asReadOnlyByteBuffer().slice().getLong(PRODUCER_ID_AT)
           != retry.getProducerId()) {
-        return UNKNOWN;
+        return NO_MATCH;
       }
       RecordBatch stored = OutgoingRecords.copyOf(batch).firstBatch();
       // Sequences wrap.
@@ -207,7 +206,7 @@ final class FirstOffsets {
       int behind = -ahead & Integer.MAX_VALUE;
       if (stored.producerEpoch() != retry.getProducerEpoch()
           || (ahead >= batch.getCount() && behind >= retry.getCount())) {
-        return UNKNOWN;
+        return NO_MATCH;
       }
       boolean same =
           ahead == 0
@@ -217,17 +216,14 @@ final class FirstOffsets {
       return same ? batch.getBaseOffset() : TAKEN;
     }
 
-    void end(long outcome) {
+    void miss(Miss miss) {
+      end(unfound(client, retry, verdict, miss));
+    }
+
+    void end(Reply answer) {
       running--;
       broker.scheduler().soon(FirstOffsets.this::startNext);
-      if (outcome == TAKEN) {
-        String cause = "other records are stored under sequence " + retry.getFirstSequence();
-        done.accept(Replies.of(Status.OUT_OF_SEQUENCE, cause));
-      } else if (outcome < 0) {
-        done.accept(unfound(retry, verdict, outcome));
-      } else {
-        done.accept(verdict.toBuilder().clearStatus().setOffset(outcome).build());
-      }
+      done.accept(answer);
     }
   }
 }

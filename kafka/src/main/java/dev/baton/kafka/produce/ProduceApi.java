@@ -81,6 +81,10 @@ public final class ProduceApi {
     }
   }
 
+  private static boolean isTooLarge(PartitionWrite write, Topic topic) {
+    return requireNonNull(write.sent).size() > TopicSetting.MAX_MESSAGE_BYTES.of(topic);
+  }
+
   /** Only facts get a code that makes a client give up, or change its epoch. */
   private static Errors errorOf(Status status) {
     return switch (status) {
@@ -115,8 +119,9 @@ public final class ProduceApi {
       List<PartitionWrite> writes = message.writes;
       for (int i = 0; i < writes.size(); i++) {
         PartitionWrite write = writes.get(i);
+        Topic topic = topicOf(write);
         if (!write.hasFailed()
-            && !MetadataCache.has(topicOf(write), write.index)
+            && (topic == null || !MetadataCache.has(topic, write.index) || isTooLarge(write, topic))
             && exchange.awaitCatalog()) {
           return;
         }
@@ -166,12 +171,8 @@ public final class ProduceApi {
           .client()
           .profile()
           .produced(partition, exchange.version(), write.records().hasProducerId());
-      int bytes = requireNonNull(write.sent).size();
-      long maxBytes = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
-      if (bytes > maxBytes) {
-        String cause = "The batch has " + bytes + " bytes, and max.message.bytes is " + maxBytes;
-        write.fail(Errors.MESSAGE_TOO_LARGE, cause);
-        exchange.client().refusedBatches().onRefused(partition, write.records());
+      if (isTooLarge(write, topic)) {
+        refuseUnlessStored(write, topic, partition);
       } else if (refresh.refusesBatch(exchange.client())) {
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
       } else if (!shed(write, partition)) {
@@ -182,6 +183,37 @@ public final class ProduceApi {
           traffic.admit(
               exchange.client(), partition, () -> call(write, partition, write.request()));
         }
+      }
+    }
+
+    /**
+     * A producer that hears MESSAGE_TOO_LARGE gives the records up, or sends them again in smaller
+     * batches. So the limit must be the present one, and must not have let the batch in before.
+     */
+    private void refuseUnlessStored(PartitionWrite write, Topic topic, PartitionId partition) {
+      String cause =
+          "The batch has %d bytes, and max.message.bytes is %d"
+              .formatted(
+                  requireNonNull(write.sent).size(), TopicSetting.MAX_MESSAGE_BYTES.of(topic));
+      exchange.client().refusedBatches().onRefused(partition, write.records());
+      if (!exchange.isCatalogConfirmed()) {
+        write.fail(Errors.NOT_LEADER_OR_FOLLOWER, cause + " as far as this node can tell");
+      } else if (!write.records().hasProducerId()) {
+        write.fail(Errors.MESSAGE_TOO_LARGE, cause);
+      } else {
+        unfinished++;
+        Records.Builder header = write.records().toBuilder().clearPayload().clearScheduled();
+        broker.call(
+            partition,
+            Request.newBuilder().setFindRetry(header).build(),
+            reply -> {
+              if (reply.getStatus() == Status.REFUSED) {
+                write.fail(Errors.MESSAGE_TOO_LARGE, cause);
+                partDone();
+              } else {
+                written(write, partition, reply);
+              }
+            });
       }
     }
 
@@ -239,19 +271,10 @@ public final class ProduceApi {
             partition,
             write.records(),
             reply,
-            better -> answer(write, partition, unlessInDoubt(better)));
+            better -> answer(write, partition, better));
       } else {
-        answer(write, partition, unlessInDoubt(reply));
+        answer(write, partition, reply);
       }
-    }
-
-    /** With no first copy found, only a library that never reuses a sequence is believed. */
-    private Reply unlessInDoubt(Reply reply) {
-      return reply.getPresumedRetry()
-              && reply.getOffset() < 0
-              && exchange.client().profile().has(Trait.REUSES_SEQUENCES)
-          ? Replies.of(Status.OUT_OF_SEQUENCE, "other records may be stored under its sequence")
-          : reply;
     }
 
     private void answer(PartitionWrite write, PartitionId partition, Reply reply) {

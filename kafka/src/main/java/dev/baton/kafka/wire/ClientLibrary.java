@@ -6,12 +6,12 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.FRAGILE_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.HANGS_IN_LOGIN;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.PIPELINES_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
-import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_SEQUENCES;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REWINDS_TO_EPOCH_END;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_SEQUENCES;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
@@ -28,6 +28,7 @@ public enum ClientLibrary {
       Redirection.THROTTLE,
       "",
       SURVIVES_CLOSE,
+      NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
       RETRIES_LOOKUPS,
       REWINDS_TO_EPOCH_END,
@@ -40,6 +41,7 @@ public enum ClientLibrary {
       Redirection.CLOSE,
       "",
       SURVIVES_CLOSE,
+      NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
       REWINDS_TO_EPOCH_END,
       KEEPS_COORDINATOR,
@@ -55,23 +57,20 @@ public enum ClientLibrary {
       HANGS_IN_LOGIN),
   KAFKAJS(
       Redirection.NONE,
-      "it rejoins its group, and a busy producer holds up retire until its own metadata refresh",
-      REUSES_SEQUENCES),
+      "it rejoins its group, and a busy producer holds up retire until its own metadata refresh"),
   FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE, RETRIES_LOOKUPS),
   SARAMA(
       Redirection.REFUSE,
       "it rejoins its group",
       RETRIES_LOOKUPS,
       OVERLOOKS_CLOSE,
-      REUSES_SEQUENCES,
       SKIPS_SEQUENCES),
 
   /** One so old that it gives no name. Any retry can leave its sequence numbers wrong for good. */
   OLD_IDEMPOTENT_SARAMA(
       Redirection.NONE,
       "it never follows, and a retry can fail all its later sends: restart it before retire",
-      OVERLOOKS_CLOSE,
-      REUSES_SEQUENCES),
+      OVERLOOKS_CLOSE),
   KAFKA_GO(
       Redirection.NONE,
       "it rejoins its group, and needs its configured addresses for as long as it runs"),
@@ -137,8 +136,8 @@ public enum ClientLibrary {
     /** Its admin client looks a coordinator up again only when it fails to connect to it. */
     KEEPS_COORDINATOR,
 
-    /** After a failed send, it can give new records the sequences of stored ones. */
-    REUSES_SEQUENCES,
+    /** It never gives new records the sequences of stored ones, even after a failed send. */
+    NUMBERS_RECORDS_ONCE,
 
     /**
      * A failed send starts a new epoch, in which the messages that it has queued keep their old

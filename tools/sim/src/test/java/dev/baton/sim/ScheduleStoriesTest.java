@@ -4,8 +4,10 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.sim.check.Timed;
 import dev.baton.sim.client.Producer;
@@ -41,6 +43,23 @@ class ScheduleStoriesTest extends Stories {
     scenario.runFor(12_000);
 
     assertThat(scenario.readAll(partition)).hasSize(5_000);
+  }
+
+  @Test
+  void messagesForOneTimeKeepTheirOrderWhenEveryClockStepsBack() {
+    start(3, 0);
+    var producer = new Producer(scenario.clients(), partition);
+    long dueMs = realm.wallClockMs() + 7_000;
+    producer.schedule(0, List.of(dueMs - realm.wallClockMs()));
+    scenario.drain(List.of(producer));
+    ByteString first = pending().getFirst().message().payload();
+    realm.machines().forEach(machine -> machine.skewWallClock(-3_000));
+    scenario.runFor(500);
+
+    producer.schedule(0, List.of(dueMs - realm.wallClockMs()));
+    scenario.runFor(11_000);
+
+    assertThat(scenario.readAll(partition)).hasSize(2).first().returns(first, Batch::getPayload);
   }
 
   @Test

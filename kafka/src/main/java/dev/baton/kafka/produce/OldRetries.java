@@ -1,0 +1,76 @@
+package dev.baton.kafka.produce;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Scheduled;
+import dev.baton.core.proto.Status;
+
+/** What may be said of a batch that is too old for the producer table, and was not found. */
+final class OldRetries {
+  /** Why the log's search gave no offset. */
+  enum Miss {
+    /** It would cost too much, or cannot find such a batch. */
+    UNKNOWN,
+
+    /** No retained batch is the first copy, if that has the same timestamps. */
+    ABSENT,
+
+    /** The same, and no batch has ever been removed. */
+    NEVER_STORED,
+
+    /** This node has no replica, or no time. Another try may find it. */
+    NOT_SEARCHED
+  }
+
+  /** A producer is forgotten after an idle hour. The other half is for its clock to be wrong. */
+  private static final long SURELY_NEW_MS = 30 * 60_000;
+
+  private OldRetries() {}
+
+  /**
+   * The table knows only that something is stored under the batch's sequences. That is this batch
+   * if the client's library is known never to give a sequence to other records.
+   */
+  static Reply ofPresumed(Reply verdict, Miss miss, boolean numbersRecordsOnce) {
+    if (numbersRecordsOnce || !verdict.getPresumedRetry()) {
+      return verdict;
+    }
+    return miss == Miss.NOT_SEARCHED
+        ? Replies.of(Status.OUTCOME_UNKNOWN, "this node cannot look for the batch's first copy now")
+        : Replies.of(
+            Status.MAY_BE_STORED,
+            "records are stored under this batch's sequences, and they may be others");
+  }
+
+  /**
+   * A producer that is told that it was forgotten sends the same records again as new ones. So it
+   * is told only if they were not stored: the search has covered all that could be their first
+   * copy, or it has gone as far as it can and they are too young.
+   */
+  static Reply ofForgotten(Reply verdict, Miss miss, Records batch, long nowMs) {
+    if (miss == Miss.NOT_SEARCHED) {
+      return Replies.of(Status.NOT_YET, "this node cannot look for the batch's first copy now");
+    }
+    boolean wouldBeRetained =
+        verdict.getRetainedSinceMs() > 0
+            && verdict.getRetainedSinceMs() < batch.getMaxTimestamp() - SURELY_NEW_MS;
+    return miss == Miss.NEVER_STORED
+            || (miss == Miss.ABSENT && wouldBeRetained)
+            || seemsNew(batch, nowMs)
+        ? verdict
+        : Replies.of(
+            Status.MAY_BE_STORED,
+            "the partition may have forgotten this idle producer, and this batch is so old that it"
+                + " may be stored already");
+  }
+
+  /** By its producer's clock, which may be ahead. */
+  static boolean seemsNew(Records batch, long nowMs) {
+    long latestMs =
+        batch.getScheduledList().stream()
+            .mapToLong(Scheduled::getTimestamp)
+            .reduce(batch.getMaxTimestamp(), Math::max);
+    return latestMs > nowMs - SURELY_NEW_MS;
+  }
+}
