@@ -14,6 +14,9 @@ public final class Copies {
   /** A member that is waited for this long is out of sync until it has caught up. */
   private static final long MAX_LAG_MS = 5_000;
 
+  /** Under steady writes, a member that is a little slower than the others is never fully there. */
+  private static final long CAUGHT_UP_MS = 1_000;
+
   /** A seal ends the term, and with it the count. It waits for what is nearly there. */
   private static final long SEAL_PATIENCE_MS = 1_000;
 
@@ -32,6 +35,7 @@ public final class Copies {
   /** A member that lacks this entry is out of sync. It rises only while one does. */
   private long overdueIndex;
 
+  private long overdueSinceMs;
   private boolean reviewDue;
 
   Copies(Replica replica, IntToLongFunction matchIndex) {
@@ -49,7 +53,8 @@ public final class Copies {
       count += keepsUp && isUp ? 1 : 0;
       anyLags |= !keepsUp && isUp;
     }
-    if (anyLags) {
+    if (anyLags && nowMs() - overdueSinceMs > CAUGHT_UP_MS) {
+      overdueSinceMs = nowMs();
       overdueIndex = replica.persistent().commitIndex();
     }
     return count;

@@ -13,6 +13,7 @@ import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Observer.Event;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records.Predecessor;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
@@ -347,6 +348,32 @@ class ProducerStoriesTest extends Stories {
 
     producer.store(1);
     assertThat(realm.timeline().nowMs() - beganMs).isGreaterThan(200);
+  }
+
+  @Test
+  void aMemberThatIsALittleSlowerIsBackInSyncWhileOtherWritesGoOn() {
+    start(3, 0);
+    requireInSync(3);
+    var strict = new ScriptedProducer(scenario, partition);
+    var steady = new ScriptedProducer(scenario, partition);
+    Machine slower = follower(0);
+    var acks =
+        wires.alter(
+            (from, _, it) -> from == slower.id() && isOurs(it),
+            _ -> PeerMessage.getDefaultInstance());
+    strict.send(0, leader());
+    scenario.runFor(1_000);
+    assertThat(statusOf(strict, 1)).isEqualTo(Status.OVERLOADED);
+    slower.drive().slowDownEvenly(20);
+    acks.mend();
+
+    Status status = Status.OVERLOADED;
+    for (int sequence = 0; sequence < 1_000 && status != Status.OK; sequence++) {
+      steady.send(sequence, leader(), it -> it.setAnyQuorum(true));
+      status = statusOf(strict, 1);
+    }
+
+    assertThat(status).isEqualTo(Status.OK);
   }
 
   @Test
