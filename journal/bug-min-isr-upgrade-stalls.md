@@ -15,3 +15,7 @@ node of this build gives them away (`Deputy`). A released node that is asked ans
 
 **Test.** The three stories of `SafetyStoriesTest` that name it, and
 `UpgradeStoriesTest.itHaltsAtOnceIfATopicNeedsEveryNodeInSync`.
+
+**What failed.** Going back to the released build on four real nodes halted. Its controller kept planning the seats back
+onto the drained node, which was alone in its zone, and the plan that no new leader would seal counted against the stop.
+Such a plan no longer counts, and stand-ins are given a leader of this build where there is one.

@@ -9,6 +9,7 @@ took a write.
 
 **Fix.** A member counts only if it and the leader both say, in [the census](bug-last-copy-called-safe.md), that they
 reach each other.
+Each node's state also lists the neighbours that it cannot reach, so `status` shows such partitions as degraded.
 
 **Cost.** As there.
 

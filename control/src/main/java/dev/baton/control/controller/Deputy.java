@@ -74,11 +74,10 @@ final class Deputy {
 
   private boolean isInCharge() {
     Route control = host.routes().get(PartitionId.control(host.cluster()));
-    String build = host.directory().selfInfo().getBuild();
     List<Integer> alike =
         nodes().stream()
-            .filter(it -> it.getBuild().equals(build))
             .map(NodeInfo::getId)
+            .filter(host.directory()::runsThisBuild)
             .filter(host.directory()::isUp)
             .toList();
     return control != null

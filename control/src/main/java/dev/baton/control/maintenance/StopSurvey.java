@@ -130,9 +130,16 @@ final class StopSurvey {
         copyset -> {
           List<Integer> planned = copyset.route().getPlanned().getNodesList();
           return !Collections.disjoint(nodes, planned)
+              && !isHeldBack(copyset.route())
               && staying(planned, nodes) < Math.max(planned.size() / 2 + 1, copyset.minInSync());
         },
         "are planned on seats that cannot spare nodes " + nodes);
+  }
+
+  /** A controller of a released build may plan a seat on a drained node, and insist on it. */
+  private boolean isHeldBack(Route route) {
+    return directory.runsThisBuild(route.getLeader())
+        && Routes.wouldSeat(route, node -> directory.duties().of(node) != Duty.IN_SERVICE);
   }
 
   private long staying(List<Integer> seats, List<Integer> asked) {

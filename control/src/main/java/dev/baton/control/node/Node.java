@@ -6,6 +6,7 @@ import dev.baton.control.controller.Drainer;
 import dev.baton.control.controller.FeatureGate;
 import dev.baton.control.controller.FirstLegs;
 import dev.baton.control.controller.Lifecycle;
+import dev.baton.control.controller.LinkCheck;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.TopicAdmin;
 import dev.baton.control.controller.UpgradeWatch;
@@ -67,6 +68,7 @@ import dev.baton.core.port.RecordStore;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Transfers;
 import dev.baton.core.proto.ClientKind;
+import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
@@ -77,6 +79,7 @@ import dev.baton.core.service.LeaderServices;
 import dev.baton.core.service.ProducerLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -141,6 +144,7 @@ public final class Node {
   private final Broker broker;
   private final Operator operator;
   private final FeatureGate gate;
+  private final LinkCheck linkCheck;
   private final Drainer drainer;
   private final UpgradeWatch upgradeWatch;
   private final Maintenance maintenance;
@@ -230,6 +234,7 @@ public final class Node {
             config.producerLimits(),
             config.heapBytes());
     gate = new FeatureGate(host);
+    linkCheck = new LinkCheck(config.info(), config.seeds(), config.link());
     drainer = new Drainer(host, replicas, catalog);
     upgradeWatch = new UpgradeWatch(host, catalog);
     maintenance = new NodeMaintenance(host, catalog, inquiries, drainer, upgradeWatch);
@@ -262,7 +267,7 @@ public final class Node {
   }
 
   public void receive(EncodedEnvelope envelope) {
-    if (running && gate.admits(envelope.header())) {
+    if (running && gate.admits(envelope.header()) && !refuseIfMisnamed(envelope.header())) {
       host.peers().receive(envelope);
     }
   }
@@ -328,6 +333,17 @@ public final class Node {
   private boolean leads(PartitionId partition) {
     Replica replica = replicas.get(partition);
     return replica != null && replica.leadership() != null;
+  }
+
+  private boolean refuseIfMisnamed(Envelope header) {
+    if (header.hasHello()
+        && header.getNodeState().getRealmId() != 0
+        && replicas.control() == null) {
+      Optional<String> objection = linkCheck.objectionTo(header.getHello());
+      objection.ifPresent(host.observer()::refused);
+      running = objection.isEmpty();
+    }
+    return !running;
   }
 
   private void onUrgentChange() {

@@ -127,11 +127,14 @@ public final class StatusReport {
     leads.merge(route.getLeader(), 1, Integer::sum);
     var down = new ArrayList<Integer>();
     var restarted = new ArrayList<Integer>();
+    var cutOff = new ArrayList<Integer>();
     for (Member named : route.getLeg().getMembersList()) {
       seats.merge(named.getNode(), 1, Integer::sum);
       Member present = host.directory().incarnation(named.getNode());
       if (!named.equals(present)) {
         (present == null ? down : restarted).add(named.getNode());
+      } else if (host.directory().isCut(route.getLeader(), named.getNode())) {
+        cutOff.add(named.getNode());
       }
     }
     Collections.sort(down);
@@ -172,6 +175,13 @@ public final class StatusReport {
       degraded.add(
           new RealmStatus.Problem(
               name, "nodes " + down + " are down", "start them, or add a node to their zone"));
+      return Health.MEMBER_DOWN;
+    } else if (!cutOff.isEmpty()) {
+      degraded.add(
+          new RealmStatus.Problem(
+              name,
+              "its leader, node " + route.getLeader() + ", has no link with nodes " + cutOff,
+              "mend that link"));
       return Health.MEMBER_DOWN;
     } else if (!restarted.isEmpty()) {
       degraded.add(

@@ -151,6 +151,15 @@ public final class NodeDirectory {
 
   public void setNeighbours(Set<Integer> nodes) {
     neighbours = nodes;
+    publishUnreached();
+  }
+
+  /** Whether a node that is up has said that it has no link with a neighbour. */
+  public boolean isCut(int node, int neighbour) {
+    NodeState stands = nodeState(node);
+    return stands != null
+        && stands.getUnreachedCount() > 0
+        && stands.getUnreachedList().contains(neighbour);
   }
 
   /** Whether the node is up, but has been told to end. */
@@ -187,6 +196,11 @@ public final class NodeDirectory {
   public @Nullable NodeInfo info(int node) {
     Link link = links.get(node);
     return node == self.getNode() ? selfInfo : link == null ? null : link.info;
+  }
+
+  public boolean runsThisBuild(int node) {
+    NodeInfo known = info(node);
+    return known != null && known.getBuild().equals(selfInfo.getBuild());
   }
 
   /** The state of a node that is up. */
@@ -346,6 +360,7 @@ public final class NodeDirectory {
 
   void setUp(Link link, boolean up) {
     link.up = up;
+    publishUnreached();
     if (!countsWhileDown(link.node())) {
       nodesChanged();
     }
@@ -395,6 +410,13 @@ public final class NodeDirectory {
       addresses = everyone().map(NodeInfo::getPeerAddress).collect(Collectors.toSet());
     }
     return addresses.contains(address);
+  }
+
+  private void publishUnreached() {
+    List<Integer> unreached = neighbours.stream().filter(node -> !isUp(node)).sorted().toList();
+    if (!unreached.equals(nodeState.getUnreachedList())) {
+      setNodeState(nodeState.toBuilder().clearUnreached().addAllUnreached(unreached));
+    }
   }
 
   private boolean countsWhileDown(int node) {

@@ -92,6 +92,8 @@ class SafetyStoriesTest extends MaintenanceStories {
     scenario.runFor(10_000);
 
     assertThat(checkThrough(middle, middle)).isNotEmpty();
+    assertThat(middle.process().status().problems())
+        .anyMatch(it -> it.cause().contains("has no link with"));
   }
 
   /** The cause of a failure of seed 8051457, in which the stale route was that of control. */
