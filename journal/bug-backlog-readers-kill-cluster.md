@@ -30,6 +30,12 @@ for all client loops. The loan lasts until the answer is written.
 Retrying a refused read while its poll keeps other loans can deadlock. `SharedBytes` has a line for each loop, and
 those race, so one loop could starve.
 
+**A mistake on the way.** An answer that was dropped, as after a revocation, kept its loans for ever.
+`RevocationTest.recordsThatWereReadInVainGiveBackTheirRoom` shows it.
+
+**At ten times the size.** With heaps of 256 MiB, 3,000 consumers read 25 GB in 20 s. None lost its connection, and the
+one that got least had 97% of the median.
+
 **Cost.** Under contention answers are 256 KiB or one batch, and a consumer of batches over 16 KiB waits behind those
 that catch up. A batch that is larger than expected is then read twice.
 

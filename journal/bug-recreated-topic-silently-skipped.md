@@ -12,6 +12,8 @@ barrier. Java and librdkafka are told no end for other epochs either that could 
 go on from there and skip, where the fetch that follows makes them reset. As on Kafka, a consumer cannot tell two
 topics apart if the new one has reached both its epoch and its offset.
 
+A fetch that names such an epoch gets `UNKNOWN_LEADER_EPOCH`, as on Kafka, in case it comes before the refresh.
+
 **Cost.** One round trip for those consumers at each change of leader.
 
 **Test.** `LibrariesTest.anEpochThatThePartitionHasNeverHadHasNoEnd`, and its neighbours.

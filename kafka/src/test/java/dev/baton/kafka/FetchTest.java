@@ -77,6 +77,16 @@ class FetchTest extends OnFakeRealm {
   }
 
   @Test
+  void refusesAnEpochThatThePartitionHasNeverHad() throws IOException {
+    write(producer, 0, batch(1));
+    FetchRequestData request = fetch(0);
+    request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(1);
+
+    assertThat(partitions(ask(request)).getFirst().errorCode())
+        .isEqualTo(Errors.UNKNOWN_LEADER_EPOCH.code());
+  }
+
+  @Test
   void waitsUntilItHasTheMinimumBytes() throws IOException {
     client.send(fetch(0, 0).setMinBytes(2_500), BY_NAME);
     write(producer, 0, batch(1_000));

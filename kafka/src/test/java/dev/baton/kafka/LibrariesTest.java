@@ -31,18 +31,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What single libraries need, spelled out in their requests. */
 class LibrariesTest extends OnFakeRealm {
   @ParameterizedTest
-  @CsvSource({
-    "kgo, true",
-    "renamed-franz, true",
-    "apache-kafka-java, true",
-    "librdkafka, true",
-    "kafka-python, false"
-  })
-  void offersEpochValidation(String software, boolean offered) throws IOException {
+  @CsvSource({"kgo", "apache-kafka-java", "librdkafka", "kafka-python"})
+  void offersEpochValidation(String software) throws IOException {
     var versions = client.call(hello(software), 3, ApiVersionsResponseData.class);
 
-    assertThat(versions.apiKeys().find(ApiKeys.OFFSET_FOR_LEADER_EPOCH.id) != null)
-        .isEqualTo(offered);
+    assertThat(versions.apiKeys().find(ApiKeys.OFFSET_FOR_LEADER_EPOCH.id)).isNotNull();
   }
 
   @Test

@@ -17,9 +17,12 @@ import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Status;
 import dev.baton.kafka.login.Credentials;
 import dev.baton.kafka.login.SaslSettings;
+import dev.baton.kafka.wire.Limits;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -57,6 +60,34 @@ class RevocationTest extends OnSecuredRealm {
     write(root, 0, batch(1));
 
     assertThat(ann.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void recordsThatWereReadInVainGiveBackTheirRoom() throws Exception {
+    int batchBytes = 15 << 20;
+    realm.run(() -> realm.create(ORDERS, 2, Map.of("max.message.bytes", "16777216")));
+    write(root, 1, batch(batchBytes));
+    List<Runnable> held = new ArrayList<>();
+    realm.run(() -> realm.old.heldReads = held);
+    List<RawClient> revoked = new ArrayList<>();
+    while (realm.get(() -> realm.old.bytesRead) < Limits.NODE_READ_BYTES) {
+      revoked.add(logIn("ann"));
+      revoked.getLast().send(fetch(0, 0), BY_NAME);
+      realm.await(() -> held.size() == revoked.size());
+    }
+
+    revoke(READ, TOPIC, ORDERS);
+    realm.run(
+        () -> {
+          realm.old.heldReads = null;
+          held.forEach(Runnable::run);
+        });
+
+    assertThat(Samples.records(root.call(fetch(0, 0), BY_NAME, FetchResponseData.class)))
+        .containsExactly("1@0");
+    for (RawClient each : revoked) {
+      each.close();
+    }
   }
 
   @Test

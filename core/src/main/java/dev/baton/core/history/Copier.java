@@ -108,7 +108,7 @@ final class Copier {
   }
 
   private void next() {
-    while (reading < READS_AT_ONCE && hasRoom()) {
+    while (reading < Math.min(READS_AT_ONCE, peers.roomForTransfers()) && hasRoom()) {
       Job job =
           urgent.isEmpty() && !paced.isEmpty() && pace.allows() ? paced.poll() : urgent.poll();
       if (job == null) {

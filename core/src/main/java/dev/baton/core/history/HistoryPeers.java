@@ -50,6 +50,7 @@ public final class HistoryPeers {
   private final Host host;
   private final Transfers transfers;
   private final PeerReads reads;
+  private final long heapBytes;
 
   /** A search may wait for other nodes' reads, so it must never hold their room. */
   private final PeerReads searches;
@@ -61,6 +62,7 @@ public final class HistoryPeers {
   public HistoryPeers(Host host, Transfers transfers, long heapBytes) {
     this.host = host;
     this.transfers = transfers;
+    this.heapBytes = heapBytes;
     this.reads = new PeerReads(host, heapBytes / HEAP_DIVISOR, this::readStore);
     this.searches =
         new PeerReads(
@@ -145,6 +147,11 @@ public final class HistoryPeers {
   /** Names what serves other nodes' {@link #searchAtLeader}. */
   void onSearch(PeerReads.Source source) {
     searcher = source;
+  }
+
+  /** How many copies' reads fit in a quarter of the memory, if each brings the largest batch. */
+  long roomForTransfers() {
+    return Math.max(heapBytes / 4 / (16 << 20), 1);
   }
 
   /** The node that a fetch would ask first, or zero. */

@@ -192,6 +192,12 @@ final class LongPoll {
     if (answered) {
       return;
     }
+    if (!exchange.isNextToBeAnswered()) {
+      // Whatever it gathered would be held for as long as the earlier request takes.
+      advancing = true;
+      exchange.whenNextToBeAnswered(() -> broker.scheduler().soon(this::advance));
+      return;
+    }
     advancing = true;
     wantedBytes = 0;
     while (wantedBytes == 0 && isWorthReadingMore()) {
@@ -229,7 +235,7 @@ final class LongPoll {
     if (exchange.holdsPartitionRoom() && hasWaited && exchange.isPartitionRoomAwaited()) {
       return false;
     }
-    return !answer.holdsRoom() || (exchange.isNextToBeAnswered() && !broker.readRoom().isFull());
+    return !answer.holdsRoom() || !broker.readRoom().isFull();
   }
 
   /** Even with other records in hand, or a busy partition could starve one that needs the store. */
@@ -241,11 +247,7 @@ final class LongPoll {
     if (leftMs > 0) {
       checkRoomIn(leftMs);
     }
-    if (exchange.isNextToBeAnswered()) {
-      turn.await(wantedBytes, onGranted);
-    } else {
-      exchange.whenNextToBeAnswered(this::wake);
-    }
+    turn.await(wantedBytes, onGranted);
     return true;
   }
 
@@ -302,6 +304,13 @@ final class LongPoll {
     long endOffset = tail.endOffset();
     if (redirects.isLedHere(route) && broker.lostLeads().contains(partition)) {
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return;
+    }
+    if (redirects.isLedHere(route)
+        && route.getOpen()
+        && cursor.leaderEpoch > route.getLeaderEpoch()) {
+      // Its position may be in a deleted topic of this name. A refresh makes it validate that.
+      refuse(cursor, Errors.UNKNOWN_LEADER_EPOCH, null);
       return;
     }
     if (!redirects.isLedHere(route) && shed(cursor, partition, route, endOffset >= 0)) {
@@ -428,7 +437,7 @@ final class LongPoll {
   private @Nullable Loan borrow(long bytes) {
     Loan loan = granted;
     granted = null;
-    if (loan == null && exchange.isNextToBeAnswered()) {
+    if (loan == null) {
       loan = broker.readRoom().tryLend(bytes);
     }
     wantedBytes = loan == null ? bytes : 0;

@@ -6,10 +6,8 @@ import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
-import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -17,6 +15,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * ApiVersions. From v5, a client says which cluster and node it expects. One that expects another
@@ -36,8 +35,8 @@ public final class ApiVersionsApi {
   private final LagMonitors monitors;
   private final ForcedRefresh refresh;
 
-  /** By whether the client skips validation. Never changed. */
-  private final Map<Boolean, ApiVersionsResponseData> offers = new HashMap<>();
+  /** Made once the table of APIs is complete, and never changed. */
+  private @Nullable ApiVersionsResponseData offer;
 
   public ApiVersionsApi(
       Mirror broker,
@@ -82,22 +81,20 @@ public final class ApiVersionsApi {
     if (request.nodeId() < 0) {
       refresh.mayBeBootstrap(exchange);
     }
-    exchange.answer(offers.computeIfAbsent(profile.has(Trait.SKIPS_VALIDATION), this::offer));
+    exchange.answer(offer());
   }
 
   private static ApiVersionsResponseData refusal(Errors error) {
     return new ApiVersionsResponseData().setErrorCode(error.code());
   }
 
-  private ApiVersionsResponseData offer(boolean skipsValidation) {
-    var response = new ApiVersionsResponseData();
-    apis.forEach(
-        (key, api) -> {
-          if (key != ApiKeys.OFFSET_FOR_LEADER_EPOCH || !skipsValidation) {
-            response.apiKeys().add(advertise(key, api));
-          }
-        });
-    return response;
+  private ApiVersionsResponseData offer() {
+    if (offer == null) {
+      var all = new ApiVersionsResponseData();
+      apis.forEach((key, api) -> all.apiKeys().add(advertise(key, api)));
+      offer = all;
+    }
+    return offer;
   }
 
   /**

@@ -14,7 +14,6 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REWINDS_TO_EPOCH_END;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_SEQUENCES;
-import static dev.baton.kafka.wire.ClientLibrary.Trait.SKIPS_VALIDATION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.SURVIVES_CLOSE;
 
 import dev.baton.groups.routing.GroupClient;
@@ -51,7 +50,6 @@ public enum ClientLibrary {
   KAFKA_PYTHON(
       Redirection.LONG_THROTTLE,
       "its writes pause for up to 1.4 s",
-      SKIPS_VALIDATION,
       PIPELINES_COMMITS,
       REUSES_COORDINATOR_CONNECTION,
       HANGS_IN_LOGIN),
@@ -120,9 +118,6 @@ public enum ClientLibrary {
      * It notices a close only at its next request, however late, and can report that as an error.
      */
     OVERLOOKS_CLOSE,
-
-    /** It works without OffsetForLeaderEpoch, and has not been tried with it. */
-    SKIPS_VALIDATION,
 
     /** Told that its position is past an epoch's end, it goes on from that end, with no reset. */
     REWINDS_TO_EPOCH_END,

@@ -339,7 +339,7 @@ final class Connection implements ClientSocket.Owner {
   }
 
   private void countUnsent() {
-    if (slowTransfers != null || !socket.isWritable()) {
+    if (slowTransfers != null || socket.unsentBytes() > 0) {
       slowTransfers().countUnsent();
     }
   }

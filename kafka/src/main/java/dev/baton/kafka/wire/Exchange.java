@@ -127,6 +127,8 @@ public final class Exchange implements Sender {
   private void send(Object response) {
     if (!client.isBarred() && (responseFilter == null || responseFilter.passes(response))) {
       this.response = response;
+    } else if (response instanceof Response own) {
+      own.release();
     }
     finish();
   }

@@ -68,10 +68,10 @@ final class SlowTransfers {
 
   /** To be called when answers have been written, and when the socket has drained or closed. */
   void countUnsent() {
-    if (countedUnsentBytes == 0 && socket.isWritable()) {
+    if (countedUnsentBytes == 0 && socket.unsentBytes() == 0) {
       return;
     }
-    long unsent = socket.isWritable() ? 0 : socket.unsentBytes();
+    long unsent = socket.unsentBytes();
     room.unsent.add(unsent - countedUnsentBytes);
     countedUnsentBytes = unsent;
     if (unsent > 0 && unsentCheck == null) {
