@@ -5,7 +5,7 @@ the shipped unit restarts at once, and not with 70.
 
 **Cause.** Every `IOException` of a start was reported as a wrong setting.
 
-**Fix.** A failed read, write, sync, truncation or rename is a `DiskFailedException`, which halts the node at a start as
+**Fix.** A failed read, write, sync or change of a file is a `DiskFailedException`, which halts the node at a start as
 it does later.
 
 **Cost.** A node whose start fails on a full disk now stays stopped too, until an operator starts it.

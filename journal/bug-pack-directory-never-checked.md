@@ -9,6 +9,9 @@ with a clean `verify` after each. At the next start all three set the pack aside
 `verify`, the scrubber and the check before a release all call it. It also writes `identity`, `erasures` and the
 journal's manifest again if they have changed, as they had the same blind spot.
 
+**A second thought.** A merge began again after each damaged run, so a pack that was cut short would have been rewritten
+once for every run that it had lost. A merge now passes over damage, and reports all of it at its end.
+
 **Not done.** A start does not rebuild a lost directory from the blocks, whose headers do not name their partition.
 
 **Cost.** A read of every directory, at most four times a second while a move or `verify` runs. A release can take a

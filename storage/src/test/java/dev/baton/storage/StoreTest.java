@@ -166,6 +166,25 @@ class StoreTest {
     assertThat(node.store().firstMissing(PARTITION, 0)).isEqualTo(3);
   }
 
+  @Test
+  void aPackThatIsCutShortIsRewrittenOnceHoweverManyRunsItHasLost() throws IOException {
+    start(StoreFormat.PACKS);
+    for (int index = 0; index < 20; index++) {
+      node.store().add(new PartitionId(16, index), Samples.batch(0, PAYLOAD_BYTES));
+    }
+    assertThat(flush()).isTrue();
+    try (DiskFile file = folder.open("0.pack")) {
+      file.truncate(file.size() / 3);
+    }
+
+    node.store().checkLayout(() -> {});
+    node.settle();
+
+    assertThat(recordFiles()).containsExactly("1.pack");
+    assertThat(damaged).doesNotHaveDuplicates().hasSizeBetween(5, 15);
+    assertThat(node.store().partitions()).hasSize(20 - damaged.size());
+  }
+
   private void damageRepairAndCutThePower() throws IOException {
     addAndFlush(0, 12);
     try (DiskFile file = folder.open(recordFiles().getFirst())) {

@@ -22,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -140,8 +139,12 @@ public final class HistoryRepair {
               resume.run();
             });
       }
+    } else if (state.unflushed && !(state.unchecked.isEmpty() && isDueForRelease(replica))) {
+      // No journal has what was copied, so a crash would undo the repair until it is flushed.
+      state.unflushed = false;
+      host.store().flush(keys(replica), occupy(replica, state));
     } else if (!state.unchecked.isEmpty()) {
-      checkCopies(replica, state, occupy(replica, state));
+      checkCopy(replica, state, occupy(replica, state));
     } else if (!replica.mayTakePart()) {
       if (EarlyCopies.isDue(host, replica)) {
         EarlyCopies.report(host, replica);
@@ -219,35 +222,30 @@ public final class HistoryRepair {
         .forEach(state.unchecked::add);
   }
 
-  /** No journal has what was copied, so a crash would undo the repair until it is flushed. */
-  private void checkCopies(Replica replica, Progress state, Runnable done) {
+  private void checkCopy(Replica replica, Progress state, Runnable done) {
     Piece piece = state.unchecked.removeFirst();
-    Consumer<Boolean> checked =
+    if (!verifier.isHeld(piece)) {
+      host.scheduler().soon(done);
+      return;
+    }
+    verifier.verify(
+        replica,
+        piece.key(),
+        piece.chunk(),
         good -> {
           state.failures += good ? 0 : 1;
           done.run();
-        };
-    Runnable check =
-        () -> {
-          if (verifier.isHeld(piece)) {
-            verifier.verify(replica, piece.key(), piece.chunk(), checked);
-          } else {
-            done.run();
-          }
-        };
-    if (state.unflushed) {
-      state.unflushed = false;
-      host.store().flush(keys(replica), check);
-    } else {
-      host.scheduler().soon(check);
-    }
+        });
+  }
+
+  /** Whether a report is still to come, which begins with a flush. */
+  private static boolean isDueForRelease(Replica replica) {
+    return replica.mayTakePart() && replica.route().getUnreleased();
   }
 
   private static boolean isCheckedForRelease(Replica replica, Piece piece) {
-    Route route = replica.route();
-    return replica.mayTakePart()
-        && route.getUnreleased()
-        && route.getFormerCount() > 0
+    return isDueForRelease(replica)
+        && replica.route().getFormerCount() > 0
         && piece.chunk().getClosed();
   }
 
@@ -258,6 +256,7 @@ public final class HistoryRepair {
   /** A report lets others delete their copies, so it speaks only of what a crash would keep. */
   private void confirm(Replica replica, Progress state, Runnable done) {
     long leg = replica.route().getLeg().getNumber();
+    state.unflushed = false;
     Runnable held =
         () -> {
           state.heldInLeg = leg;

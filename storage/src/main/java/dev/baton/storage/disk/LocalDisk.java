@@ -25,6 +25,10 @@ public final class LocalDisk implements Disk {
 
   private static final ThreadLocal<Scratch> PAGES = ThreadLocal.withInitial(Scratch::new);
 
+  private interface Call<T> {
+    T make() throws IOException;
+  }
+
   private final Path path;
   private final FileStore store;
   private final @Nullable LinuxFolder linux;
@@ -62,13 +66,14 @@ public final class LocalDisk implements Disk {
   @Override
   public DiskFile open(String name) throws IOException {
     Path file = path.resolve(name);
-    return new LocalFile(file, FileChannel.open(file, READ, WRITE), 1);
+    return new LocalFile(file, onName("open", file, () -> FileChannel.open(file, READ, WRITE)), 1);
   }
 
   @Override
   public DiskFile openOrCreate(String name) throws IOException {
     Path file = path.resolve(name);
-    return new LocalFile(file, FileChannel.open(file, READ, WRITE, CREATE), 1);
+    return new LocalFile(
+        file, onName("create", file, () -> FileChannel.open(file, READ, WRITE, CREATE)), 1);
   }
 
   @Override
@@ -88,18 +93,15 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    try {
-      Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
-    } catch (NoSuchFileException | AccessDeniedException misplaced) {
-      throw misplaced;
-    } catch (IOException failure) {
-      throw new DiskFailedException("rename", path.resolve(from), failure);
-    }
+    Path file = path.resolve(from);
+    onName(
+        "rename", file, () -> Files.move(file, path.resolve(to), StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
   public void delete(String name) throws IOException {
-    Files.deleteIfExists(path.resolve(name));
+    Path file = path.resolve(name);
+    onName("delete", file, () -> Files.deleteIfExists(file));
   }
 
   @Override
@@ -136,6 +138,17 @@ public final class LocalDisk implements Disk {
   @Override
   public String toString() {
     return path.toString();
+  }
+
+  /** Tells a failure of the disk from a file that is missing or forbidden. */
+  private static <T> T onName(String verb, Path file, Call<T> call) throws IOException {
+    try {
+      return call.make();
+    } catch (NoSuchFileException | AccessDeniedException misplaced) {
+      throw misplaced;
+    } catch (IOException failure) {
+      throw new DiskFailedException(verb, file, failure);
+    }
   }
 
   /** By reflection, as javac warns of this class and cannot be told not to. */

@@ -44,6 +44,8 @@ public final class PackFiles extends RecordFiles {
 
   private record Size(long bytes, int runs) {}
 
+  private record Unreadable(Run run, DamagedRecordsException damage) {}
+
   private final StorageSettings settings;
 
   /** Packs that may be merged or deleted. A new one enters only once all its runs are in use. */
@@ -147,6 +149,9 @@ public final class PackFiles extends RecordFiles {
       shrink(name, rest);
     }
     folder.delete(name);
+    if (damaged.contains(unused.pack())) {
+      folder.syncNames(); // A start would keep it for an operator, though nothing is lost.
+    }
     sizes.remove(unused.pack());
   }
 
@@ -195,35 +200,51 @@ public final class PackFiles extends RecordFiles {
     if (sources.isEmpty()) {
       return;
     }
+    var unreadable = new ArrayList<Unreadable>();
     try (var writer = new PackWriter(folder, merged, settings)) {
-      for (Range<Run> source : sources) {
-        if (!copy(source, writer, pace)) {
-          return;
-        }
+      boolean goesOn = true;
+      for (int i = 0; i < sources.size() && goesOn; i++) {
+        goesOn = copy(sources.get(i), writer, pace, unreadable);
       }
-      List<Run> runs = writer.commit();
-      runs.forEach(run -> extents.replace(inputs::contains, run));
-      enlist(runs);
+      if (goesOn && !writer.isEmpty()) {
+        List<Run> runs = writer.commit();
+        runs.forEach(run -> extents.replace(inputs::contains, run));
+        enlist(runs);
+      }
     }
+    unreadable.stream()
+        .filter(it -> extents.uses(it.run(), it.damage().from()))
+        .forEach(it -> lose(it.damage()));
   }
 
-  /** Returns false after a stop, or on damage that has been dealt with since the merge began. */
-  private boolean copy(Range<Run> source, PackWriter writer, MergePace pace) throws IOException {
+  /**
+   * Passes over damage, as a pack may have much. Returns false after a stop, or on damage that has
+   * been dealt with since the merge began.
+   */
+  private boolean copy(
+      Range<Run> source, PackWriter writer, MergePace pace, List<Unreadable> unreadable)
+      throws IOException {
     Run run = source.value();
-    try {
-      return new RunReader(folder, source)
-          .scan(
-              source.from(),
-              block -> {
-                writer.add(run.partition(), block, source.from(), source.to());
-                return pace.after(block.body().limit());
-              });
-    } catch (DamagedRecordsException damage) {
-      if (extents.uses(run, damage.from())) {
-        throw damage;
+    long offset = source.from();
+    while (offset < source.to()) {
+      long from = offset;
+      try {
+        return new RunReader(folder, source)
+            .scan(
+                from,
+                block -> {
+                  writer.add(run.partition(), block, from, source.to());
+                  return pace.after(block.body().limit());
+                });
+      } catch (DamagedRecordsException damage) {
+        if (!extents.uses(run, damage.from())) {
+          return false;
+        }
+        unreadable.add(new Unreadable(run, damage));
+        offset = damage.to();
       }
-      return false;
     }
+    return true;
   }
 
   private void use(List<Run> runs) {

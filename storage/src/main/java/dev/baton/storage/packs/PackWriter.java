@@ -63,6 +63,10 @@ final class PackWriter implements Closeable {
     }
   }
 
+  boolean isEmpty() {
+    return openRun == null && runs.isEmpty();
+  }
+
   List<Run> commit() throws IOException {
     closeRun();
     Pack.writeDirectory(file, runPosition, runs);

@@ -67,7 +67,7 @@ public abstract class RecordFiles {
     return false;
   }
 
-  /** The next of the losses that writes and syncs have come upon. They go on without it. */
+  /** The next of the losses that writes, syncs and merges have come upon. They go on without it. */
   public final @Nullable DamagedRecordsException pollLoss() {
     return losses.poll();
   }
@@ -76,10 +76,14 @@ public abstract class RecordFiles {
   protected final void lose(Run run) {
     for (Range<Run> extent : extents.within(run.partition(), run.firstOffset(), run.endOffset())) {
       if (extent.value().file().equals(run.file())) {
-        losses.add(new DamagedRecordsException(run, extent.from(), extent.to()));
-        remove(run.partition(), extent.from(), extent.to());
+        lose(new DamagedRecordsException(run, extent.from(), extent.to()));
       }
     }
+  }
+
+  protected final void lose(DamagedRecordsException damage) {
+    remove(damage.partition(), damage.from(), damage.to());
+    losses.add(damage);
   }
 
   /** Lasts until the next start, or for good once {@link #tidy} has freed the space. */

@@ -243,25 +243,16 @@ final class WriteBehind {
     changedSinceTidy = false;
     workers.inBackground(
         () -> {
-          try {
-            boolean more = files.tidy(workers::rest);
-            workers.onLoop(() -> tidied(more));
-          } catch (DamagedRecordsException damage) {
-            workers.onLoop(() -> tidyFoundDamage(damage));
-          }
+          boolean more = files.tidy(workers::rest);
+          workers.onLoop(() -> tidied(more));
         });
   }
 
   private void tidied(boolean more) {
     tidying = false;
+    reportLosses();
     changedSinceTidy |= more;
     tidyIfDue();
-  }
-
-  /** Tidying goes on after the pass that removes the damaged records. */
-  private void tidyFoundDamage(DamagedRecordsException damage) {
-    tidying = false;
-    onDamage.accept(damage);
   }
 
   /** Gives room back, on the writing thread. */
