@@ -14,4 +14,6 @@ any epoch is stored, as in Kafka. One that is stored already is read without its
 **Cost.** Such a commit gets `INVALID_COMMIT_OFFSET_SIZE`. So may offsets that are copied from another cluster with
 their epochs.
 
+The comparison with Kafka committed epoch 1 to partitions at epoch 0, and now commits only -1 and 0.
+
 **Test.** `RecreatedTopicStoriesTest`.

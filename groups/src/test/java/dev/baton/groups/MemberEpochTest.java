@@ -68,7 +68,17 @@ final class MemberEpochTest extends RealmFixture {
   }
 
   @Test
-  void norDoesItFenceItsMemberByRaisingTheEpoch() {
+  void aMemberThatKeepsItsConnectionIsToldOnlyOfChanges() {
+    realm.topic("other", 1);
+    var joined = client.subscribe("a", TOPIC);
+    realm.clock.advance(20_000);
+    client.subscribe("b", "other");
+
+    assertThat(client.beat(staying(joined)).assignment()).isNull();
+  }
+
+  @Test
+  void anAbandonedHeartbeatDoesNotFenceItsMemberByRaisingTheEpoch() {
     realm.topic("other", 1);
     var joined = client.subscribe("a", TOPIC);
     shard.handOff(realm.two);

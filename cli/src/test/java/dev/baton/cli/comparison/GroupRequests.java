@@ -65,7 +65,9 @@ final class GroupRequests {
               new OffsetCommitRequestPartition()
                   .setPartitionIndex(topics.anyPartition())
                   .setCommittedOffset(++offset)
-                  .setCommittedLeaderEpoch(session.below(3) - 1)
+                  // An epoch that the partition has not reached may be refused, and then all
+                  // later reads would differ.
+                  .setCommittedLeaderEpoch(Math.min(session.below(3) - 1, 0))
                   .setCommittedMetadata(
                       session.oneIn(3) ? null : session.pick(List.of("", "note"))));
     }

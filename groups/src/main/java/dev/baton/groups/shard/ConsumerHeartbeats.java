@@ -226,8 +226,10 @@ final class ConsumerHeartbeats {
     boolean mayHaveMissed = !deferredLeaves.isLastConnection(pending.origin(), request);
     var response = kafka.heartbeat(pending.context(), request);
     ConsumerGroupMember member = kafka.senderOf(request);
-    // Kafka tells of a change once, and that answer may have gone to an abandoned connection.
-    if (mayHaveMissed && member != null && response.memberEpoch() > 0) {
+    if (member == null) {
+      deferredLeaves.onGone(request);
+    } else if (mayHaveMissed && response.memberEpoch() > 0) {
+      // Kafka tells of a change once, and that answer may have gone to an abandoned connection.
       response.setAssignment(assignmentOf(member));
     }
     log.answerHeartbeat(

@@ -36,6 +36,8 @@ final class DeferredLeaves {
   private static final long SILENCE_MS =
       2L * GroupSettings.KAFKA.consumerGroupHeartbeatIntervalMs();
 
+  private static final long SESSION_MS = GroupSettings.KAFKA.consumerGroupSessionTimeoutMs();
+
   /** Longer than a handoff takes, so that a planned one holds up no leave. */
   private static final long OVERDUE_MS = 1_000;
 
@@ -58,7 +60,7 @@ final class DeferredLeaves {
   private final Sequencer sequencer;
   private final long openedMs;
 
-  /** The members that were heard from within {@link #SILENCE_MS}, the most recent last. */
+  /** The members that were heard from within their sessions, the most recent last. */
   private final SequencedMap<Name, Heard> heard = new LinkedHashMap<>();
 
   /** At most one for each connection, whose queue waits for the answer. */
@@ -104,9 +106,13 @@ final class DeferredLeaves {
       log.append(write, () -> {});
     }
     heard.putLast(nameOf(request), new Heard(origin.getConnection(), nowMs));
-    while (heard.firstEntry().getValue().atMs() + SILENCE_MS < nowMs) {
+    while (heard.firstEntry().getValue().atMs() + SESSION_MS < nowMs) {
       heard.pollFirstEntry();
     }
+  }
+
+  void onGone(ConsumerGroupHeartbeatRequestData request) {
+    heard.remove(nameOf(request));
   }
 
   /** Runs {@code leave} now or later, or answers that the member has left and come back. */
