@@ -364,7 +364,7 @@ class ProducerStoriesTest extends Stories {
     strict.send(0, leader());
     scenario.runFor(1_000);
     assertThat(statusOf(strict, 1)).isEqualTo(Status.OVERLOADED);
-    slower.drive().slowDownEvenly(20);
+    slower.drive().slowDownEvenly(100);
     acks.mend();
 
     Status status = Status.OVERLOADED;
