@@ -12,6 +12,11 @@ journal's manifest again if they have changed, as they had the same blind spot.
 **A second thought.** A merge began again after each damaged run, so a pack that was cut short would have been rewritten
 once for every run that it had lost. A merge now passes over damage, and reports all of it at its end.
 
+**The journal had the same blind spot**, and a quiet node keeps its files for months. `verify` and the scrubber now read
+it back too (`JournalChecks`). The node still has its state in memory, so on damage the writer goes on in a new file, and
+checkpoints follow until no start would read an old one. A journal of over 8 MB is then left alone for a second for each
+8 MB. `DamageStoriesTest.journalsThatAreDamagedInTurnWithAnInspectionAfterEachLoseNothing` shows it.
+
 **Not done.** A start does not rebuild a lost directory from the blocks, whose headers do not name their partition.
 
 **Cost.** A read of every directory, at most four times a second while a move or `verify` runs. A release can take a

@@ -122,7 +122,7 @@ public final class NodeStorage implements AutoCloseable {
           damage);
     }
     stores.start(journal::resume);
-    stores.current().alsoCheck(this::mendSmallFiles);
+    stores.current().alsoCheck(() -> identity.mend(disk));
   }
 
   /**
@@ -188,11 +188,6 @@ public final class NodeStorage implements AutoCloseable {
     } catch (IOException failure) {
       LOG.warn("Could not close {}", disk, failure);
     }
-  }
-
-  private void mendSmallFiles() throws IOException {
-    identity.mend(disk);
-    journal.mendManifest();
   }
 
   private void tidyIfLow(DiskSpace space) {

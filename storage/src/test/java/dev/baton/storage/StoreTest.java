@@ -159,6 +159,7 @@ class StoreTest {
     assertThat(node.disk.flipBit(path -> path.endsWith(name))).isPresent();
 
     node.store().checkLayout(() -> {});
+    node.journal().check(() -> {});
     node.settle();
     node.disk.crash();
     restart();

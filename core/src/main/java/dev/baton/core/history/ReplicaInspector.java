@@ -78,7 +78,7 @@ public final class ReplicaInspector {
             waiting.add(job);
             next();
           };
-      host.store().flush(() -> host.store().checkLayout(enqueue));
+      host.store().flush(() -> host.store().checkLayout(() -> host.journal().check(enqueue)));
     }
   }
 

@@ -58,6 +58,7 @@ public final class Scrubber {
 
   private void startPass() {
     host.store().checkLayout(() -> {});
+    host.journal().check(() -> {});
     savedAtMs = host.scheduler().nowMs();
     long bytes =
         replicas.all().stream()

@@ -35,6 +35,12 @@ public interface Journal {
   void whenLongerThan(long bytes, Runnable action);
 
   /**
+   * Reads back what a restart would replay, and runs the action once that is sound. Damage is left
+   * behind by checkpoints in new files. A long journal that has just been read is not read again.
+   */
+  void check(Runnable done);
+
+  /**
    * Whether the journal or the store has grown well past its limit although durable actions wait,
    * as on a node that its quorums do without. The node must take no more records for now.
    */

@@ -38,6 +38,11 @@ public record MemoryJournal(Scheduler scheduler, List<JournalRecord> records) im
   public void whenLongerThan(long bytes, Runnable action) {}
 
   @Override
+  public void check(Runnable done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean isOverrun() {
     return false;
   }

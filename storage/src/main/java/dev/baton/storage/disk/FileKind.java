@@ -84,11 +84,15 @@ public enum FileKind {
   /** Gives the header's fields of a file that is known to have been durable. */
   public ByteBuffer load(Disk folder, String name) throws IOException {
     try (DiskFile file = folder.open(name)) {
-      return readHeader(file, name)
-          .orElseThrow(() -> new DamagedFileException("file " + name + " has a damaged header"));
+      return load(file, name);
     } catch (NoSuchFileException missing) {
       throw new DamagedFileException("file " + name + " is missing");
     }
+  }
+
+  public ByteBuffer load(DiskFile file, String name) throws IOException {
+    return readHeader(file, name)
+        .orElseThrow(() -> new DamagedFileException("file " + name + " has a damaged header"));
   }
 
   /** The same for a file that can be done without. Gives nothing if it is missing or damaged. */

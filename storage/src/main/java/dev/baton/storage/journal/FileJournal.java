@@ -42,6 +42,7 @@ public final class FileJournal implements Journal, Closeable {
   private final Workers workers;
   private final Supplier<Backlog> storeBacklog;
   private final long minLimitBytes;
+  private final JournalChecks checks;
 
   // The actions that wait, and the position that each waits for.
   private final Queue<Runnable> waiters = new ArrayDeque<>();
@@ -79,6 +80,8 @@ public final class FileJournal implements Journal, Closeable {
     this.folder = new JournalFolder(folder, diskId, settings.journalFileBytes());
     this.workers = workers;
     this.storeBacklog = storeBacklog;
+    checks =
+        new JournalChecks(this.folder, workers, () -> durablePosition, this::leaveFilesThrough);
     minLimitBytes = (long) MIN_FILES_IN_LIMIT * settings.journalFileBytes();
   }
 
@@ -161,9 +164,9 @@ public final class FileJournal implements Journal, Closeable {
     return backlog() == Backlog.OVERRUN || storeBacklog.get() == Backlog.OVERRUN;
   }
 
-  /** Any thread but the protocol loop may call it, after the replay. */
-  public void mendManifest() throws IOException {
-    folder.mendManifest();
+  @Override
+  public void check(Runnable done) {
+    checks.request(done);
   }
 
   /** Runs the actions that were held back. */
@@ -183,6 +186,11 @@ public final class FileJournal implements Journal, Closeable {
   private Backlog backlog() {
     long limitBytes = Math.max(2 * checkpointBytes, minLimitBytes);
     return Backlog.of(position - startPosition, limitBytes, limitBytes + limitBytes / 8);
+  }
+
+  private void leaveFilesThrough(long number) {
+    Objects.requireNonNull(writer).leaveFilesThrough(number);
+    onCheckpointDue.run();
   }
 
   private boolean isHoldingBack() {

@@ -9,8 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Adds frames to one of the journal's files. They go past the page cache, as only a restart reads
- * them.
+ * Adds frames to one of the journal's files. They go past the page cache, as they are seldom read.
  *
  * <p>Such writes are of whole sectors, and frames are not. So each write repeats what its first
  * sector already holds, as writing back a page would, and fills its last with zeros.
@@ -31,7 +30,7 @@ final class FrameWriter implements Closeable {
     this.target = target;
     this.filePosition = filePosition;
     this.scratch = scratch;
-    file = folder.openDirect(target);
+    file = folder.openDirect(target.number());
     lastSector = new byte[file.alignment()];
     zeros = new byte[file.alignment()];
     try (DiskFile cached = folder.open(target)) {

@@ -6,6 +6,7 @@ import dev.baton.storage.disk.DiskFile;
 import dev.baton.storage.disk.FileKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -76,8 +77,9 @@ final class JournalFolder {
     return files;
   }
 
-  synchronized void mendManifest() throws IOException {
+  synchronized Manifest mendManifest() throws IOException {
     FileKind.mend(folder, MANIFEST, manifest.encode());
+    return manifest;
   }
 
   synchronized Manifest manifest() {
@@ -93,8 +95,8 @@ final class JournalFolder {
     return folder.open(file.name());
   }
 
-  DiskFile openDirect(JournalFile file) throws IOException {
-    return folder.openDirect(file.name());
+  DiskFile openDirect(long number) throws IOException {
+    return folder.openDirect(JournalFile.name(number));
   }
 
   EndMark openEndMark() throws IOException {
@@ -141,27 +143,37 @@ final class JournalFolder {
       if (recycled.size() + filesInUse < MAX_KEPT_FILES) {
         try (DiskFile file = folder.open(JournalFile.name(number))) {
           file.truncate(fullFileBytes);
+          recycled.add(JournalFile.name(number));
+        } catch (NoSuchFileException _) {
+          // It was deleted from outside.
         }
-        recycled.add(JournalFile.name(number));
       } else {
         folder.delete(JournalFile.name(number));
       }
     }
   }
 
-  private JournalFile loadFile(long number) throws IOException {
+  /** What the header of an open file says, which must be that it is this one, and whole. */
+  JournalFile describe(DiskFile file, long number) throws IOException {
     String name = JournalFile.name(number);
-    ByteBuffer fields = FileKind.JOURNAL.load(folder, name);
+    ByteBuffer fields = FileKind.JOURNAL.load(file, name);
     var found = new JournalFile(fields.getLong(), fields.getLong(), fields.getLong());
     if (found.diskId() != diskId || found.number() != number) {
       throw new DamagedFileException("file " + name + " belongs somewhere else");
     }
-    try (DiskFile file = open(found)) {
-      if (file.size() < found.preparedBytes()) {
-        throw new DamagedFileException("file " + name + " has been cut short");
-      }
+    if (file.size() < found.preparedBytes()) {
+      throw new DamagedFileException("file " + name + " has been cut short");
     }
     return found;
+  }
+
+  private JournalFile loadFile(long number) throws IOException {
+    String name = JournalFile.name(number);
+    try (DiskFile file = folder.open(name)) {
+      return describe(file, number);
+    } catch (NoSuchFileException missing) {
+      throw new DamagedFileException("file " + name + " is missing");
+    }
   }
 
   private static void fillWithZeros(DiskFile file, long size) throws IOException {

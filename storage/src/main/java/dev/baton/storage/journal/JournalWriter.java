@@ -32,6 +32,8 @@ final class JournalWriter implements Closeable {
   private boolean writing;
   private boolean awaitingFile;
 
+  private volatile long lastFileToLeave = -1;
+
   // Used by one task of the journal writer at a time.
   private final Scratch scratch = new Scratch();
   private final EndMark endMark;
@@ -74,6 +76,11 @@ final class JournalWriter implements Closeable {
     return next;
   }
 
+  /** Has later frames go to a later file than this, as soon as one is ready. */
+  void leaveFilesThrough(long number) {
+    lastFileToLeave = number;
+  }
+
   @Override
   public void close() throws IOException {
     file.close();
@@ -103,15 +110,25 @@ final class JournalWriter implements Closeable {
    * waiting.
    */
   private void rollIfFull() throws IOException {
-    if (file.filePosition() >= file.target().preparedBytes() && !prepared.isEmpty()) {
+    while (!prepared.isEmpty() && prepared.element().number() <= lastFileToLeave) {
+      prepared.remove();
+      nextFileOrdered = !prepared.isEmpty();
+    }
+    if ((isToBeLeft() || file.filePosition() >= file.target().preparedBytes())
+        && !prepared.isEmpty()) {
       file.close();
       file = new FrameWriter(folder, prepared.remove(), JournalFile.HEADER_BYTES, scratch);
       nextFileOrdered = !prepared.isEmpty();
     }
   }
 
+  private boolean isToBeLeft() {
+    return file.target().number() <= lastFileToLeave;
+  }
+
   private void prepareNextIfHalfFull() {
-    if (!nextFileOrdered && file.filePosition() >= file.target().preparedBytes() / 2) {
+    if (!nextFileOrdered
+        && (isToBeLeft() || file.filePosition() >= file.target().preparedBytes() / 2)) {
       nextFileOrdered = true;
       workers.inBackground(() -> onPrepared(folder.prepareNext()));
     }

@@ -59,25 +59,49 @@ final class Replay {
     return tail;
   }
 
+  /**
+   * Follows the frames up to a durable position, beside the writer, and gives the reader nothing.
+   *
+   * @throws DamagedFileException if a start would
+   */
+  void check(JournalFolder.Manifest manifest, long through) throws IOException {
+    startPosition = Long.MAX_VALUE;
+    position = manifest.firstFilePosition();
+    for (long number = manifest.firstFile(); number <= manifest.lastFile(); number++) {
+      try (DiskFile file = folder.openDirect(number)) {
+        JournalFile source = folder.describe(file, number);
+        followFrames(source, file, through);
+        if (number == manifest.lastFile() && position < through) {
+          throw lostRecords(source);
+        }
+      }
+    }
+  }
+
   /** Gives the place in the file after the last frame replayed. */
   private long replayFrames(JournalFile source) throws IOException {
     try (DiskFile file = folder.open(source)) {
       file.sync(); // A killed process may have left its last frame in the page cache alone.
-      var bytes = new ReadAhead(file, file.size());
-      long at = JournalFile.HEADER_BYTES;
-      while (true) {
-        Frame frame = Frame.decode(bytes.read(at, Frame.HEADER_BYTES), source.salt(at));
-        if (frame == null || frame.position() != position || frame.bodyBytes() == 0) {
-          return at;
-        }
-        ByteBuffer body = bytes.read(at + Frame.HEADER_BYTES, frame.bodyBytes());
-        if (!frame.matches(body)) {
-          return at;
-        }
-        replayRecords(body);
-        at += Frame.HEADER_BYTES + frame.bodyBytes();
-      }
+      return followFrames(source, file, Long.MAX_VALUE);
     }
+  }
+
+  private long followFrames(JournalFile source, DiskFile file, long through) throws IOException {
+    var bytes = new ReadAhead(file, file.size());
+    long at = JournalFile.HEADER_BYTES;
+    while (position < through) {
+      Frame frame = Frame.decode(bytes.read(at, Frame.HEADER_BYTES), source.salt(at));
+      if (frame == null || frame.position() != position || frame.bodyBytes() == 0) {
+        return at;
+      }
+      ByteBuffer body = bytes.read(at + Frame.HEADER_BYTES, frame.bodyBytes());
+      if (!frame.matches(body)) {
+        return at;
+      }
+      replayRecords(body);
+      at += Frame.HEADER_BYTES + frame.bodyBytes();
+    }
+    return at;
   }
 
   private void replayRecords(ByteBuffer body) throws IOException {

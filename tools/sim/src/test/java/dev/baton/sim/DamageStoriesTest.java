@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a disk holds counts only once it is proved, and a repair only once it is durable. */
 class DamageStoriesTest extends Stories {
@@ -79,6 +81,33 @@ class DamageStoriesTest extends Stories {
 
     assertThat(packs.list()).noneMatch(name -> name.endsWith(".damaged"));
     assertThat(digestAt(victim)).isEqualTo(digestAt(leader()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"frame", "header", "missing"})
+  void journalsThatAreDamagedInTurnWithAnInspectionAfterEachLoseNothing(String damage)
+      throws IOException {
+    start(Layout.wide(3, 0), 1);
+    scenario.write(partition, 5);
+    for (Machine machine : realm.machines()) {
+      long diskId = machine.process().member().getDisk();
+      MemoryDisk journal = machine.drive().contents().folder("journal-" + Long.toHexString(diskId));
+      String name = journal.list().stream().filter(it -> it.endsWith(".log")).findFirst().get();
+      if (damage.equals("missing")) {
+        journal.delete(name);
+      } else {
+        try (DiskFile file = journal.open(name)) {
+          file.write(damage.equals("header") ? 0 : 48, ByteBuffer.allocate(16));
+          file.sync();
+        }
+      }
+      assertThat(scenario.inspect(Inspection.Depth.ALL)).isPresent();
+    }
+
+    realm.machines().forEach(Machine::powerOff);
+    scenario.recover();
+
+    assertThat(scenario.readAll(partition)).hasSize(6);
   }
 
   @Test
