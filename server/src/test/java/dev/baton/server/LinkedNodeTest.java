@@ -3,7 +3,6 @@ package dev.baton.server;
 import static dev.baton.server.Loopback.SECRET;
 import static dev.baton.server.Loopback.address;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -38,12 +37,32 @@ class LinkedNodeTest {
     String peer = freeAddress();
     String admin = freeAddress();
     try (var _ = start(1, peer, admin, "")) {
-      new AdminClient(List.of(admin), SECRET, Duration.ofSeconds(Loopback.PATIENCE_SECONDS)).init();
+      client(admin).init();
+      String linkedAdmin = freeAddress();
 
-      try (var linked = start(2, freeAddress(), freeAddress(), "link=" + peer)) {
-        assertThatThrownBy(linked::serve).hasMessageContaining("whose cluster is named main too");
+      try (var _ = start(2, freeAddress(), linkedAdmin, "link=" + peer)) {
+        assertThat(outcomeOfInit(linkedAdmin)).contains("whose cluster is named main too");
+        assertThat(client(linkedAdmin).status().stage()).isEqualTo("starting");
       }
     }
+  }
+
+  private static String outcomeOfInit(String admin) throws InterruptedException {
+    while (true) {
+      try {
+        client(admin).init();
+        return "done";
+      } catch (AdminException failure) {
+        if (failure.kind() == AdminException.Kind.REFUSED) {
+          return String.valueOf(failure.getMessage());
+        }
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  private static AdminClient client(String admin) {
+    return new AdminClient(List.of(admin), SECRET, Duration.ofSeconds(Loopback.PATIENCE_SECONDS));
   }
 
   private RunningNode start(int id, String peer, String admin, String more) throws IOException {

@@ -50,7 +50,7 @@ class KafkaToolsIT {
     together(tools, this::manageTopics, this::manageGroups, this::measure, this::manageAccess);
     assertThat(move().get("planned").asInt()).as("partitions yet to move").isPositive();
 
-    realm.baton("move", "start", "--from", "old", "--to", "new", "--handoffs-per-second", 400);
+    realm.baton("move", "limit", "--handoffs-per-second", 400);
     realm.baton("move", "wait", "--phase", "released", "--timeout", "2m");
     realm.local("down", "--cluster", "old");
     var after = new KafkaTools(realm.bootstrap("new"), config);

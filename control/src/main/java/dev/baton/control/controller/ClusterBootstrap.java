@@ -42,19 +42,23 @@ public final class ClusterBootstrap {
   private final Replicas replicas;
   private final Calls calls;
   private final List<String> seeds;
-  private final boolean linked;
+  private final LinkCheck link;
   private boolean inProgress;
 
   public ClusterBootstrap(
-      Host host, Replicas replicas, Calls calls, List<String> seeds, boolean linked) {
+      Host host, Replicas replicas, Calls calls, List<String> seeds, LinkCheck link) {
     this.host = host;
     this.replicas = replicas;
     this.calls = calls;
     this.seeds = seeds;
-    this.linked = linked;
+    this.link = link;
   }
 
   public void init(Consumer<Reply> done) {
+    if (link.objection().isPresent()) {
+      done.accept(Replies.refused(link.objection().orElseThrow()));
+      return;
+    }
     if (isStarted()) {
       done.accept(Replies.OK);
       return;
@@ -85,7 +89,7 @@ public final class ClusterBootstrap {
           inProgress = false;
           done.accept(reply);
         };
-    if (linked) {
+    if (link.hasLink()) {
       joinRealm(finish);
     } else {
       foundRealmAfterSilence(BEATS_TO_LISTEN, finish);

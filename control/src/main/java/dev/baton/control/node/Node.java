@@ -79,7 +79,6 @@ import dev.baton.core.service.LeaderServices;
 import dev.baton.core.service.ProducerLimits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -234,12 +233,11 @@ public final class Node {
             config.producerLimits(),
             config.heapBytes());
     gate = new FeatureGate(host);
-    linkCheck = new LinkCheck(config.info(), config.seeds(), config.link());
+    linkCheck = new LinkCheck(config.info(), config.seeds(), config.link(), host.observer());
     drainer = new Drainer(host, replicas, catalog);
     upgradeWatch = new UpgradeWatch(host, catalog);
     maintenance = new NodeMaintenance(host, catalog, inquiries, drainer, upgradeWatch);
-    var bootstrap =
-        new ClusterBootstrap(host, replicas, calls, config.seeds(), !config.link().isEmpty());
+    var bootstrap = new ClusterBootstrap(host, replicas, calls, config.seeds(), linkCheck);
     operator = new NodeOperator(host, replicas, catalog, calls, bootstrap, inquiries);
   }
 
@@ -267,7 +265,7 @@ public final class Node {
   }
 
   public void receive(EncodedEnvelope envelope) {
-    if (running && gate.admits(envelope.header()) && !refuseIfMisnamed(envelope.header())) {
+    if (running && gate.admits(envelope.header()) && !isMisnamed(envelope.header())) {
       host.peers().receive(envelope);
     }
   }
@@ -335,15 +333,11 @@ public final class Node {
     return replica != null && replica.leadership() != null;
   }
 
-  private boolean refuseIfMisnamed(Envelope header) {
-    if (header.hasHello()
+  private boolean isMisnamed(Envelope header) {
+    return header.hasHello()
         && header.getNodeState().getRealmId() != 0
-        && replicas.control() == null) {
-      Optional<String> objection = linkCheck.objectionTo(header.getHello());
-      objection.ifPresent(host.observer()::refused);
-      running = objection.isEmpty();
-    }
-    return !running;
+        && replicas.control() == null
+        && !linkCheck.admits(header.getHello());
   }
 
   private void onUrgentChange() {

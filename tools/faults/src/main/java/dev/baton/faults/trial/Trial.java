@@ -9,6 +9,7 @@ import dev.baton.bench.report.Report;
 import dev.baton.bench.run.Bench;
 import dev.baton.bench.run.BenchException;
 import dev.baton.bench.run.ClientLog;
+import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.faults.rig.Broken;
 import dev.baton.faults.rig.Disks;
@@ -119,9 +120,11 @@ public final class Trial {
     watch.insist("the move", () -> realm.admin(realm.awake()).startMove(request));
   }
 
-  /** Lifts the limits of the latest move. */
+  /** Resumes the latest move, and raises its limits to what Baton would allow by itself. */
   public void hurry() throws IOException, InterruptedException {
     moveFrom(source, 0, 0);
+    var defaults = new MoveLimits(400, 100_000_000, 0);
+    watch.insist("the limits", () -> realm.admin(realm.awake()).limitMove(defaults));
   }
 
   /** Waits for the move's end and a clean status. Returns the cluster that has the partitions. */
