@@ -25,3 +25,5 @@ behind can still date a batch early by the delay of its peers' last envelopes.
 
 **Tests.** `ClockStoriesTest`. `RetentionIsKept` and `NeverEarly` no longer excuse what one wrong clock does
 (`WrongClocks`), except in a cluster of one node: the first version forgot those, and seeds 1 and 48 failed.
+
+A first version carried a peer's time forward by whole milliseconds, which can be one too many: seed 1657 delivered 1 ms early.

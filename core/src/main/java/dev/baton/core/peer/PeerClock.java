@@ -31,7 +31,8 @@ final class PeerClock {
     if (toldMs == 0) {
       return 0;
     }
-    long leastMs = toldMs + (own.nowMs() - toldAtMs) - own.wallClockMs();
+    // Whole milliseconds can overstate the time since by one.
+    long leastMs = toldMs + Math.max(own.nowMs() - toldAtMs - 1, 0) - own.wallClockMs();
     return Math.clamp(0, leastMs, leastMs + spreadMs);
   }
 }
