@@ -180,7 +180,8 @@ final class ClientServices implements AutoCloseable {
 
   private void addAdminApis() {
     var topics = new TopicsApi(broker, metadataCache);
-    var records = new DeleteRecordsApi(broker, metadataCache);
+    var records =
+        new DeleteRecordsApi(broker, metadataCache, new Redirects(broker, metadataCache, leaders));
     var configs = new ConfigsApi(broker, metadataCache);
     apis.put(ApiKeys.CREATE_TOPICS, Api.of(2, 7, CreateTopicsRequestData.class, topics::create));
     apis.put(

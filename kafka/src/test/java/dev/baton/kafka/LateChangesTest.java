@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
@@ -95,6 +96,22 @@ class LateChangesTest extends OnFakeRealm {
     var response = client.call(deleteRecords(), 2, DeleteRecordsResponseData.class);
 
     assertThat(response.topics().find(TOPIC).partitions().find(0).errorCode()).isZero();
+  }
+
+  @Test
+  void aJavaClientThatRemembersLeadersIsSentToTheNewOne() throws Exception {
+    var hello = Samples.hello("apache-kafka-java").setClientSoftwareVersion("4.1.1");
+    client.call(hello, 3, ApiVersionsResponseData.class);
+    realm.move(TOPIC, 0);
+
+    short code = 0;
+    for (int tries = 0; tries < 100 && code == 0; tries++) {
+      realm.skipMs(100);
+      var response = client.call(deleteRecords(), 2, DeleteRecordsResponseData.class);
+      code = response.topics().find(TOPIC).partitions().find(0).errorCode();
+    }
+
+    assertThat(code).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   @Test

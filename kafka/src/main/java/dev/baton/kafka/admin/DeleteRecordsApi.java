@@ -10,6 +10,7 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
+import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.wire.Exchange;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,8 +26,10 @@ import org.apache.kafka.common.requests.DeleteRecordsRequest;
 public final class DeleteRecordsApi {
   private final Mirror broker;
   private final MetadataCache metadataCache;
+  private final Redirects redirects;
 
-  public DeleteRecordsApi(Mirror broker, MetadataCache metadataCache) {
+  public DeleteRecordsApi(Mirror broker, MetadataCache metadataCache, Redirects redirects) {
+    this.redirects = redirects;
     this.broker = broker;
     this.metadataCache = metadataCache;
   }
@@ -52,6 +55,10 @@ public final class DeleteRecordsApi {
                   MetadataCache.partition(outcomes.existing(topic.name(), Uuid.ZERO_UUID), index);
               if (partition == null) {
                 throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+              }
+              if (exchange.client().profile().remembersLeaders()
+                  && redirects.shed(partition, exchange.client())) {
+                throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
               }
               trim(exchange, partition, asked.offset(), noteStart.andThen(done));
             },

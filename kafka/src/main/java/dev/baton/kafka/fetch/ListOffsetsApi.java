@@ -18,9 +18,6 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
-import dev.baton.kafka.shedding.Redirects.Redirect;
-import dev.baton.kafka.wire.Client;
-import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.HashSet;
@@ -85,7 +82,7 @@ public final class ListOffsetsApi {
           Errors error =
               MetadataCache.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
           answer.setErrorCode(error.code());
-        } else if (shed(partition, exchange.client())) {
+        } else if (redirects.shed(partition, exchange.client())) {
           answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         } else {
           gather.partStarted();
@@ -114,23 +111,6 @@ public final class ListOffsetsApi {
   private static boolean isMeaningful(long timestamp, short version) {
     return timestamp >= 0
         || version >= SPECIAL_TIMESTAMPS.getOrDefault(timestamp, Integer.MAX_VALUE);
-  }
-
-  /**
-   * Any node can answer, but a client keeps to a leader until that one refuses or closes. One that
-   * would fail the call is served, and counts as at work here until a close sends it on.
-   */
-  private boolean shed(PartitionId partition, Client client) {
-    Redirect redirect = redirects.of(broker.route(partition));
-    if (redirect == null || redirects.consumerDueInMs(partition, client) > 0) {
-      return false;
-    }
-    if (!client.profile().has(Trait.RETRIES_LOOKUPS)) {
-      client.profile().served(broker.scheduler().nowMs());
-      return false;
-    }
-    redirects.sent(client, redirect);
-    return true;
   }
 
   private boolean namesMissingPartition(ListOffsetsRequestData request) {

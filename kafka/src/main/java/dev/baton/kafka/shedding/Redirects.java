@@ -7,6 +7,7 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether, when and where to send on the client of a partition led by another node. */
@@ -76,6 +77,23 @@ public final class Redirects {
     if (broker.isSuccessor(redirect.leader().id())) {
       client.profile().toldOfSuccessor();
     }
+  }
+
+  /**
+   * Any node can answer, but a client keeps to a leader until that one refuses or closes. One that
+   * would fail the call is served, and counts as at work here until a close sends it on.
+   */
+  public boolean shed(PartitionId partition, Client client) {
+    Redirect redirect = of(broker.route(partition));
+    if (redirect == null || consumerDueInMs(partition, client) > 0) {
+      return false;
+    }
+    if (!client.profile().has(Trait.RETRIES_LOOKUPS)) {
+      client.profile().served(broker.scheduler().nowMs());
+      return false;
+    }
+    sent(client, redirect);
+    return true;
   }
 
   /** Whether the route is so recent that things may yet fall into place. */

@@ -191,6 +191,15 @@ public final class ClientProfile {
 
   /** Whether {@code REBOOTSTRAP_REQUIRED} in Metadata makes it close its connections. */
   public boolean obeysRebootstrap() {
+    return isJava4OrLater();
+  }
+
+  /** Whether its admin calls go to a partition's former leader until that one refuses them. */
+  public boolean remembersLeaders() {
+    return isJava4OrLater();
+  }
+
+  private boolean isJava4OrLater() {
     return library == ClientLibrary.JAVA && JAVA_4_OR_LATER.matcher(softwareVersion).lookingAt();
   }
 
