@@ -13,12 +13,16 @@ that token if the client is still connected and no loop has stalled. That works 
 deletions, and for non-members' commits without a leader epoch that are another client's or replace a position. The same
 signal keeps a second commit on a closed connection from passing for the retry of the first.
 
-**Cost.** Such a call takes 200 ms longer. One optional field between nodes. A reset or deletion that the network holds
+**Cost.** Such a call takes 200 ms longer. Optional fields between nodes. A reset or deletion that the network holds
 up, while it holds its client's close for 200 ms more, now applies as it would on Kafka; it was refused before. Two
 older tests now say that their client has hung up.
 
 **Test.** `LateRequestTest.aKeptAdminClientResetsAndDeletesAtTheFirstTry` and
 `aSecondCommitOnAClosedConnectionDoesNotPassForARetry`.
+
+**Wrong guess.** At first the repeat simply counted as sent after the token. Seed 1004 then rewound an offset: a first
+commit was doubted, its client's next one was stored during the 200 ms, and the repeat replaced it. Now a confirmation
+counts only against a commit for which it would have been asked (`aCommitThatWasDoubtedDoesNotPassItsClientsNextOne`).
 
 **What is left.** A library that repeats a commit after a newer one sends the very bytes of a seek back, or of a reset
 if it has no leader epoch. So a member's seek back is still refused for 10 s after a change, and a non-member's repeat

@@ -356,4 +356,27 @@ final class LateRequestTest extends RealmFixture {
 
     assertThat(next.commit(member, 100)).isEqualTo(Errors.NONE);
   }
+
+  @Test
+  void aCommitThatWasDoubtedDoesNotPassItsClientsNextOne() {
+    realm.clock.advance(1);
+    shard.handOff(realm.one);
+    var next = new Connection(realm.one);
+    var late = client.sendCommit(Member.NONE, 1);
+    realm.clock.advance(50);
+    assertThat(next.commit(Member.NONE, 4)).isEqualTo(Errors.NONE);
+
+    assertThat(client.await(late)).isNotEqualTo(Errors.NONE);
+    assertThat(next.committed()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail("Until its close arrives, its client cannot be told from one that still waits")
+  void aDeletionThatTheNetworkHeldUpSparesNewerCommits() {
+    new Connection(realm.one).commit(Member.NONE, 500);
+
+    client.deleteGroup();
+
+    assertThat(client.committed()).isEqualTo(500);
+  }
 }

@@ -195,7 +195,21 @@ public final class Committers {
     return topicIndex.livePartitions(topicIndex.of(name)).stream()
         .map(of(name)::last)
         .anyMatch(
-            last -> last != null && last.counter > 0 && !mayReplace(name, last, pending, 0, 0));
+            last ->
+                last != null
+                    && last.counter > 0
+                    && !mayReplace(name, last, pending, 0, 0)
+                    && !isConfirmed(name, last, pending));
+  }
+
+  /** Whether the request's client was seen to wait for it after the last change, or just now. */
+  boolean isConfirmed(String group, Committer last, PendingRequest pending) {
+    Origin origin = pending.origin();
+    long changed = last.counter > 0 ? last.counter : deletions.of(group).counter();
+    boolean inThisTerm = last.counter == 0 || last.epoch == sequencer.term().epoch();
+    return origin.getConfirmedCounter() > 0
+        && origin.getConfirmedEpoch() == sequencer.term().epoch()
+        && (pending.isLocal() || !inThisTerm || origin.getConfirmedCounter() > changed);
   }
 
   /** Has the request's origin find out whether its client still waits. */

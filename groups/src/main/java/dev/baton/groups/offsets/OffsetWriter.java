@@ -228,11 +228,13 @@ public final class OffsetWriter {
         if (write.last == null) {
           write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
         } else if (!committers.mayReplace(group, write.last, pending, generation(), identity)) {
-          if (pending.origin().getCanConfirm() && isByAdmin(write, write.last, identity)) {
+          boolean byAdmin = isByAdmin(write, write.last, identity);
+          if (byAdmin && pending.origin().getCanConfirm()) {
             committers.doubt(pending);
             return;
+          } else if (!byAdmin || !committers.isConfirmed(group, write.last, pending)) {
+            write.refuse(sequencer.refuseAsLate(pending));
           }
-          write.refuse(sequencer.refuseAsLate(pending));
         }
       }
       writes.removeIf(write -> write.last == null);

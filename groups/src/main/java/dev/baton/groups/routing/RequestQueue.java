@@ -157,19 +157,15 @@ public final class RequestQueue implements PendingRequest.Caller {
   @Override
   public void doubted(Token now) {
     Job job = requireNonNull(current);
-    long doubtedMs = broker.scheduler().nowMs();
+
     broker
         .scheduler()
         .after(
             CONFIRM_PAUSE_MS,
             () -> {
-              Origin.Builder next = job.call().origin().toBuilder();
+              Origin.Builder next = job.call().origin().toBuilder().setCanConfirm(false);
               if (job.asker().sender().isWaiting()) {
-                next.setAliveAtMs(doubtedMs)
-                    .setAfterEpoch(now.getShardEpoch())
-                    .setAfterCounter(now.getCounter());
-              } else {
-                next.setCanConfirm(false);
+                next.setConfirmedEpoch(now.getShardEpoch()).setConfirmedCounter(now.getCounter());
               }
               repeat(job.with(job.call().from(next.build())));
             });
