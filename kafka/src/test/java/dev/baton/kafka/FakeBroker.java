@@ -206,7 +206,11 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   @Override
   public void diskUsage(Consumer<DiskUsage> done) {
-    done.accept(diskUsage);
+    if (heldReplies == null) {
+      done.accept(diskUsage);
+    } else {
+      heldReplies.add(() -> done.accept(diskUsage));
+    }
   }
 
   @Override

@@ -10,7 +10,9 @@ import static dev.baton.kafka.Samples.write;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.baton.core.proto.Topic;
 import dev.baton.kafka.wire.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,9 +21,13 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +133,56 @@ class ReadRoomTest extends OnFakeRealm {
     }
 
     assertThat(errors).containsExactly(Errors.NONE, Errors.NONE, Errors.FETCH_SESSION_ID_NOT_FOUND);
+  }
+
+  @Test
+  void listingsTakeTurns() throws Exception {
+    int fit = Math.ceilDiv(Limits.NODE_PARTITION_BYTES, Limits.LISTING_BYTES);
+    List<Runnable> held = new ArrayList<>();
+    realm.run(() -> realm.old.heldReplies = held);
+    for (int i = 0; i < fit + 10; i++) {
+      join().send(new DescribeLogDirsRequestData().setTopics(null), 4);
+    }
+    realm.await(() -> held.size() >= fit);
+    Thread.sleep(300);
+
+    assertThat(realm.get(held::size)).isEqualTo(fit);
+
+    realm.run(
+        () -> {
+          realm.old.heldReplies = null;
+          held.forEach(Runnable::run);
+        });
+    assertThat(receiveAll(DescribeLogDirsResponseData.class)).hasSize(fit + 10);
+  }
+
+  @Test
+  void metadataForAllOfManyTopicsWaitsItsTurn() throws Exception {
+    int topics = Limits.QUEUED_WORK * Limits.TOPICS_PER_WORK / 8;
+    realm.run(
+        () -> {
+          for (int i = 0; i < topics; i++) {
+            realm.topics.put(
+                "t" + i, Topic.newBuilder().setNumber(1_000 + i).setName("t" + i).build());
+          }
+          realm.catalogVersion++;
+        });
+    client.call(Samples.metadata(TOPIC), 13, MetadataResponseData.class);
+
+    realm.runWhileClientLoopsStall(
+        () ->
+            assertThatNoException()
+                .isThrownBy(
+                    () -> {
+                      for (int i = 0; i < 8; i++) {
+                        client.send(new MetadataRequestData().setTopics(null), 13);
+                      }
+                    }));
+
+    for (int i = 0; i < 8; i++) {
+      assertThat(client.receive(MetadataResponseData.class).topics()).hasSize(topics + 1);
+    }
+    assertThat(realm.stats(realm.old).getDeferredRequests()).isPositive();
   }
 
   private void holdReads() {

@@ -83,6 +83,10 @@ public final class Clients {
     scheduler.soon(action);
   }
 
+  int topics() {
+    return broker.catalog().topics().size();
+  }
+
   public long nowMs() {
     return scheduler.nowMs();
   }

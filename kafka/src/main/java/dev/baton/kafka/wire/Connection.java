@@ -13,7 +13,9 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -266,7 +268,8 @@ final class Connection implements ClientSocket.Owner {
         break;
       } else if (bytes.remaining() < RequestCodec.PREFIX_BYTES + size) {
         break;
-      } else if (takesTurns(apiKey) && !admission.admits(flow, isWrite(apiKey))) {
+      } else if (!budget.hasRoomForAnswer(apiKey)
+          || (takesTurns(apiKey) && !admission.admits(flow, isWrite(apiKey)))) {
         endArrival();
         wantsBytes = socket.isOpen() && bytes.remaining() < READ_AHEAD_BYTES;
         break;
@@ -314,6 +317,11 @@ final class Connection implements ClientSocket.Owner {
   /** Most fetches never reach the protocol loop, so they must not use up the writes' room there. */
   private static boolean takesTurns(short apiKey) {
     return apiKey != ApiKeys.FETCH.id;
+  }
+
+  private static boolean asksForAllTopics(RequestCodec.Parsed request) {
+    return request.body() instanceof MetadataRequestData asked
+        && new MetadataRequest(asked, request.header().version()).isAllTopics();
   }
 
   private static boolean isWrite(short apiKey) {
@@ -383,6 +391,7 @@ final class Connection implements ClientSocket.Owner {
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
       work = Admission.workOf(exchange.requestBytes, request.fields());
+      work += asksForAllTopics(request) ? clients.topics() / Limits.TOPICS_PER_WORK : 0;
       int restMs = budget.restMsAfter(size, request.fields(), exchange.expandedBytes);
       if (restMs > 0) {
         rest(restMs);

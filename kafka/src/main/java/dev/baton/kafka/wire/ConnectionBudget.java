@@ -35,10 +35,6 @@ final class ConnectionBudget {
 
   /** False while the node has no room for the request. The connection is resumed when it has. */
   boolean reserve(int requestBytes, short apiKey) {
-    if (room.unsent.isFull() && ApiKeys.hasId(apiKey) && answerBytes(ApiKeys.forId(apiKey)) > 0) {
-      loop.forAnswerRoom().join(resume);
-      return false;
-    }
     if (!reservePartitions(requestBytes, apiKey)) {
       forPartitionRoom.join(resume);
       return false;
@@ -66,21 +62,36 @@ final class ConnectionBudget {
     reservedPartitionBytes = 0;
   }
 
+  /** False while clients have too much unread for a large answer to be made. It is then resumed. */
+  boolean hasRoomForAnswer(short apiKey) {
+    if (room.unsent.isFull() && ApiKeys.hasId(apiKey) && answerBytes(ApiKeys.forId(apiKey)) > 0) {
+      loop.forAnswerRoom().join(resume);
+      return false;
+    }
+    return true;
+  }
+
   private boolean reservePartitions(int requestBytes, short apiKey) {
-    boolean namesPartitions =
-        apiKey == ApiKeys.FETCH.id
-            || apiKey == ApiKeys.LIST_OFFSETS.id
-            || apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH.id;
-    if (!namesPartitions
-        || requestBytes <= Limits.FEW_PARTITIONS_BYTES
-        || hasReservedPartitions()) {
+    int wanted = ApiKeys.hasId(apiKey) ? partitionBytes(ApiKeys.forId(apiKey), requestBytes) : 0;
+    if (wanted == 0 || hasReservedPartitions()) {
       return true;
     }
-    int wanted = Limits.PARTITION_EXPANSION * requestBytes;
     if (forPartitionRoom.claimFront() && room.partitions.take(wanted)) {
       reservedPartitionBytes = wanted;
     }
     return hasReservedPartitions();
+  }
+
+  private static int partitionBytes(ApiKeys api, int requestBytes) {
+    return switch (api) {
+      case FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH ->
+          requestBytes > Limits.FEW_PARTITIONS_BYTES
+              ? Limits.PARTITION_EXPANSION * requestBytes
+              : 0;
+      case DESCRIBE_LOG_DIRS, LIST_GROUPS, DESCRIBE_ACLS, DESCRIBE_USER_SCRAM_CREDENTIALS ->
+          Limits.LISTING_BYTES;
+      default -> 0;
+    };
   }
 
   private void stopWaiting() {

@@ -56,10 +56,16 @@ public final class Limits {
   /** A request up to this size is within its connection's own share of the heap. */
   public static final int FEW_PARTITIONS_BYTES = 512;
 
+  /** What a request counts there that may list all partitions, groups, ACLs or users. */
+  public static final int LISTING_BYTES = 8 << 20;
+
   /** A request is one unit of work, and one more for each so many bytes and so many fields. */
   public static final int BYTES_PER_WORK = 2 << 10;
 
   public static final int FIELDS_PER_WORK = 64;
+
+  /** Metadata for all topics is one more for each so many, as its answer has objects for each. */
+  public static final int TOPICS_PER_WORK = 32;
 
   /** The work that waits for the protocol loop. */
   public static final int QUEUED_WORK = 1_024;
