@@ -24,6 +24,7 @@ for all client loops. The loan lasts until the answer is written.
 | An unsent rest of 60 kB could keep a buffer of 8 MiB | `SendQueue` copies a rest that is under half of its buffer |
 | Fetches without a session take 16 times their size in objects | They count against an eighth of the heap |
 | A session gathered unknown topics' names, and each answer repeated them | It ends at 64 KiB of them |
+| 2,000 clients that asked for all of 4,000 topics had their answers built at once, and the node fell silent | Such Metadata counts as more work. Listings of log folders, groups, ACLs and users count 8 MiB each |
 | Requests in flight, unread answers and sessions had fixed limits | They follow the heap |
 
 **Options that failed on paper.** Charging `max.message.bytes` for each read is wrong once that has been lowered.

@@ -9,11 +9,13 @@ import dev.baton.groups.GroupApi;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
+import dev.baton.kafka.mirror.ReadRoom;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.ClientKinds;
+import dev.baton.kafka.wire.Limits;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -84,7 +86,8 @@ public final class KafkaListener implements AutoCloseable {
             new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
             new SharedByLoops(loops.size(), broker.scheduler()::nowMs),
             new AtomicLong());
-    Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop));
+    var readRoom = new ReadRoom(Limits.NODE_READ_BYTES);
+    Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop, readRoom));
     var services = new LinkedHashMap<EventLoop, ClientServices>();
     var handlers = new HashMap<EventLoop, Acceptor.Handlers>();
     for (EventLoop loop : loops) {

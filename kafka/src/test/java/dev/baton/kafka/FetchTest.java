@@ -87,6 +87,15 @@ class FetchTest extends OnFakeRealm {
   }
 
   @Test
+  void givesAnErrorRatherThanAnEndThatItDoesNotKnow() throws IOException {
+    realm.stopClock();
+    realm.run(() -> realm.old.hasReplicas = false);
+
+    assertThat(partitions(ask(fetch(0).setMaxWaitMs(0))).getFirst().errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
   void waitsUntilItHasTheMinimumBytes() throws IOException {
     client.send(fetch(0, 0).setMinBytes(2_500), BY_NAME);
     write(producer, 0, batch(1_000));

@@ -560,8 +560,9 @@ final class LongPoll {
           && !share.cursor.removed) {
         noteEnd(share.cursor);
       }
-      if (share.behind && share.error == Errors.NONE) {
-        // Its end would be told as the partition's, and is known to be out of date.
+      if (share.error == Errors.NONE
+          && (share.behind || (share.cursor.endOffset < 0 && !share.cursor.removed))) {
+        // This node knows no end that it could tell as the partition's.
         refuse(share.cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       }
       if (share.complete && share.batches.isEmpty()) {

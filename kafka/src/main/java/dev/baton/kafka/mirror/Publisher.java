@@ -7,7 +7,6 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Route;
-import dev.baton.kafka.wire.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -108,7 +107,7 @@ public final class Publisher implements AutoCloseable {
 
   private final Broker broker;
   private final Executor protocolLoop;
-  private final ReadRoom readRoom = new ReadRoom(Limits.NODE_READ_BYTES);
+  private final ReadRoom readRoom;
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Subscriber> toWake = new ArrayList<>();
   private final Map<Integer, Long> suspectedAtMs = new HashMap<>();
@@ -124,7 +123,8 @@ public final class Publisher implements AutoCloseable {
   private volatile long published;
   private volatile boolean starved;
 
-  public Publisher(Broker broker, Executor protocolLoop) {
+  public Publisher(Broker broker, Executor protocolLoop, ReadRoom readRoom) {
+    this.readRoom = readRoom;
     this.broker = broker;
     this.protocolLoop = protocolLoop;
     this.catalog = CatalogSnapshot.of(broker.catalog());
