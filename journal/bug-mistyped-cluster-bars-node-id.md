@@ -13,3 +13,7 @@ may come back under another name.
 **Cost.** None. Nodes of earlier builds keep the mistake until they restart.
 
 **Test.** `PeersTest.aNodeThatWasNeverAdmittedMayComeBackInAnotherCluster`, and the test after it.
+
+**What failed.** The first fix kept a stale list when a node that was not yet on record came up, so it missed the routes
+that were announced meanwhile. Seeds 1187 and 1443 showed that, as a move that never ended and a status that never
+cleared. `PeersTest.aNodeThatIsNotYetOnRecordIsListedAsSoonAsItIsUp` pins it.

@@ -361,7 +361,7 @@ public final class NodeDirectory {
   void setUp(Link link, boolean up) {
     link.up = up;
     publishUnreached();
-    if (!countsWhileDown(link.node())) {
+    if (!enlisted.contains(link.node()) || duties.of(link.node()) == Duty.REMOVED) {
       nodesChanged();
     }
     if (link.nodeState.getSuspectsCount() > 0) {

@@ -176,6 +176,21 @@ class PeersTest {
     assertThat(one.sees(2)).isFalse();
   }
 
+  /** Routes are announced to the nodes that are listed, and are not told again. */
+  @Test
+  void aNodeThatIsNotYetOnRecordIsListedAsSoonAsItIsUp() {
+    one.host.directory().markEnlisted(1);
+    TestNode three = realm.start(3);
+    NodeDirectory its = three.host.directory();
+    its.setNodeState(its.nodeState().toBuilder().setRealmId(7));
+
+    for (int ms = 0; ms < 1_000; ms++) {
+      realm.scheduler.runFor(1);
+      assertThat(one.host.directory().nodes().contains(its.selfInfo())).isEqualTo(one.sees(3));
+    }
+    assertThat(one.sees(3)).isTrue();
+  }
+
   private static PeerMessage numbered(long number) {
     return PeerMessage.newBuilder().setLeg(number).build();
   }
