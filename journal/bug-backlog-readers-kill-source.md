@@ -14,7 +14,7 @@ Copies and deliveries say that they are urgent, in a new optional field, and go 
 for reads](bug-backlog-readers-kill-cluster.md). Transfers had the same fault with batches larger than their buffers,
 48 of 16 MiB at once: those now share a sixteenth of the heap.
 
-A node with a small heap also asks for fewer copies at once, which no test shows.
+A node with a small heap also asks for fewer copies at once, which `CopyStoriesTest` shows.
 
 **Cost.** Reads through another node queue, and are copied once more.
 

@@ -13,5 +13,7 @@ before all time out. Those of a client that has gone are dropped. Producers' sea
 budget, ahead of consumers.
 
 **Cost.** A small look-up waits behind large ones.
+With 300 consumers, which ask for 167 GB of reads, no node died. But on four shared cores only 73 were answered before
+their calls timed out.
 
 **Test.** `ReadRoomTest.lookUpsByTimeTakeTurns`.
