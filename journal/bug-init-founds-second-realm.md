@@ -11,6 +11,7 @@ were emptied.
 
 **What remains.** If every seed has an empty disk and is also cut off from all other nodes, nothing on it differs from a
 first start. Three seeds make that a loss of three disks.
+`initOnSeedsWithNewDisksThatStayCutOffFoundsNoSecondRealm` shows it, and is expected to fail.
 
 **Cost.** Founding a realm takes 1.7 s longer. That let a round of balancing fall into a story about relays, which had
 counted the snapshots of group shards too, and now leaves those out.

@@ -27,6 +27,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a disk holds counts only once it is proved, and a repair only once it is durable. */
 class DamageStoriesTest extends Stories {
@@ -127,6 +128,25 @@ class DamageStoriesTest extends Stories {
 
     assertThat(replies).singleElement().matches(Replies::isOk);
     assertThat(seeds.getFirst().process().broker().catalog().realmId()).isIn(0L, realmId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "on seeds that are blank and hear nobody else, nothing differs from a first start")
+  void initOnSeedsWithNewDisksThatStayCutOffFoundsNoSecondRealm() {
+    start(5, 0);
+    List<Machine> seeds = realm.cluster(OLD).subList(0, 3);
+    // The checks would stop the run at the second realm's first leader.
+    scenario.checks().witnesses().forEach(realm::removeWitness);
+    wires.cut(seeds, realm.allBut(seeds));
+    seeds.forEach(Machine::wipe);
+    seeds.forEach(Machine::start);
+    scenario.runFor(600);
+
+    init(seeds.getFirst());
+    scenario.runFor(5_000);
+
+    assertThat(seeds.getFirst().process().broker().catalog().realmId()).isZero();
   }
 
   @Test
