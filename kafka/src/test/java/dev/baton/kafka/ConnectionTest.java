@@ -117,7 +117,7 @@ class ConnectionTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-1, 0, 3, Limits.REQUEST_BYTES + 1})
+  @ValueSource(ints = {-1, 0, 3, (100 << 20) + 1})
   void closesOnAFrameOfSize(int size) throws IOException {
     client.sendBytes(ByteBuffer.allocate(7).putInt(size).array());
 

@@ -8,18 +8,25 @@ import static dev.baton.kafka.Samples.metadata;
 import static dev.baton.kafka.Samples.produce;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.proto.NodeStats;
+import dev.baton.core.proto.Status;
+import dev.baton.kafka.wire.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a leaving node closes connections, and for how long it waits. Only tests move its clock. */
 class DismissalTest extends OnFakeRealm {
@@ -65,12 +72,13 @@ class DismissalTest extends OnFakeRealm {
       realm.await(() -> realm.old.dependentClients == 2);
       realm.move(TOPIC, 0);
 
-      while (realm.connections(realm.old) == 2) {
+      var closed = new AtomicInteger();
+      Thread.startVirtualThread(() -> countClose(client, closed));
+      while (closed.get() == 0) {
         realm.skipMs(500);
         Thread.sleep(60);
       }
 
-      assertThat(client.isClosedByBroker()).isTrue();
       assertThat(write(staying, 1, batch(1)).errorCode()).isZero();
     }
   }
@@ -116,7 +124,7 @@ class DismissalTest extends OnFakeRealm {
     assertThat(stats().getDependentExamplesList())
         .singleElement()
         .asString()
-        .contains("is a busy kafkajs producer");
+        .contains("is a kafkajs producer");
   }
 
   @Test
@@ -140,9 +148,115 @@ class DismissalTest extends OnFakeRealm {
       realm.skipMs(20_000);
 
       assertThat(other.isClosedByBroker()).isTrue();
-      realm.skipMs(2_000);
-      realm.await(() -> realm.old.dependentClients == 0);
-      assertThat(client.call(metadata(), 7, MetadataResponseData.class).brokers()).hasSize(2);
+    }
+    awaitNoDependents();
+    assertThat(client.call(metadata(), 7, MetadataResponseData.class).brokers()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kafkajs, '', 7", "app, '', 7", "app, lib, 9"})
+  void neverClosesAnIdleProducerThatIsNotKnownToSurviveIt(String id, String software, int version)
+      throws Exception {
+    try (var producer = new RawClient(realm.old, id)) {
+      if (!software.isEmpty()) {
+        producer.call(hello(software), 3, ApiVersionsResponseData.class);
+      }
+      producer.call(produce(0, batch(1)), version, ProduceResponseData.class);
+      letTheNodeDismissWhomItLikes();
+
+      assertThat(stats().getDependentClients()).isOne();
+      assertThat(producer.call(metadata(), 13, MetadataResponseData.class).brokers()).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sarama, 7", "app (github.com/segmentio/kafka-go), 8"})
+  void neverClosesAProducerThatReadsNothing(String id, int version) throws Exception {
+    try (var producer = new RawClient(realm.old, id)) {
+      realm.move(TOPIC, 0);
+      realm.skipMs(3_000);
+      producer.send(produce(9, batch(1)).setAcks((short) 0), version);
+      producer.send(produce(0, batch(1)).setAcks((short) 0), version);
+      realm.await(() -> realm.log(TOPIC, 0).endOffset == 1);
+      letTheNodeDismissWhomItLikes();
+
+      assertThat(producer.call(metadata(), 13, MetadataResponseData.class).brokers()).hasSize(2);
+    }
+  }
+
+  @Test
+  void aCloseFailsTheNextWriteOfAProducerThatReadsNothing() throws Exception {
+    client.send(produce(0, batch(1)).setAcks((short) 0), 7);
+    realm.await(() -> realm.log(TOPIC, 0).endOffset == 1);
+    client.call(metadata(), 13, MetadataResponseData.class);
+    realm.skipMs(Limits.IDLE_MS);
+    realm.awaitConnections(realm.old, 0);
+
+    assertThatThrownBy(() -> client.send(produce(0, batch(1)).setAcks((short) 0), 7))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void waitsForAnUntoldClientToNoticeItsDismissal() throws Exception {
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    vacate();
+    realm.skipMs(20_000);
+    assertThat(client.isClosedByBroker()).isTrue();
+
+    Thread.sleep(2_500);
+    assertThat(stats().getDependentClients()).isOne();
+    client.close();
+    awaitNoDependents();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"app, 0", "kafka-python-producer-1, 1"})
+  void waitsPastItsPatienceOnlyForAPlainProducerThatIsKnownToFollow(String id, int awaited)
+      throws Exception {
+    vacate();
+    realm.skipMs(100_000);
+    try (var producer = new RawClient(realm.old, id)) {
+      producer.call(produce(0, batch(1)), 7, ProduceResponseData.class);
+
+      assertThat(stats().getDependentClients()).isEqualTo(awaited);
+    }
+  }
+
+  @Test
+  void turnsNobodyAwayOnceItLeadsAgain() throws Exception {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+    client.call(new OffsetFetchRequestData(), 7, OffsetFetchResponseData.class);
+    client.call(new OffsetFetchRequestData(), 7, OffsetFetchResponseData.class);
+    vacate();
+    realm.skipMs(20_000);
+    assertThat(client.isClosedByBroker()).isTrue();
+
+    realm.reroute(TOPIC, 0, route -> route.setLeader(1));
+    stats();
+
+    try (var again = new RawClient(realm.old)) {
+      assertThat(again.call(hello("librdkafka"), 3, ApiVersionsResponseData.class).errorCode())
+          .isZero();
+    }
+  }
+
+  /** A connection that only asked for Metadata shows when that has happened. */
+  private void letTheNodeDismissWhomItLikes() throws Exception {
+    try (var idle = new RawClient(realm.old)) {
+      idle.call(metadata(TOPIC), 13, MetadataResponseData.class);
+      vacate();
+      realm.skipMs(20_000);
+      assertThat(idle.isClosedByBroker()).isTrue();
+    }
+    realm.skipMs(1_000);
+    Thread.sleep(300);
+  }
+
+  private void awaitNoDependents() throws InterruptedException {
+    while (realm.get(() -> realm.old.dependentClients) > 0) {
+      realm.skipMs(500);
+      Thread.sleep(60);
     }
   }
 

@@ -14,15 +14,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.proto.Status;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.Crc32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,9 +86,9 @@ class LibrariesTest extends OnFakeRealm {
 
   @ParameterizedTest
   @CsvSource({
-    "Sarama 1.50, sarama, app, 8, idempotent, 6",
+    "Sarama 1.50, sarama, app, 6, idempotent, 6",
+    "idempotent Sarama 1.45 with Version set, sarama, app, 7, idempotent, 0",
     "idempotent Sarama 1.45, '', sarama, 7, idempotent, 0",
-    "Sarama 1.45 with its own id, '', app, 7, -1, 6",
     "franz-go, kgo, app, 12, -1, 6",
     "kafkajs, '', app, 7, 0, 0",
     "either, '', app, 7, idempotent, 0",
@@ -110,6 +115,97 @@ class LibrariesTest extends OnFakeRealm {
       assertThat(response.throttleTimeMs()).isZero();
       assertThat(endOffset(0)).isEqualTo(code == 0 ? 1 : 0);
     }
+  }
+
+  @Test
+  void refusesAnOldSaramaOnlyInALull() throws Exception {
+    realm.stopClock();
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    realm.move(TOPIC, 0);
+    realm.skipMs(5_000);
+    client.send(produce(0, withZeroSequence((short) -1)), 7);
+    client.send(produce(0, withZeroSequence((short) -1)), 7);
+    Thread.sleep(200);
+    realm.skipMs(10);
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
+
+    realm.skipMs(1_000);
+    client.send(produce(0, withZeroSequence((short) -1)), 7);
+    Thread.sleep(200);
+    realm.skipMs(10);
+
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(endOffset(0)).isEqualTo(2);
+  }
+
+  @Test
+  void offersSaramaALowerProduceAndStillTakesItsZstd() throws IOException {
+    var versions = client.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+    var zstd = MemoryRecords.withRecords(Compression.zstd().build(), new SimpleRecord(new byte[9]));
+
+    assertThat(versions.apiKeys().find(ApiKeys.PRODUCE.id).maxVersion()).isEqualTo((short) 6);
+    assertThat(only(client.call(produce(0, zstd), 6, ProduceResponseData.class)).errorCode())
+        .isZero();
+  }
+
+  @Test
+  void doesNotListANodeThatLeadsNothingForKafkajs() throws IOException {
+    try (var kafkajs = new RawClient(realm.fresh)) {
+      assertThat(kafkajs.call(metadata(TOPIC), 6, MetadataResponseData.class).brokers()).hasSize(2);
+      realm.move(TOPIC, 0);
+      realm.move(TOPIC, 1);
+      realm.moveGroups();
+
+      assertThat(kafkajs.call(metadata(TOPIC), 6, MetadataResponseData.class).brokers())
+          .extracting(broker -> broker.nodeId())
+          .containsExactly(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 45", "true, 6"})
+  void tellsLibrdkafkaAtOnceOfAGapThatNothingCanFill(boolean afterRefusal, short code)
+      throws IOException {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    if (afterRefusal) {
+      realm.run(() -> realm.old.callStatus = Status.OVERLOADED);
+      write(client, 0, inSecondEpoch(1));
+    }
+    realm.run(() -> realm.old.callStatus = Status.SEQUENCE_GAP);
+
+    assertThat(write(client, 0, inSecondEpoch(2)).errorCode()).isEqualTo(code);
+  }
+
+  @Test
+  void takesAProduceRequestOfOver32MiBAsSaramaSendsIt() throws IOException {
+    var request = produce(0, batch(1));
+    var batch = new PartitionProduceData().setRecords(batch(1_000_000));
+    request.topicData().iterator().next().setPartitionData(Collections.nCopies(40, batch));
+
+    client.call(request, 7, ProduceResponseData.class);
+
+    assertThat(endOffset(0)).isEqualTo(40);
+  }
+
+  @Test
+  void answersWhatItHasStoredBeforeItClosesForARequestThatIsTooLarge() throws Exception {
+    var replies = new ArrayList<Runnable>();
+    realm.run(() -> realm.old.heldReplies = replies);
+    client.send(produce(0, batch(1)), 7);
+    realm.await(() -> replies.size() == 1);
+    client.sendBytes(ByteBuffer.allocate(1_000).putInt(Integer.MAX_VALUE).array());
+    Thread.sleep(200);
+    realm.run(() -> replies.forEach(Runnable::run));
+
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  private static MemoryRecords inSecondEpoch(int sequence) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE, 7, (short) 1, sequence, new SimpleRecord(new byte[10]));
   }
 
   @Test

@@ -51,7 +51,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SheddingTest extends OnFakeRealm {
-  private static final ApiVersionsRequestData HELLO = Samples.hello("lib");
+  private static final ApiVersionsRequestData HELLO = Samples.hello("librdkafka");
 
   private FetchRequestData fetchById(long... offsets) {
     FetchRequestData request = fetch(offsets);

@@ -6,6 +6,7 @@ import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.LagMonitors;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import java.util.Map;
@@ -81,7 +82,7 @@ public final class ApiVersionsApi {
     if (request.nodeId() < 0) {
       refresh.mayBeBootstrap(exchange);
     }
-    exchange.answer(offer());
+    exchange.answer(profile.library() == ClientLibrary.SARAMA ? offerToSarama() : offer());
   }
 
   private static ApiVersionsResponseData refusal(Errors error) {
@@ -95,6 +96,12 @@ public final class ApiVersionsApi {
       offer = all;
     }
     return offer;
+  }
+
+  private ApiVersionsResponseData offerToSarama() {
+    ApiVersionsResponseData all = offer().duplicate();
+    all.apiKeys().find(ApiKeys.PRODUCE.id).setMaxVersion(ClientLibrary.PRODUCE_OFFERED_TO_SARAMA);
+    return all;
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
+import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClust
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -32,7 +34,11 @@ public final class MetadataApi {
 
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 12;
 
+  /** The highest that kafkajs knows. It shows no more of itself on a connection for Metadata. */
+  private static final short KAFKAJS_VERSION = 6;
+
   private final Mirror broker;
+  private final Leaders leaders;
   private final MetadataCache metadataCache;
   private final ForcedRefresh refresh;
   private final TopicViews views;
@@ -42,6 +48,7 @@ public final class MetadataApi {
       Mirror broker, MetadataCache metadataCache, Leaders leaders, ForcedRefresh refresh) {
     this.refresh = refresh;
     this.broker = broker;
+    this.leaders = leaders;
     this.metadataCache = metadataCache;
     this.views = new TopicViews(broker, metadataCache, leaders);
   }
@@ -101,14 +108,36 @@ public final class MetadataApi {
       }
     }
     BrokerList list = brokerLists.of(serving, alsoListed);
-    MetadataResponseData told =
-        refresh.answerMetadata(exchange.client(), response.setBrokers(list.brokers()));
+    boolean mayBeKafkajs =
+        exchange.version() == KAFKAJS_VERSION
+            && (profile.library() == ClientLibrary.KAFKAJS
+                || profile.library() == ClientLibrary.UNKNOWN);
+    response.setBrokers(
+        mayBeKafkajs && !named.isEmpty()
+            ? withoutVacated(list.brokers(), response.controllerId())
+            : list.brokers());
+    MetadataResponseData told = refresh.answerMetadata(exchange.client(), response);
     Operations.allowAll(request, told);
     if (list.isListedIn(told)) {
       exchange.answer(told, () -> list.layOut(told, exchange.version()));
     } else {
       exchange.answer(told);
     }
+  }
+
+  /**
+   * kafkajs disconnects from a broker that is not listed, once it has its answers. That is the only
+   * sign that a node gets of a producer's having followed.
+   */
+  private MetadataResponseBrokerCollection withoutVacated(
+      MetadataResponseBrokerCollection all, int controller) {
+    var needed = new MetadataResponseBrokerCollection();
+    for (var node : all) {
+      if (node.nodeId() == controller || !leaders.isVacated(node.nodeId())) {
+        needed.add(node.duplicate());
+      }
+    }
+    return needed;
   }
 
   public void describeCluster(Exchange exchange, DescribeClusterRequestData request) {

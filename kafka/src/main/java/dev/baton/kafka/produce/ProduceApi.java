@@ -22,6 +22,7 @@ import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
 import dev.baton.kafka.wire.Api;
+import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.RefusedBatches;
@@ -57,7 +58,12 @@ public final class ProduceApi {
 
   /** Checks the batches, and gives the step that writes them. */
   public Runnable prepare(Exchange exchange, ProduceMessage message) {
-    BatchChecker checker = BatchChecker.forRequest(exchange.version(), message.acks);
+    // Sarama is offered less than zstd needs.
+    boolean heldBack =
+        exchange.version() == ClientLibrary.PRODUCE_OFFERED_TO_SARAMA
+            && exchange.client().profile().software().equals("sarama");
+    short version = (short) (exchange.version() + (heldBack ? 1 : 0));
+    BatchChecker checker = BatchChecker.forRequest(version, message.acks);
     for (int i = 0; i < message.writes.size(); i++) {
       PartitionWrite write = message.writes.get(i);
       try {
@@ -126,7 +132,7 @@ public final class ProduceApi {
           return;
         }
       }
-      exchange.client().profile().served(broker.scheduler().nowMs());
+      traffic.received(exchange.client());
       for (int i = 0; i < writes.size(); i++) {
         if (!writes.get(i).hasFailed()) {
           start(writes.get(i));
@@ -171,18 +177,25 @@ public final class ProduceApi {
           .client()
           .profile()
           .produced(partition, exchange.version(), write.records().hasProducerId());
+      exchange.client().profile().recognize(write.records().getPayload());
       if (isTooLarge(write, topic)) {
         refuseUnlessStored(write, topic, partition);
       } else if (refresh.refusesBatch(exchange.client())) {
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
+      } else if (!write.records().hasProducerId()) {
+        unfinished++;
+        traffic.admit(exchange.client(), partition, () -> startInTurn(write, partition));
       } else if (!shed(write, partition)) {
         unfinished++;
-        if (write.records().hasProducerId()) {
-          call(write, partition, withPredecessor(write, topic, partition));
-        } else {
-          traffic.admit(
-              exchange.client(), partition, () -> call(write, partition, write.request()));
-        }
+        call(write, partition, withPredecessor(write, topic, partition));
+      }
+    }
+
+    private void startInTurn(PartitionWrite write, PartitionId partition) {
+      if (shed(write, partition)) {
+        partDone();
+      } else {
+        call(write, partition, write.request());
       }
     }
 
@@ -243,6 +256,15 @@ public final class ProduceApi {
       return batch.getProducerEpoch() > 0 && exchange.client().profile().has(Trait.SKIPS_SEQUENCES);
     }
 
+    /** A producer sends its oldest batch first, so nothing can fill a gap before that one. */
+    private boolean isRealGap(PartitionId partition, Records batch) {
+      return skipsSequences(batch)
+          || (batch.getProducerEpoch() > 0
+              && exchange.client().profile().has(Trait.LEAVES_GAPS)
+              && redirects.isSettledHere(partition)
+              && exchange.client().refusedBatches().isOldest(partition, batch));
+    }
+
     private void call(PartitionWrite write, PartitionId partition, Request request) {
       broker.call(partition, request, reply -> written(write, partition, reply));
     }
@@ -289,7 +311,7 @@ public final class ProduceApi {
           refresh.sawGap(exchange.client(), partition);
         }
         Errors error =
-            reply.getStatus() == Status.SEQUENCE_GAP && skipsSequences(write.records())
+            reply.getStatus() == Status.SEQUENCE_GAP && isRealGap(partition, write.records())
                 ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
                 : errorOf(reply.getStatus());
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
@@ -315,7 +337,6 @@ public final class ProduceApi {
       }
     }
 
-    /** As in Kafka, a closed connection is the only sign of failure that acks=0 can be given. */
     private void finish() {
       if (!message.isSentOnce()) {
         message.throttleMs = traffic.throttleMs(exchange.client());
@@ -323,7 +344,7 @@ public final class ProduceApi {
         return;
       }
       if (message.writes.stream().anyMatch(PartitionWrite::hasFailed)) {
-        exchange.client().closeAfterAnswers();
+        traffic.failedUnanswered(exchange.client());
       }
       exchange.finish();
     }

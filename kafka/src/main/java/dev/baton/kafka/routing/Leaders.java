@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Follows every partition's route, so that nothing else has to scan routes for changes. */
@@ -26,6 +27,7 @@ public final class Leaders implements AutoCloseable {
   private final Broker.Watch watch;
   private final Map<Integer, Followed> topics = new HashMap<>();
   private final Int2IntCounterMap ledByNode = new Int2IntCounterMap(0);
+  private final IntHashSet haveLostLeads = new IntHashSet();
   private IntConsumer gainListener = _ -> {};
   private long catalogVersion = -1;
   private ChangeListener changeListener = (_, _, _) -> {};
@@ -91,6 +93,16 @@ public final class Leaders implements AutoCloseable {
     return countLedBy(self) > broker.lostLeads().stream().filter(PartitionId::isData).count()
         || IntStream.range(0, PartitionId.GROUP_SHARDS)
             .anyMatch(shard -> leads(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
+  }
+
+  /** Whether that node has lost all that gave clients a reason to be there. */
+  public boolean isVacated(int node) {
+    followCatalog();
+    return haveLostLeads.contains(node)
+        && countLedBy(node) == 0
+        && IntStream.range(0, PartitionId.GROUP_SHARDS)
+            .mapToObj(shard -> broker.route(new PartitionId(PartitionId.GROUPS_TOPIC, shard)))
+            .noneMatch(route -> route != null && route.getLeader() == node);
   }
 
   public boolean leads(PartitionId id) {
@@ -162,6 +174,7 @@ public final class Leaders implements AutoCloseable {
         ledByNode.incrementAndGet(now.getLeader());
         if (before != null) {
           ledByNode.decrementAndGet(before.getLeader());
+          haveLostLeads.add(before.getLeader());
           changeListener.changed(id, before, now);
           if (leads(now)) {
             gainListener.accept(id.topic());

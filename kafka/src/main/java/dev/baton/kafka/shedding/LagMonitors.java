@@ -40,6 +40,11 @@ public final class LagMonitors {
     return !turnedAwayUntilMs.isEmpty();
   }
 
+  /** For a node that has work again. */
+  void forgetAll() {
+    turnedAwayUntilMs.clear();
+  }
+
   void forgetExpired() {
     turnedAwayUntilMs.values().removeIf(untilMs -> untilMs <= nowMs.getAsLong());
   }

@@ -7,6 +7,7 @@ import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.shedding.SheddingPolicy.Action;
 import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientLibrary.Redirection;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
@@ -41,6 +42,12 @@ public final class ProducerTraffic {
   /** Batches that were sent behind a refused one would only meet a gap. */
   private static final long REFUSING_MS = 250;
 
+  /** Requests that come closer together than this are taken for a burst. */
+  private static final long BURST_MS = 5;
+
+  /** For this long a producer must have sent no burst, before it counts as being in a lull. */
+  private static final long LULL_MS = 1_000;
+
   private record Arrival(Client client, PartitionId partition) {}
 
   private final Mirror broker;
@@ -54,6 +61,9 @@ public final class ProducerTraffic {
   /** Those that have waited. Each is forgotten once no newcomer would wait any more. */
   private final Set<Arrival> admitted = new HashSet<>();
 
+  /** Those that were refused in a lull. A later batch must not be stored ahead of the retry. */
+  private final Set<Arrival> sentOn = new HashSet<>();
+
   public ProducerTraffic(
       Mirror broker, Clients clients, Redirects redirects, SharedByLoops shared) {
     this.broker = broker;
@@ -61,6 +71,16 @@ public final class ProducerTraffic {
     this.redirects = redirects;
     this.reconnects = new EarlyReconnects(scheduler, shared);
     clients.onConnect(reconnects::connected);
+  }
+
+  /** For each request, before its batches. */
+  public void received(Client client) {
+    ClientProfile profile = client.profile();
+    long nowMs = scheduler.nowMs();
+    if (client.requestsInFlight() > 1 && nowMs - profile.servedAtMs() < BURST_MS) {
+      profile.crowded(nowMs);
+    }
+    profile.served(nowMs);
   }
 
   /** Starts the write of a batch without sequence numbers, after the client's earlier ones. */
@@ -71,18 +91,38 @@ public final class ProducerTraffic {
       line.add(write);
     } else if (redirects.expectsNewcomers(partition, broker.route(partition))
         && admitted.add(arrival)) {
-      List<Runnable> writes = new ArrayList<>(List.of(write));
-      waiting.put(arrival, writes);
-      scheduler.after(HEAD_START_MS, () -> release(arrival, writes));
+      scheduler.after(HEAD_START_MS, hold(arrival, write));
+      scheduler.after(Redirects.NEWCOMERS_MS, () -> admitted.remove(arrival));
+    } else if (isInLull(client) && redirects.of(broker.route(partition)) != null) {
+      // It may be the first of a burst.
+      scheduler.after(BURST_MS, hold(arrival, write));
     } else {
       write.run();
     }
   }
 
-  private void release(Arrival arrival, List<Runnable> writes) {
-    waiting.remove(arrival);
-    scheduler.after(Redirects.NEWCOMERS_MS, () -> admitted.remove(arrival));
-    writes.forEach(Runnable::run);
+  /** Gives what releases the write, and those that have come behind it. */
+  private Runnable hold(Arrival arrival, Runnable write) {
+    List<Runnable> writes = new ArrayList<>(List.of(write));
+    waiting.put(arrival, writes);
+    return () -> {
+      waiting.remove(arrival);
+      writes.forEach(Runnable::run);
+    };
+  }
+
+  private boolean isInLull(Client client) {
+    ClientProfile profile = client.profile();
+    return profile.library().redirection() == Redirection.REFUSE_IN_LULL
+        && client.requestsInFlight() == 1
+        && scheduler.nowMs() - profile.crowdedAtMs() >= LULL_MS;
+  }
+
+  private boolean refusesInLull(Arrival arrival) {
+    if (isInLull(arrival.client()) && sentOn.add(arrival)) {
+      scheduler.after(Redirects.NEWCOMERS_MS, () -> sentOn.remove(arrival));
+    }
+    return sentOn.contains(arrival);
   }
 
   /**
@@ -94,14 +134,18 @@ public final class ProducerTraffic {
       return false;
     }
     ClientProfile profile = client.profile();
-    profile.recognize(records.getPayload().asReadOnlyByteBuffer());
     boolean takesHint = records.hasProducerId() && !profile.hasProducedWithoutHints();
     if (answered && (takesHint || profile.library().redirection() == Redirection.REFUSE)) {
       return refusesNow(client, partition);
     }
+    if (answered && refusesInLull(new Arrival(client, partition))) {
+      return true;
+    }
     if (!profile.isMisdirected()) {
       profile.misdirected(scheduler.nowMs());
-      scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
+      if (SheddingPolicy.mayClose(profile)) {
+        scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
+      }
     }
     return false;
   }
@@ -120,6 +164,17 @@ public final class ProducerTraffic {
       client.profile().refused(nowMs);
     }
     return refuses;
+  }
+
+  /**
+   * As in Kafka, a close is the only sign of failure that acks=0 can be given. A library that is
+   * known to lose further writes by it gets none.
+   */
+  public void failedUnanswered(Client client) {
+    ClientProfile profile = client.profile();
+    if (profile.library() == ClientLibrary.UNKNOWN || SheddingPolicy.mayClose(profile)) {
+      client.closeAfterAnswers();
+    }
   }
 
   /** The throttle time for an answer. If there is one, the connection is closed during it. */

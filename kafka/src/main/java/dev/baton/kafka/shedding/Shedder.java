@@ -14,10 +14,12 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.Limits;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +64,10 @@ public final class Shedder implements AutoCloseable {
   private final LagMonitors monitors;
   private final int minPacedConnections;
   private final SequencedSet<Client> due = new LinkedHashSet<>();
+
+  /** Dismissed before they knew of the new cluster, and yet to notice it. */
+  private final Set<Client> untold = new HashSet<>();
+
   private Scheduler.Timer timer = () -> {};
   private Reason reason = Reason.NONE;
   private Iterator<Client> round = Collections.emptyIterator();
@@ -114,6 +120,9 @@ public final class Shedder implements AutoCloseable {
       clients.all().forEach(clients::barIfUnprotected);
     }
     followReason(nowMs);
+    if (untold.removeIf(Client::isClosed)) {
+      lastDismissalMs = nowMs;
+    }
     continueRound(nowMs);
     dismissSome(nowMs);
     lastTickMs = nowMs;
@@ -139,6 +148,9 @@ public final class Shedder implements AutoCloseable {
     leading = reason != Reason.NONE && leaders.leadsAnything();
     if (leading) {
       lastLedAtMs = nowMs;
+    }
+    if (leading || reason == Reason.NONE) {
+      monitors.forgetAll();
     }
   }
 
@@ -178,6 +190,10 @@ public final class Shedder implements AutoCloseable {
       Client client = due.removeFirst();
       Action action = client.isClosed() ? Action.KEEP : decide(client, nowMs);
       if (action != Action.KEEP) {
+        if (reason == Reason.VACATING && !client.profile().knowsSuccessor()) {
+          client.awaitItsClose();
+          untold.add(client);
+        }
         action.applyTo(client);
         monitors.dismissed(client);
         lastDismissalMs = nowMs;
@@ -202,7 +218,7 @@ public final class Shedder implements AutoCloseable {
 
   private boolean isAwaited(Client client, long nowMs) {
     return SheddingPolicy.dependsOnNode(client.profile(), nowMs)
-        && SheddingPolicy.isWorthWaitingFor(client.profile(), nowMs - lastLedAtMs);
+        && SheddingPolicy.isWorthWaitingFor(client.profile(), nowMs, nowMs - lastLedAtMs);
   }
 
   private static String explain(Client client) {

@@ -84,10 +84,20 @@ final class SheddingPolicy {
   /** Longer than it takes to send on any client that follows at all, a slow monitor included. */
   static final long PATIENCE_MS = 90_000;
 
-  /** Longer than kafkajs takes by default to refresh its metadata. */
+  /** Longer than kafkajs and kafka-python take by default to refresh their metadata. */
   private static final long FRAGILE_PRODUCER_PATIENCE_MS = 360_000;
 
   private SheddingPolicy() {}
+
+  /**
+   * Whether the connection may be closed at all. A send can cross any close, so a producer must be
+   * known to repeat it, or to watch its socket while it pauses.
+   */
+  static boolean mayClose(ClientProfile profile) {
+    return profile.produceVersion() < 0
+        ? !profile.has(OVERLOOKS_CLOSE)
+        : profile.has(SURVIVES_CLOSE) || profile.library() == ClientLibrary.KAFKA_PYTHON;
+  }
 
   /** The throttle time for an answer to a misdirected producer. */
   static int throttleMs(Snapshot client) {
@@ -97,7 +107,7 @@ final class SheddingPolicy {
     return switch (client.profile().library().redirection()) {
       case THROTTLE, CLOSE -> THROTTLE_MS;
       case LONG_THROTTLE -> LONG_THROTTLE_MS;
-      case REFUSE, NONE -> 0;
+      case REFUSE, REFUSE_IN_LULL, NONE -> 0;
     };
   }
 
@@ -105,7 +115,7 @@ final class SheddingPolicy {
   static Action forProducer(Snapshot client) {
     Redirection redirection = client.profile().library().redirection();
     long overdueMs = producerOverdueMs(client);
-    if (overdueMs < 0 || redirection == Redirection.NONE) {
+    if (overdueMs < 0 || !mayClose(client.profile())) {
       return Action.KEEP;
     }
     // Only a producer that takes no answers is misdirected where a refusal would do.
@@ -122,7 +132,9 @@ final class SheddingPolicy {
       // Nothing can be told to it on a connection that it does not use.
       return nowMs - profile.servedAtMs() < GROUP_STAY_MS;
     }
-    return (profile.isPastHandshake() && !profile.knowsSuccessor())
+    // kafkajs ends the connection once it has learned that the node leads nothing.
+    return profile.mayBeKafkajsProducer()
+        || (profile.isPastHandshake() && !profile.knowsSuccessor())
         || nowMs - profile.servedAtMs() < ACTIVE_MS
         || isLagMonitor(profile);
   }
@@ -152,9 +164,9 @@ final class SheddingPolicy {
             CLASSIC_MEMBER_STAY_MS, GroupTraffic.sparedMs(profile, client.nowMs()) + GROUP_STAY_MS);
     long stayMs = profile.isClassicMember() ? classicMs + client.jitterMs() : idleMs;
     long overdueMs = Math.min(vacantMs, client.ageMs()) - stayMs;
-    boolean survives = profile.has(SURVIVES_CLOSE);
-    if (profile.has(OVERLOOKS_CLOSE)
-        || (isLagMonitor(profile) && isBadMomentForMonitor(client, overdueMs))) {
+    // Whatever else a named library does, it has nothing to lose but a read.
+    boolean survives = profile.has(SURVIVES_CLOSE) || profile.library() == ClientLibrary.NAMED;
+    if (!mayClose(profile) || (isLagMonitor(profile) && isBadMomentForMonitor(client, overdueMs))) {
       return Action.KEEP;
     }
     if (survives && overdueMs >= BUSY_MS) {
@@ -168,32 +180,43 @@ final class SheddingPolicy {
   /**
    * Whether a node that has led nothing for {@code vacantMs} still waits for a dependent client.
    * One that never follows is left to reconnect through the signpost. kafkajs can lose messages by
-   * that, and always follows in the end.
+   * that, and always follows in the end. After a long silence it refreshes before it sends.
    */
-  static boolean isWorthWaitingFor(ClientProfile profile, long vacantMs) {
-    if (profile.isMisdirected() && profile.library() == ClientLibrary.KAFKAJS) {
+  static boolean isWorthWaitingFor(ClientProfile profile, long nowMs, long vacantMs) {
+    if (profile.isMisdirected()
+        && profile.library() == ClientLibrary.KAFKAJS
+        && nowMs - profile.servedAtMs() < FRAGILE_PRODUCER_PATIENCE_MS) {
       return true;
     }
-    boolean fragile =
-        mayBeKafkajsProducer(profile) || profile.library() == ClientLibrary.OLD_IDEMPOTENT_SARAMA;
-    return vacantMs < (fragile ? FRAGILE_PRODUCER_PATIENCE_MS : PATIENCE_MS);
+    return vacantMs < (isFragile(profile) ? FRAGILE_PRODUCER_PATIENCE_MS : PATIENCE_MS);
   }
 
   /** Why the node waits for a dependent client, and what helps. */
   static String advice(ClientProfile profile) {
-    if (profile.isMisdirected() && profile.library() == ClientLibrary.KAFKAJS) {
-      return "is a busy kafkajs producer, which a close can make lose messages: restart it, or wait"
-          + " for its own metadata refresh, by default every 5 minutes";
+    if (!isFragile(profile)) {
+      if (profile.produceVersion() >= 0 && !mayClose(profile)) {
+        return "is a producer that a close may make lose messages: restart it, or the node waits"
+            + " up to 90 s for it to follow";
+      }
+      return profile.knowsSuccessor() ? "is still at work here" : "has not asked for the new nodes";
     }
-    if (mayBeKafkajsProducer(profile)) {
-      return "is a busy producer that does not name its library, so a close may be unsafe: restart"
-          + " it, or the node waits up to 6 minutes for it to follow";
-    }
-    if (profile.library() == ClientLibrary.OLD_IDEMPOTENT_SARAMA) {
-      return "is an idempotent producer of an old Sarama, which never follows, and whose sends can"
-          + " fail for good after a close: restart it, as the node waits only 6 minutes";
-    }
-    return profile.knowsSuccessor() ? "is still at work here" : "has not asked for the new nodes";
+    return switch (profile.library()) {
+      case KAFKAJS ->
+          "is a kafkajs producer, which a close can make lose messages: restart it, or wait for its"
+              + " own metadata refresh, by default every 5 minutes";
+      case OLD_IDEMPOTENT_SARAMA ->
+          "is an idempotent producer of an old Sarama, which never follows, and whose sends can"
+              + " fail for good after a close: restart it, as the node waits only 6 minutes";
+      case OLD_SARAMA ->
+          "is a producer of an old Sarama, which follows only in a lull, and whose sends a close"
+              + " can reorder: pause or restart it, as the node waits only 6 minutes";
+      case KAFKA_PYTHON ->
+          "is a producer of an old kafka-python, whose sends a close can fail: restart it, or wait"
+              + " for its own metadata refresh, by default every 5 minutes";
+      default ->
+          "is a producer that does not name its library, so a close may be unsafe: restart it, or"
+              + " the node waits up to 6 minutes for it to follow";
+    };
   }
 
   /** For how long a dismissed client's new connections are refused. See {@link LagMonitors}. */
@@ -203,8 +226,13 @@ final class SheddingPolicy {
         : 0;
   }
 
-  private static boolean mayBeKafkajsProducer(ClientProfile profile) {
-    return profile.isMisdirected() && profile.library() == ClientLibrary.UNKNOWN;
+  /** A producer that no answer is sure to send on, and that suffers if its node just goes. */
+  private static boolean isFragile(ClientProfile profile) {
+    return switch (profile.library()) {
+      case OLD_SARAMA, OLD_IDEMPOTENT_SARAMA -> true;
+      case KAFKA_PYTHON -> profile.isOldProducer();
+      default -> profile.mayBeKafkajsProducer();
+    };
   }
 
   private static boolean isLagMonitor(ClientProfile profile) {

@@ -81,6 +81,8 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
   /** It takes no more to send. */
   private boolean mute;
 
+  private boolean resetsOnClose;
+
   public ClientSocket(int fd, SocketLoop loop, Owner owner) {
     super(fd);
     this.loop = loop;
@@ -103,6 +105,21 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
       registration.submit(EDGES);
     } catch (IOException | RuntimeException | Error e) {
       later(() -> fail(e));
+    }
+  }
+
+  /**
+   * For a client that writes and never reads. After a plain close its next write would succeed, and
+   * be lost. After a reset it fails, and is sent again. The end of this process resets it too.
+   */
+  public void resetOnClose() {
+    if (!resetsOnClose && isOpen()) {
+      resetsOnClose = true;
+      try {
+        setSoLinger(0);
+      } catch (IOException e) {
+        later(() -> fail(e));
+      }
     }
   }
 

@@ -61,6 +61,7 @@ public final class Client {
   private ConnectionPhase phase;
 
   boolean closing;
+  boolean itsCloseIsAwaited;
 
   private @Nullable List<Exchange> held;
   private @Nullable Resident resident;
@@ -171,6 +172,14 @@ public final class Client {
 
   public void setResident(Resident resident) {
     this.resident = resident;
+  }
+
+  /**
+   * Once this node has shut its half of the socket, the connection lasts until the client shuts its
+   * own. Nothing else shows that a client which is busy elsewhere has noticed.
+   */
+  public void awaitItsClose() {
+    itsCloseIsAwaited = true;
   }
 
   /** Closes the connection, unless a request is in flight or has begun to arrive. */

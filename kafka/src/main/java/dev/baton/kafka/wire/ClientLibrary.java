@@ -6,6 +6,7 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.FRAGILE_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.HANGS_IN_LOGIN;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.LEAVES_GAPS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.PIPELINES_COMMITS;
@@ -44,6 +45,7 @@ public enum ClientLibrary {
       REFRESHES_ON_CLOSE,
       REWINDS_TO_EPOCH_END,
       KEEPS_COORDINATOR,
+      LEAVES_GAPS,
       PIPELINES_COMMITS,
       FETCHES_PAST_SILENT_BROKER,
       DROPS_UNLISTED_BROKERS),
@@ -55,7 +57,7 @@ public enum ClientLibrary {
       HANGS_IN_LOGIN),
   KAFKAJS(
       Redirection.NONE,
-      "it rejoins its group, and a busy producer holds up retire until its own metadata refresh"),
+      "it rejoins its group, and a producer holds up retire until its own metadata refresh"),
   FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE, RETRIES_LOOKUPS),
   SARAMA(
       Redirection.REFUSE,
@@ -64,21 +66,28 @@ public enum ClientLibrary {
       OVERLOOKS_CLOSE,
       SKIPS_SEQUENCES),
 
-  /** One so old that it gives no name. Any retry can leave its sequence numbers wrong for good. */
+  /** Before 1.50. It retries a batch ahead of those in flight, and then sends newer ones first. */
+  OLD_SARAMA(
+      Redirection.REFUSE_IN_LULL,
+      "it follows only in a lull, and a close can reorder its sends: restart it before retire",
+      RETRIES_LOOKUPS,
+      OVERLOOKS_CLOSE),
+
+  /** Any retry can leave its sequence numbers wrong for good. */
   OLD_IDEMPOTENT_SARAMA(
       Redirection.NONE,
       "it never follows, and a retry can fail all its later sends: restart it before retire",
-      OVERLOOKS_CLOSE),
+      OVERLOOKS_CLOSE,
+      SKIPS_SEQUENCES),
   KAFKA_GO(
       Redirection.NONE,
-      "it rejoins its group, and needs its configured addresses for as long as it runs"),
+      "it rejoins its group, and needs its configured addresses for as long as it runs",
+      OVERLOOKS_CLOSE),
 
-  /** Any other that names itself. Those are recent, and are taken to be as robust as librdkafka. */
+  /** Any other that names itself. Nothing is known of how it takes a close that crosses a send. */
   NAMED(
-      Redirection.CLOSE,
-      "",
-      SURVIVES_CLOSE,
-      REFRESHES_ON_CLOSE,
+      Redirection.NONE,
+      "a producer without leader hints is forwarded until its own metadata refresh",
       KEEPS_COORDINATOR,
       PIPELINES_COMMITS),
 
@@ -92,6 +101,9 @@ public enum ClientLibrary {
   public enum Redirection {
     /** It retries a refused batch in order. */
     REFUSE,
+
+    /** It does so only if it has no other batch on its way. */
+    REFUSE_IN_LULL,
 
     /** It requeues unanswered batches in reverse, so it is closed only while it is throttled. */
     THROTTLE,
@@ -140,6 +152,9 @@ public enum ClientLibrary {
      */
     SKIPS_SEQUENCES,
 
+    /** Two failed batches can leave a gap in its new epoch, which it closes only when told. */
+    LEAVES_GAPS,
+
     /** One of its threads can take a login's answer, for which another waits until the close. */
     HANGS_IN_LOGIN,
 
@@ -159,8 +174,14 @@ public enum ClientLibrary {
     DROPS_UNLISTED_BROKERS
   }
 
-  /** kafkajs stops at v7. */
-  private static final short FIRST_PRODUCE_BEYOND_KAFKAJS = 8;
+  /** kafkajs and kafka-python 2.0 stop at v7. */
+  static final short FIRST_RECENT_PRODUCE = 8;
+
+  /**
+   * The highest Produce that Sarama is offered. Nothing else tells its versions apart: up to 1.45
+   * it ignores the offer, and names itself only if it is set to send v7, which has the same layout.
+   */
+  public static final short PRODUCE_OFFERED_TO_SARAMA = 6;
 
   private static final int PRODUCER_ID_POSITION = 43;
   private static final int PRODUCER_EPOCH_POSITION = 51;
@@ -248,7 +269,7 @@ public enum ClientLibrary {
         && batch.getInt(start + SEQUENCE_POSITION) == 0) {
       return batch.getShort(start + PRODUCER_EPOCH_POSITION) == 0 ? KAFKAJS : SARAMA;
     }
-    if (version < FIRST_PRODUCE_BEYOND_KAFKAJS) {
+    if (version < FIRST_RECENT_PRODUCE) {
       return UNKNOWN;
     }
     // kafka-python names itself on its first connection only, and asks nothing on the others.

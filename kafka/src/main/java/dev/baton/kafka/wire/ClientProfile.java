@@ -1,7 +1,7 @@
 package dev.baton.kafka.wire;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.model.PartitionId;
-import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -27,6 +27,8 @@ public final class ClientProfile {
 
   private static final Pattern JAVA_4_OR_LATER = Pattern.compile("([4-9]|\\d\\d+)\\.");
 
+  private static final Pattern SARAMA_46_TO_49 = Pattern.compile("v1\\.4[6-9]\\.");
+
   private final CommitRhythm commits = new CommitRhythm();
   private ClientLibrary library = ClientLibrary.UNKNOWN;
   private String software = "";
@@ -41,6 +43,8 @@ public final class ClientProfile {
   private @Nullable PartitionId lastProducedTo;
   private short produceVersion = -1;
   private boolean producedWithoutIdempotence;
+  private boolean recognized;
+  private long crowdedAtMs = NEVER;
   private long misdirectedAtMs = NEVER;
   private long refusedAtMs = NEVER;
   private boolean knowsSuccessor;
@@ -56,7 +60,10 @@ public final class ClientProfile {
     software = ClientKinds.printable(name);
     softwareVersion = ClientKinds.printable(version);
     apiVersionsVersion = requestVersion;
-    library = ClientLibrary.named(name);
+    // An old Sarama may produce first.
+    if (library != ClientLibrary.OLD_SARAMA && library != ClientLibrary.OLD_IDEMPOTENT_SARAMA) {
+      library = ClientLibrary.named(name);
+    }
     identify(id);
   }
 
@@ -83,13 +90,48 @@ public final class ClientProfile {
     producedWithoutIdempotence |= !idempotent;
   }
 
-  /** Takes a batch as evidence of the library, if there is no better. */
-  public void recognize(ByteBuffer batch) {
-    if (library == ClientLibrary.UNKNOWN) {
-      library = ClientLibrary.producing(batch, produceVersion, apiVersionsVersion);
-    } else if (library == ClientLibrary.SARAMA && software.isEmpty() && isIdempotentProducer()) {
-      library = ClientLibrary.OLD_IDEMPOTENT_SARAMA;
+  /** It has sent a batch right behind another. */
+  public void crowded(long nowMs) {
+    crowdedAtMs = nowMs;
+  }
+
+  public long crowdedAtMs() {
+    return crowdedAtMs;
+  }
+
+  /** Takes the first batch as evidence of the library. */
+  public void recognize(ByteString batch) {
+    if (recognized) {
+      return;
     }
+    recognized = !batch.isEmpty();
+    if (library == ClientLibrary.UNKNOWN) {
+      library =
+          ClientLibrary.producing(batch.asReadOnlyByteBuffer(), produceVersion, apiVersionsVersion);
+    }
+    if (library == ClientLibrary.SARAMA && isOldSarama()) {
+      library =
+          isIdempotentProducer() ? ClientLibrary.OLD_IDEMPOTENT_SARAMA : ClientLibrary.OLD_SARAMA;
+    }
+  }
+
+  /** The version that it gives may be its application's, or none, so it cannot prove it new. */
+  private boolean isOldSarama() {
+    return software.isEmpty()
+        || produceVersion > ClientLibrary.PRODUCE_OFFERED_TO_SARAMA
+        || SARAMA_46_TO_49.matcher(softwareVersion).lookingAt();
+  }
+
+  /** It has produced as kafkajs and kafka-python 2.0 do. */
+  public boolean isOldProducer() {
+    return produceVersion >= 0 && produceVersion < ClientLibrary.FIRST_RECENT_PRODUCE;
+  }
+
+  /** A batch with a producer id does not show which library wrote it. */
+  public boolean mayBeKafkajsProducer() {
+    return isOldProducer()
+        && (library == ClientLibrary.KAFKAJS
+            || (library == ClientLibrary.UNKNOWN && isIdempotentProducer()));
   }
 
   /** It is due to produce elsewhere, and cannot be told so in a response. */

@@ -120,7 +120,9 @@ final class Connection implements ClientSocket.Owner {
       // A large request is completed by itself, so that its buffer need not grow for the next.
       int missing = reservedBytes > 0 ? Math.max(missingBytes(), 0) : 0;
       int taken = missing > 0 ? Math.min(missing, bytes.remaining()) : bytes.remaining();
-      unread.discardSomeReadBytes().ensureWritable(Math.min(missing, TRUSTED_BYTES));
+      if (unread.discardSomeReadBytes().writableBytes() < taken) {
+        unread.ensureWritable(Math.min(missing, Math.max(TRUSTED_BYTES, unread.readableBytes())));
+      }
       unread.writeBytes(bytes.slice(bytes.position(), taken));
       bytes.position(bytes.position() + taken);
       startRequests();
@@ -224,6 +226,7 @@ final class Connection implements ClientSocket.Owner {
   void hangUp() {
     if (state != State.GONE) {
       socket.setReading(false);
+      client.itsCloseIsAwaited = false;
       shutOutput();
       forget();
     }
@@ -261,8 +264,13 @@ final class Connection implements ClientSocket.Owner {
       if (resting || (phase != ConnectionPhase.OPEN && oldest != null)) {
         wantsBytes = false;
         break;
-      } else if (size <= 0 || size > phase.requestBytes()) {
-        drop("a request of " + size + " bytes, where the limit is " + phase.requestBytes());
+      } else if (size <= 0 || size > phase.requestBytes(apiKey)) {
+        if (oldest != null) {
+          // Its client would send again what has been stored, were the answers lost.
+          wantsBytes = false;
+          break;
+        }
+        refuse("a request of " + size + " bytes, where the limit is " + phase.requestBytes(apiKey));
       } else if (state == State.FINISHING || (reservedBytes == 0 && !reserve(size, apiKey))) {
         wantsBytes = false;
         break;
@@ -387,6 +395,9 @@ final class Connection implements ClientSocket.Owner {
         budget.skipNext();
         return;
       }
+      if (request.isSentOnce() && request.header().apiKey() == ApiKeys.PRODUCE) {
+        socket.resetOnClose();
+      }
       exchange = new Exchange(client, request.header(), size, room);
       exchange.arrivedAfterMs = arrivals.afterMs();
       exchange.work = request.api().handler().prepare(exchange, request.body());
@@ -455,11 +466,27 @@ final class Connection implements ClientSocket.Owner {
     client.closing = true;
     state = State.MUTE;
     socket.finishOutput();
-    var _ = loop.events().schedule(socket::close, LINGER_MS, MILLISECONDS);
+    if (!client.itsCloseIsAwaited) {
+      var _ = loop.events().schedule(socket::close, LINGER_MS, MILLISECONDS);
+    }
+  }
+
+  /** As {@link #drop}, but the answers that have been written still arrive. */
+  private void refuse(String cause) {
+    logClose(cause);
+    if (socket.isOpen()) {
+      hangUp();
+    } else {
+      closeNow();
+    }
   }
 
   private void drop(String cause) {
-    LOG.warn("Closing a client on " + client.address().getHostAddress() + ": " + cause);
+    logClose(cause);
     closeNow();
+  }
+
+  private void logClose(String cause) {
+    LOG.warn("Closing a client on " + client.address().getHostAddress() + ": " + cause);
   }
 }

@@ -17,7 +17,10 @@ public enum ConnectionPhase {
   public static final Set<ApiKeys> LOGIN_APIS =
       Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
 
-  int requestBytes() {
-    return this == OPEN ? Limits.REQUEST_BYTES : Limits.LOGIN_REQUEST_BYTES;
+  int requestBytes(short apiKey) {
+    if (this != OPEN) {
+      return Limits.LOGIN_REQUEST_BYTES;
+    }
+    return apiKey == ApiKeys.PRODUCE.id ? Limits.PRODUCE_BYTES : Limits.REQUEST_BYTES;
   }
 }

@@ -24,6 +24,10 @@ public final class Limits {
   public static final int LOGIN_TOKEN_BYTES = 1 << 10;
 
   public static final int REQUEST_BYTES = 32 << 20;
+
+  /** Sarama fills a request up to Kafka's 100 MiB. A node holds it twice while it is checked. */
+  public static final int PRODUCE_BYTES = Math.max(REQUEST_BYTES, partOfHeap(4, 100 << 20));
+
   public static final int REQUEST_FIELDS = 250_000;
 
   /** A consumer's requests may have more fields, so that they can name this many partitions. */

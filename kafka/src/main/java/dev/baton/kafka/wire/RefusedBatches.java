@@ -30,6 +30,7 @@ public final class RefusedBatches {
   }
 
   private final SequencedMap<PartitionId, Refused> oldest = new LinkedHashMap<>();
+  private boolean hasForgotten;
 
   /** What the connection shows of the batch before this one. */
   public Predecessor onSent(PartitionId partition, Records batch) {
@@ -55,7 +56,14 @@ public final class RefusedBatches {
     }
     if (oldest.size() > MAX_PARTITIONS) {
       oldest.pollFirstEntry();
+      hasForgotten = true;
     }
+  }
+
+  /** Whether the producer surely has no earlier batch to send again on this connection. */
+  public boolean isOldest(PartitionId partition, Records batch) {
+    Refused refused = oldest.get(partition);
+    return !hasForgotten && (refused == null || !refused.precedes(batch));
   }
 
   /** The refused batch may have been stored through another connection. */
