@@ -54,10 +54,23 @@ public final class NodeOperator implements Operator {
     this.retirement = new Retirement(host, catalog, inquiries);
   }
 
+  /** The parts that keep state, or listen to the node, exist once. */
+  private NodeOperator(NodeOperator shared, Sender sender) {
+    this.host = shared.host;
+    this.replicas = shared.replicas;
+    this.catalog = shared.catalog.onBehalfOf(sender);
+    this.bootstrap = shared.bootstrap;
+    this.calls = shared.calls;
+    this.inquiries = shared.inquiries;
+    this.moves = new Moves(host, catalog, inquiries);
+    this.moveWatch = shared.moveWatch;
+    this.inspections = shared.inspections;
+    this.retirement = new Retirement(host, catalog, inquiries);
+  }
+
   @Override
   public Operator onBehalfOf(Sender sender) {
-    return new NodeOperator(
-        host, replicas, catalog.onBehalfOf(sender), calls, bootstrap, inquiries);
+    return new NodeOperator(this, sender);
   }
 
   @Override

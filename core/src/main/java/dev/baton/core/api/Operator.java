@@ -138,6 +138,6 @@ public interface Operator {
    */
   void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed);
 
-  /** The same, with changes made only while the sender waits for them. */
+  /** The same, with changes made only while the sender waits for them. Any thread may ask. */
   Operator onBehalfOf(Sender sender);
 }

@@ -111,6 +111,31 @@ class CatalogStoriesTest extends Stories {
     assertThat(replies).allMatch(it -> Replies.isOk(it.getFirst()));
   }
 
+  /** The admin port does it on its own thread, and so at any instant of the node's work. */
+  @Test
+  void bindingChangesToASenderLeavesTheNodeUntouched() {
+    start(4, 0);
+    Machine via = realm.machines().getFirst();
+    Incarnation node = requireNonNull(via.process());
+    List<Object> bound = new ArrayList<>();
+    node.run(
+        () -> {
+          var _ =
+              node.broker()
+                  .watchRoutes(
+                      _ -> {
+                        bound.add(node.operator().onBehalfOf(Sender.SELF));
+                        bound.add(node.maintenance().onBehalfOf(Sender.SELF));
+                      });
+        });
+
+    insist(via, (it, done) -> it.maintenance().drain(List.of(via.id()), done));
+    scenario.runFor(2_000);
+
+    assertThat(bound).isNotEmpty();
+    assertThat(node.isAlive()).isTrue();
+  }
+
   @Test
   void aFullCatalogRefusesOnlyGrowth() {
     start(Layout.of(3, 0), 1, it -> it.limitHeap(128 << 20));
