@@ -2,12 +2,12 @@ package dev.baton.control.controller;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.control.salvage.RecoveredState;
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.proto.DataState;
-import dev.baton.core.proto.KeyedWrite;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
@@ -72,16 +72,19 @@ public final class FirstLegs {
   }
 
   private void start(PartitionId partition, Leg leg) {
-    Route first = Routes.first(partition, leg);
+    Snapshot empty = RecoveredState.first(partition, leg);
+    Route first = empty.getRoute();
     host.routes().offer(first);
-    if (Routes.names(first, host.node())
-        && requireNonNull(host.routes().get(partition)).getVersion() == 0) {
-      Snapshot.Builder empty = Snapshot.newBuilder().setRoute(first);
-      replicas.create(
-          (partition.isData()
-                  ? empty.setData(DataState.getDefaultInstance())
-                  : empty.setKeyed(KeyedWrite.getDefaultInstance()))
-              .build());
+    if (!Routes.names(first, host.node())
+        || requireNonNull(host.routes().get(partition)).getVersion() != first.getVersion()) {
+      return;
+    }
+    // A disk that was lost may have a partition of this id, which the catalog had forgotten.
+    Replica forgotten = replicas.get(partition);
+    if (forgotten != null && forgotten.route().getVersion() < first.getVersion()) {
+      replicas.adopt(empty);
+    } else {
+      replicas.create(empty);
     }
   }
 }

@@ -1,14 +1,17 @@
 package dev.baton.control.controller;
 
+import dev.baton.control.salvage.Leaps;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.Sender;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
@@ -81,6 +84,15 @@ public final class TopicAdmin implements Broker.Topics {
 
   @Override
   public void grow(Topic topic, int partitions, Consumer<Reply> done) {
+    boolean allowsGaps = catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
+    long number = allowsGaps ? Leaps.firstLeg(topic, catalog.content()) : 1;
+    if (number > 1 && hasMixedBuilds()) {
+      done.accept(
+          Replies.of(
+              Status.NOT_YET,
+              "a topic from before a recovery can grow only once all nodes run one build"));
+      return;
+    }
     var grow =
         CatalogChange.Grow.newBuilder()
             .setTopic(topic.getNumber())
@@ -88,7 +100,10 @@ public final class TopicAdmin implements Broker.Topics {
     place(
         partitions - topic.getFirstLegsCount(),
         topic.getReplicas(),
-        legs -> CatalogChange.newBuilder().setGrowTopic(grow.addAllFirstLegs(legs)),
+        legs -> {
+          legs.forEach(leg -> grow.addFirstLegs(leg.toBuilder().setNumber(number)));
+          return CatalogChange.newBuilder().setGrowTopic(grow);
+        },
         done);
   }
 
@@ -114,6 +129,20 @@ public final class TopicAdmin implements Broker.Topics {
   @Override
   public void confirm(Consumer<Reply> done) {
     catalog.confirm(done);
+  }
+
+  /** Earlier builds would start a first leg that has leapt from another state than this one. */
+  private boolean hasMixedBuilds() {
+    return host.directory().nodes().stream()
+            .filter(
+                node ->
+                    node.getId() == host.node()
+                        || (node.getCluster().equals(home())
+                            && host.directory().isUp(node.getId())))
+            .map(NodeInfo::getBuild)
+            .distinct()
+            .count()
+        > 1;
   }
 
   private void awaitPurge(Topic topic, long deadlineMs, Consumer<Reply> done) {

@@ -189,7 +189,7 @@ public final class Node {
             counter,
             new ReplicaInspector(host, replicas, historyRepair),
             new StatsCollector(host, replicas, calls, usage, counter),
-            new Salvager(host, replicas, checkpointer),
+            new Salvager(host, replicas, checkpointer, ports.folder()),
             new CensusAnswer(host, replicas));
 
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);

@@ -2,10 +2,13 @@ package dev.baton.control.operator;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.salvage.Gaps;
+import dev.baton.control.salvage.Inventory;
+import dev.baton.control.salvage.Leaps;
 import dev.baton.control.salvage.LostRecords;
 import dev.baton.control.salvage.SalvagedState;
 import dev.baton.control.salvage.Stranding;
@@ -29,6 +32,7 @@ import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
@@ -65,9 +69,6 @@ final class Abandonment {
   private final Map<String, Placer> placers = new HashMap<>();
   private final List<Losses.Loss> losses = new ArrayList<>();
 
-  /** The latest version at which each partition left some survivor. */
-  private final Map<PartitionId, Long> departures = new HashMap<>();
-
   private final Inquiry.Round round;
 
   /** The round ends with its orders, as the next one would void them. */
@@ -95,14 +96,7 @@ final class Abandonment {
         new HoldingsPoll(
             host, inquiries, heirs.stream().flatMap(this::nodesOf).toList(), this::veto);
     Runnable survey =
-        () ->
-            holdingsPoll.take(
-                round,
-                holdings -> {
-                  Losses found = giveUp(holdings);
-                  orders.then(() -> done.accept(found));
-                },
-                failed);
+        () -> holdingsPoll.take(round, inventory -> giveUp(inventory, done, failed), failed);
     if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
       failed.accept(Replies.refused("no cluster is named " + lost));
     } else if (heirs.isEmpty()) {
@@ -126,7 +120,8 @@ final class Abandonment {
           lost
               + " is not lost: nodes "
               + alive
-              + " are up. Leave them so: 'baton recover' keeps what they hold");
+              + " are up. Leave them so: 'baton recover' keeps what they hold."
+              + " If none has kept its disk, stop them");
     } else if (nodesOf(lost).anyMatch(node -> host.directory().downForMs(node) < LOST_AFTER_MS)) {
       return Replies.of(Status.NOT_YET, lost + " has only just fallen silent");
     }
@@ -140,28 +135,17 @@ final class Abandonment {
             .anyMatch(member -> member.getNode() == node);
   }
 
-  private Losses giveUp(List<Holdings> holdings) {
-    var copies = new HashMap<PartitionId, List<Copy>>();
-    for (Holdings held : holdings) {
-      for (Route left : held.getDepartedList()) {
-        host.routes().offer(left);
-        departures.merge(Routes.partition(left), left.getVersion(), Math::max);
-      }
-      for (Copy copy : held.getCopiesList()) {
-        host.routes().offer(copy.getRoute());
-        copies.computeIfAbsent(Routes.partition(copy.getRoute()), _ -> new ArrayList<>()).add(copy);
-      }
-    }
-    for (Survey.Item item : Survey.of(catalog.content(), host.routes())) {
-      List<Copy> held =
-          copies.getOrDefault(item.id(), List.of()).stream().sorted(BEST_FIRST).toList();
+  private void giveUp(Inventory inventory, Consumer<Losses> done, Consumer<Reply> failed) {
+    List<Survey.Item> items = Survey.of(catalog.content(), inventory.routes());
+    for (Survey.Item item : items) {
+      List<Copy> held = inventory.copies(item.id()).stream().sorted(BEST_FIRST).toList();
       Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
       boolean stranded = lostRoute.isPresent();
       if (!item.route().getDeleted() && stranded) {
-        salvage(item, lostRoute.get(), held);
+        salvage(item, lostRoute.get(), held, inventory.departedAt(item.id()));
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        if (catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES) {
+        if (allowsGaps()) {
           writeOff(item, held, stranded);
         } else {
           closeGaps(item, held, stranded);
@@ -169,7 +153,16 @@ final class Abandonment {
       }
     }
     boolean retired = catalog.content().isRetired(lost);
-    if (acts && !retired) {
+    boolean waits = !retired && wouldEndAnotherMove(items);
+    if (waits && losses.isEmpty()) {
+      Move move = catalog.content().move();
+      failed.accept(
+          Replies.refused(
+              "retiring %s would end the move from %s to %s: finish and release that move first"
+                  .formatted(lost, move.getFrom(), move.getTo())));
+      return;
+    }
+    if (acts && !retired && !waits) {
       var abandon =
           CatalogChange.Abandon.newBuilder()
               .setCluster(lost)
@@ -177,12 +170,49 @@ final class Abandonment {
               .setAtMs(host.scheduler().wallClockMs());
       catalog.change(CatalogChange.newBuilder().setAbandon(abandon), _ -> {});
     }
-    return new Losses(lost, retired && losses.isEmpty(), losses);
+    Optional<CatalogChange.Builder> unrecorded =
+        Leaps.unrecorded(items.stream().map(Survey.Item::route).toList(), catalog.content());
+    if (acts && losses.isEmpty()) {
+      unrecorded.ifPresent(change -> catalog.change(change, _ -> {}));
+    }
+    var found = new Losses(lost, retired && losses.isEmpty() && unrecorded.isEmpty(), losses);
+    orders.then(() -> done.accept(found));
   }
 
-  private void salvage(Survey.Item item, Route route, List<Copy> copies) {
+  /**
+   * The catalog has one move, which the retirement replaces. What was lost goes on all the same, as
+   * that move may be waiting for it.
+   */
+  private boolean wouldEndAnotherMove(List<Survey.Item> items) {
+    Move move = catalog.content().move();
+    if (move.getId() == 0
+        || Stream.of(move.getFrom(), move.getTo()).anyMatch(it -> !heirs.contains(it))) {
+      return false;
+    }
+    var scope = new MoveScope(move);
+    boolean cancelled = move.getState() == Move.State.CANCELLED;
+    return items.stream()
+        .filter(scope::selects)
+        .anyMatch(
+            item ->
+                (move.getHold() && item.route().hasStandbys())
+                    || (!cancelled && scope.isOnSource(item))
+                    || (!scope.isOnSource(item)
+                        && Routes.hasHistoryOn(item.route(), move.getFrom())));
+  }
+
+  private boolean allowsGaps() {
+    return catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
+  }
+
+  private void salvage(Survey.Item item, Route route, List<Copy> copies, long departedAt) {
     Inquiry.Salvage.Builder order =
-        Inquiry.Salvage.newBuilder().setRound(round).setLost(route).setIndex(-1);
+        Inquiry.Salvage.newBuilder()
+            .setRound(round)
+            .setLost(route)
+            .setIndex(-1)
+            .setHighestLeg(Leaps.highestLeg(route, catalog.content()))
+            .setLeavesGap(allowsGaps());
     int chosen;
     if (copies.isEmpty()) {
       List<Integer> nodes = nodesOf(heirs.getFirst()).toList();
@@ -191,7 +221,7 @@ final class Abandonment {
           item,
           Kind.EVERYTHING,
           item.id().isData()
-              ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(route)
+              ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(order)
               : "its groups and their committed offsets are forgotten");
     } else {
       Copy best = copies.getFirst();
@@ -202,22 +232,29 @@ final class Abandonment {
           Kind.LATEST_WRITES,
           "goes on from the copy on node "
               + chosen
-              + (item.id().isData()
-                  ? ", at offset " + best.getSpansList().getLast().getEnd()
-                  : ""));
+              + (item.id().isData() ? offsets(order, best) : ""));
     }
     if (acts) {
       List<Integer> holders = copies.stream().map(Copy::getNode).toList();
       order.setNext(legFrom(chosen, holders, item));
       var others = new TreeSet<>(holders);
       others.addAll(Routes.nodes(order.getNext()));
-      if (!copies.isEmpty() && departures.getOrDefault(item.id(), 0L) > order.getIndex()) {
+      if (!copies.isEmpty() && departedAt > order.getIndex()) {
         // The best copy is stale, and files may still hold what was deleted of later ones.
         heirs.stream().flatMap(this::nodesOf).forEach(others::add);
       }
       others.remove(chosen);
       carryOut(item.id(), order, List.copyOf(others), chosen);
     }
+  }
+
+  private static String offsets(Inquiry.Salvage.Builder order, Copy best) {
+    long end = best.getSpansList().getLast().getEnd();
+    long next = SalvagedState.resumeOffset(order, end);
+    return ", at offset "
+        + end
+        + ", without the latest commits and scheduled messages"
+        + (next == end ? "" : "; next offset " + next);
   }
 
   /** No offset is used again until all the others have erased what they had there. */

@@ -1,6 +1,7 @@
 package dev.baton.control.operator;
 
 import dev.baton.control.inquiry.Inquiries;
+import dev.baton.control.salvage.Inventory;
 import dev.baton.control.salvage.Salvager;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Replies;
@@ -13,6 +14,7 @@ import dev.baton.core.proto.Status;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -49,7 +51,7 @@ record HoldingsPoll(
         claims -> done.accept(turnout(claims)));
   }
 
-  void take(Inquiry.Round round, Consumer<List<Holdings>> done, Consumer<Reply> failed) {
+  void take(Inquiry.Round round, Consumer<Inventory> done, Consumer<Reply> failed) {
     inquiries.poll(
         survivors,
         Inquiry.newBuilder().setHoldings(round),
@@ -59,8 +61,14 @@ record HoldingsPoll(
           Stream.of(veto.apply(holdings), turnout(findings), accord(findings))
               .filter(reply -> !Replies.isOk(reply))
               .findFirst()
-              .ifPresentOrElse(failed, () -> done.accept(holdings));
+              .ifPresentOrElse(failed, () -> done.accept(inventory(findings)));
         });
+  }
+
+  private Inventory inventory(Map<Integer, Finding> findings) {
+    var byNode = new TreeMap<Integer, Holdings>();
+    findings.forEach((node, finding) -> byNode.put(node, finding.getHoldings()));
+    return new Inventory(byNode, host);
   }
 
   private Reply turnout(Map<Integer, Finding> findings) {

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.salvage.Inventory;
+import dev.baton.control.salvage.Leaps;
 import dev.baton.control.salvage.RecoveredState;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.leg.Quorum;
@@ -18,6 +19,7 @@ import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
+import dev.baton.core.state.CatalogContent;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -30,7 +32,7 @@ import java.util.TreeMap;
  */
 record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long leg) {
   static Optional<LostPartition> of(
-      Survey.Item item, Inventory inventory, NodeDirectory directory) {
+      Survey.Item item, Inventory inventory, NodeDirectory directory, CatalogContent catalog) {
     Route route = item.route();
     long floor = inventory.floors(item.id()).max().orElse(0);
     Copy best = inventory.best(item.id()).orElse(null);
@@ -45,6 +47,9 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
             && !RecoveredState.isFenced(route, floor))) {
       return Optional.empty();
     }
+    if (best == null || best.getLast().getIndex() == 0) {
+      best = inventory.bestStray(route).orElse(best);
+    }
     if (best == null) {
       int node = directory.nodesOf(route.getLeg().getCluster()).getFirst().getId();
       best = Copy.newBuilder().setNode(node).setRoute(route).build();
@@ -54,7 +59,7 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
             item,
             best,
             inventory.copies(item.id()).stream().map(Copy::getNode).toList(),
-            Math.max(floor, route.getLeg().getNumber()) + RecoveredState.LEG_LEAP));
+            Math.max(floor, Leaps.highestLeg(route, catalog)) + Leaps.LEG));
   }
 
   PartitionId id() {
@@ -95,8 +100,16 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
     return Optional.of(order);
   }
 
+  private boolean hasOnlyStrays() {
+    return best.getLast().getIndex() == 0 && best.getCommittedOffset() > 0;
+  }
+
   RecoveryPlan.Partition describe(boolean recovered) {
-    boolean hasCopy = best.getLast().getIndex() > 0;
+    boolean hasCopy = best.getLast().getIndex() > 0 || hasOnlyStrays();
+    String rest =
+        hasOnlyStrays()
+            ? "all commits and scheduled messages"
+            : "the latest commits and scheduled messages";
     long end = best.getCommittedOffset();
     String atRisk =
         switch (id().topic()) {
@@ -104,13 +117,13 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
           case PartitionId.CATALOG_TOPIC -> "the latest changes of topics, users and ACLs";
           case PartitionId.GROUPS_TOPIC ->
               hasCopy ? "its groups' latest changes" : "its groups and their committed offsets";
-          default -> hasCopy ? "offsets from " + end + " on, and the latest commits" : "all of it";
+          default -> hasCopy ? "offsets from " + end + " on, and " + rest : "all of it";
         };
     return new RecoveryPlan.Partition(
         item.name(),
         hasCopy ? best.getNode() : 0,
         id().isData() ? end : -1,
-        id().isData() ? RecoveredState.resumeOffset(end, leg) : -1,
+        id().isData() ? Leaps.resumeOffset(end, leg) : -1,
         atRisk,
         recovered);
   }

@@ -2,10 +2,12 @@ package dev.baton.control.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.salvage.Inventory;
+import dev.baton.control.salvage.Leaps;
 import dev.baton.control.salvage.SurvivingLog;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.call.Calls;
@@ -19,6 +21,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.peer.RouteTable;
 import dev.baton.core.port.BatchSink;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Cluster;
@@ -27,6 +30,7 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -86,7 +90,9 @@ final class UncleanRecovery {
   /** Those with a control partition. What was on any other is left to {@code abandon}. */
   private List<String> clusters = List.of();
 
+  private List<String> diskless = List.of();
   private List<IncompleteHistory> incomplete = List.of();
+  private Optional<CatalogChange.Builder> unrecordedLeaps = Optional.empty();
 
   UncleanRecovery(
       Host host,
@@ -109,9 +115,11 @@ final class UncleanRecovery {
   }
 
   void run() {
+    // A retirement may be the last entry, which a node that has restarted does not know to stand.
+    CatalogContent latest = latestCatalog(host.routes());
     clusters =
         catalog.content().clusters().stream()
-            .filter(it -> !it.getRetired())
+            .filter(it -> !it.getRetired() && !latest.isRetired(it.getName()))
             .map(Cluster::getName)
             .toList();
     List<Integer> old =
@@ -138,18 +146,26 @@ final class UncleanRecovery {
     holdingsPoll()
         .take(
             round,
-            holdings -> {
-              var inventory = new Inventory(holdings, host.routes());
+            inventory -> {
+              List<String> before = clusters;
               clusters =
                   clusters.stream()
                       .filter(it -> inventory.best(PartitionId.control(it)).isPresent())
                       .toList();
+              diskless =
+                  Stream.concat(
+                          diskless.stream(), before.stream().filter(it -> !clusters.contains(it)))
+                      .toList();
+              CatalogContent latest = latestCatalog(inventory.routes());
               Stream<Survey.Item> controls =
-                  clusters.stream().flatMap(it -> Survey.control(it, host.routes()).stream());
+                  clusters.stream().flatMap(it -> Survey.control(it, inventory.routes()).stream());
               List<Survey.Item> items =
-                  Stream.concat(controls, Survey.of(latestCatalog(), host.routes()).stream())
+                  Stream.concat(controls, Survey.of(latest, inventory.routes()).stream())
+                      .map(item -> rehomed(item, inventory, latest))
                       .filter(item -> clusters.contains(item.route().getLeg().getCluster()))
                       .toList();
+              unrecordedLeaps =
+                  Leaps.unrecorded(items.stream().map(Survey.Item::route).toList(), latest);
               incomplete =
                   items.stream()
                       .flatMap(item -> IncompleteHistory.of(item, inventory, routesBefore).stream())
@@ -157,21 +173,37 @@ final class UncleanRecovery {
               next.accept(
                   inventory,
                   items.stream()
-                      .flatMap(item -> LostPartition.of(item, inventory, directory).stream())
+                      .flatMap(
+                          item -> LostPartition.of(item, inventory, directory, latest).stream())
                       .sorted(Comparator.comparing(LostPartition::id))
                       .toList());
             },
             failed);
   }
 
+  /**
+   * If every node has forgotten where a partition went, its route still names a cluster that has
+   * since retired. It goes on where new topics start.
+   */
+  private static Survey.Item rehomed(Survey.Item item, Inventory inventory, CatalogContent latest) {
+    Leg leg = item.route().getLeg();
+    if (!latest.isRetired(leg.getCluster()) || !inventory.copies(item.id()).isEmpty()) {
+      return item;
+    }
+    String home = MoveScope.home(latest, inventory.routes());
+    Route route =
+        item.route().toBuilder().setLeg(leg.toBuilder().clearMembers().setCluster(home)).build();
+    return new Survey.Item(item.id(), item.topic(), route);
+  }
+
   /** The catalog as it would be if it were recovered from this node's copy. */
-  private CatalogContent latestCatalog() {
+  private CatalogContent latestCatalog(RouteTable routes) {
     Replica copy = replicas.get(PartitionId.CATALOG);
     return copy == null
         ? catalog.content()
         : (CatalogContent)
             SurvivingLog.of(copy)
-                .withoutOverruled(requireNonNull(host.routes().get(PartitionId.CATALOG)))
+                .withoutOverruled(requireNonNull(routes.get(PartitionId.CATALOG)))
                 .fold(BatchSink.NONE)
                 .content();
   }
@@ -213,6 +245,7 @@ final class UncleanRecovery {
   private void writeOff() {
     var orders = new Gather();
     var recovered = new LinkedHashMap<PartitionId, RecoveryPlan.Partition>();
+    unrecordedLeaps.ifPresent(change -> catalog.change(change, orders.part(_ -> {})));
     incomplete.stream()
         .filter(IncompleteHistory::certain)
         .limit(MAX_PARTITIONS)
@@ -324,13 +357,20 @@ final class UncleanRecovery {
   }
 
   private void answer(List<LostPartition> lost, Set<PartitionId> recovered) {
+    if (lost.isEmpty() && incomplete.isEmpty() && !diskless.isEmpty()) {
+      failed.accept(
+          Replies.refused(
+              "no disk of cluster %1$s is left: stop its nodes, and run 'baton abandon %1$s'"
+                  .formatted(diskless.getFirst())));
+      return;
+    }
     boolean serving =
         nodes()
             .map(node -> directory.nodeState(node.getId()))
             .allMatch(it -> it != null && it.getStage() == NodeState.Stage.SERVING);
     done.accept(
         new RecoveryPlan(
-            lost.isEmpty() && incomplete.isEmpty() && serving,
+            lost.isEmpty() && incomplete.isEmpty() && unrecordedLeaps.isEmpty() && serving,
             needsLevel(lost),
             Stream.concat(
                     lost.stream().map(it -> it.describe(recovered.contains(it.id()))),

@@ -1,10 +1,12 @@
 package dev.baton.control.salvage;
 
+import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Holdings.Copy;
+import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,19 +25,59 @@ public final class Inventory {
           .thenComparingLong(Copy::getIndex)
           .thenComparing(copy -> Routes.member(copy.getRoute().getLeg(), copy.getNode()) != null);
 
-  private final List<Holdings> holdings;
+  private final Map<Integer, Holdings> holdings;
+  private final RouteTable routes;
   private final Map<PartitionId, List<Copy>> copies = new HashMap<>();
+  private final Map<PartitionId, Long> departures = new HashMap<>();
 
-  /** A partition with no leader has nobody to announce its route, so the table learns it here. */
-  public Inventory(List<Holdings> holdings, RouteTable routes) {
+  /**
+   * A partition with no leader has nobody to announce its route, so the poll finds it. The node's
+   * own table must not learn it: it would drop a replica that the route does not name, though that
+   * may be the last copy.
+   *
+   * @param holdings by node
+   */
+  public Inventory(Map<Integer, Holdings> holdings, Host host) {
     this.holdings = holdings;
-    for (Holdings held : holdings) {
-      held.getDepartedList().forEach(routes::offer);
+    routes = new RouteTable(host.directory(), host.peers(), host.scheduler());
+    host.routes().all().forEach(routes::offer);
+    for (Holdings held : holdings.values()) {
+      for (Route left : held.getDepartedList()) {
+        routes.offer(left);
+        departures.merge(Routes.partition(left), left.getVersion(), Math::max);
+      }
       for (Copy copy : held.getCopiesList()) {
         routes.offer(copy.getRoute());
         copies.computeIfAbsent(Routes.partition(copy.getRoute()), _ -> new ArrayList<>()).add(copy);
       }
     }
+  }
+
+  /** The latest that any node knows. */
+  public RouteTable routes() {
+    return routes;
+  }
+
+  /** The latest version at which the partition left some node, or zero. */
+  public long departedAt(PartitionId partition) {
+    return departures.getOrDefault(partition, 0L);
+  }
+
+  /**
+   * The records that go furthest of those that have outlived their logs, as a copy without entries.
+   */
+  public Optional<Copy> bestStray(Route route) {
+    return holdings.entrySet().stream()
+        .map(
+            it ->
+                Copy.newBuilder()
+                    .setNode(it.getKey())
+                    .setRoute(route)
+                    .setCommittedOffset(
+                        it.getValue().getStrayEndsOrDefault(route.getPartition(), 0))
+                    .build())
+        .filter(it -> it.getCommittedOffset() > 0)
+        .max(Comparator.comparingLong(Copy::getCommittedOffset));
   }
 
   public List<Copy> copies(PartitionId partition) {
@@ -48,6 +90,7 @@ public final class Inventory {
 
   /** Each node's floor, or zero where that is not above the leg that the node knows. */
   public LongStream floors(PartitionId partition) {
-    return holdings.stream().mapToLong(held -> held.getFloorsOrDefault(partition.packed(), 0));
+    return holdings.values().stream()
+        .mapToLong(held -> held.getFloorsOrDefault(partition.packed(), 0));
   }
 }

@@ -4,13 +4,13 @@ import dev.baton.core.model.Ballot;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.BatchSink;
-import dev.baton.core.proto.CatalogState;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.ControlState;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.KeyedWrite;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.ScheduleLane;
 import dev.baton.core.proto.Seal;
@@ -24,17 +24,9 @@ import java.util.List;
  *
  * <p>The lost disks may have gone further than any survivor heard, and may turn up again. So every
  * counter leaps past what they can have reached, the offsets too: one that a consumer may have read
- * is never given to another record. Each leaps in step with the leg's number, which the floors keep
- * rising, so a recovery also passes an earlier one of which no copy is left.
+ * is never given to another record. See {@link Leaps}.
  */
 public final class RecoveredState {
-  /** How far a recovered leg's number lies beyond every leg and floor that is known. */
-  public static final int LEG_LEAP = 1_000;
-
-  private static final long OFFSET_LEAP = 1_000_000_000_000L;
-  private static final long INDEX_LEAP = 1L << 40;
-  private static final int COUNT_LEAP = 1_000;
-
   /** Every start of a node takes a block. */
   private static final int PRODUCER_BLOCK_LEAP = 10_000;
 
@@ -47,17 +39,33 @@ public final class RecoveredState {
     this.order = order;
     this.committed = committed;
     this.next = kept.toBuilder();
-    this.leaps = leapsBetween(committed.getRoute(), order.getNext().getNumber());
+    this.leaps = Leaps.between(committed.getRoute(), order.getNext().getNumber());
   }
 
   /** Whether a recovery has raised the floor over this leg, and then failed to start the next. */
   public static boolean isFenced(Route route, long floor) {
-    return floor - route.getLeg().getNumber() > LEG_LEAP / 2;
+    return floor - route.getLeg().getNumber() > Leaps.LEG / 2;
   }
 
-  /** A round number, well beyond both the end and the gap of any recovery into an earlier leg. */
-  public static long resumeOffset(long endOffset, long leg) {
-    return (Math.round((double) endOffset / OFFSET_LEAP) + leg / LEG_LEAP) * OFFSET_LEAP;
+  /**
+   * The empty state from which a partition's first leg starts. If that leg has leapt, a lost
+   * partition may have had the same id, so all else leaps too.
+   */
+  public static Snapshot first(PartitionId partition, Leg leg) {
+    Route route = Routes.first(partition, leg);
+    Snapshot.Builder first = blank(route);
+    long leaps = leg.getNumber() / Leaps.LEG;
+    if (leaps > 0) {
+      leaveGaps(first.getDataBuilder(), first.build(), leg.getNumber());
+      first.addTermsBuilder().setLeg(leg.getNumber() - 1).setTerm(Ballot.FIRST_TERM).setIndex(1);
+      first
+          .setIndex(leaps * Leaps.INDEX)
+          .getRouteBuilder()
+          .setVersion(leaps * Leaps.INDEX)
+          .setLeaderEpoch(Math.toIntExact(leaps * Leaps.COUNT))
+          .setRecovered(true);
+    }
+    return first.build();
   }
 
   /**
@@ -65,31 +73,30 @@ public final class RecoveredState {
    *
    * @param stored the records that the store holds beyond the log
    */
-  static Snapshot of(SurvivingLog log, List<Chunk> stored, Inquiry.Recover order, BatchSink store) {
+  static Snapshot of(
+      SurvivingLog log, StoreSurvey.Beyond stored, Inquiry.Recover order, BatchSink store) {
     PartitionState folded = log.fold(store);
+    stored.sequences().forEach((offset, sent) -> folded.data().noteStored(sent, offset));
     Snapshot.Builder kept = folded.snapshot().toBuilder();
-    if (!stored.isEmpty()) {
-      append(stored, kept.getDataBuilder(), folded.data().records().nextOffset());
+    if (!stored.chunks().isEmpty()) {
+      append(stored.chunks(), kept.getDataBuilder(), folded.data().records().nextOffset());
     }
     return new RecoveredState(log.committed(), kept.build(), order).build();
   }
 
-  /** For a data partition or a group shard of which no copy is left. */
-  static Snapshot empty(Inquiry.Recover order) {
-    var empty = Snapshot.newBuilder().setRoute(order.getCopy().getRoute());
-    if (Routes.partition(order.getLost()).isData()) {
-      empty.setData(DataState.getDefaultInstance());
-    } else {
-      empty.setKeyed(KeyedWrite.getDefaultInstance());
-    }
-    return new RecoveredState(empty.build(), empty.build(), order).build();
+  /** The state of a data partition or a group shard before its first entry. */
+  static Snapshot.Builder blank(Route route) {
+    var blank = Snapshot.newBuilder().setRoute(route);
+    return Routes.partition(route).isData()
+        ? blank.setData(DataState.getDefaultInstance())
+        : blank.setKeyed(KeyedWrite.getDefaultInstance());
   }
 
   private Snapshot build() {
     if (next.hasData()) {
-      leaveGaps(next.getDataBuilder(), committed.getData());
+      leaveGaps(next.getDataBuilder(), committed, order.getNext().getNumber());
     } else if (next.hasCatalog()) {
-      leap(next.getCatalogBuilder());
+      Leaps.leap(next.getCatalogBuilder(), leaps);
     } else if (next.hasControl()) {
       ControlState.Builder control = next.getControlBuilder();
       control.setNextProducerBlock(control.getNextProducerBlock() + leaps * PRODUCER_BLOCK_LEAP);
@@ -101,7 +108,7 @@ public final class RecoveredState {
         .setLeg(order.getNext().getNumber() - 1)
         .setTerm(Ballot.FIRST_TERM)
         .setIndex(committed.getIndex() + 1);
-    long index = Math.max(next.getIndex(), order.getLost().getVersion()) + leaps * INDEX_LEAP;
+    long index = Math.max(next.getIndex(), order.getLost().getVersion()) + leaps * Leaps.INDEX;
     return next.setRoute(route().setVersion(index)).setIndex(index).build();
   }
 
@@ -115,18 +122,22 @@ public final class RecoveredState {
         .setRecovered(next.hasData())
         .clearFormer()
         .addAllFormer(order.getFormerList())
-        .setLeaderEpoch(Math.toIntExact(epoch + leaps * COUNT_LEAP))
+        .setLeaderEpoch(Math.toIntExact(epoch + leaps * Leaps.COUNT))
         .setSealOffset(next.getData().getEndOffset());
   }
 
   /** The lost disks may have used lanes that the survivor never did, so every lane gets a gap. */
-  private void leaveGaps(DataState.Builder data, DataState before) {
+  static void leaveGaps(DataState.Builder data, Snapshot committed, long leg) {
+    DataState before = committed.getData();
+    var blank =
+        Gap.newBuilder().setLeg(leg).setLeaderEpoch(committed.getRoute().getLeaderEpoch()).build();
     data.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
-    data.addGaps(gap(data.getEndOffset(), before.getEndOffset()));
+    data.addGaps(gap(blank, data.getEndOffset(), before.getEndOffset()));
     for (int number = 0; number < PartitionId.LANES; number++) {
       ScheduleLane.Builder lane = laneOf(data, number);
       lane.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
-      lane.addGaps(gap(lane.getEndOffset(), laneOf(before.toBuilder(), number).getEndOffset()));
+      lane.addGaps(
+          gap(blank, lane.getEndOffset(), laneOf(before.toBuilder(), number).getEndOffset()));
     }
   }
 
@@ -147,25 +158,10 @@ public final class RecoveredState {
         .orElseGet(() -> data.addLanesBuilder().setNumber(number));
   }
 
-  private Gap.Builder gap(long endOffset, long committedEndOffset) {
-    long leg = order.getNext().getNumber();
-    return Gap.newBuilder()
+  private static Gap.Builder gap(Gap blank, long endOffset, long committedEndOffset) {
+    return blank.toBuilder()
         .setFrom(endOffset)
-        .setTo(resumeOffset(endOffset, leg))
-        .setLeg(leg)
-        .setUnconfirmedFrom(committedEndOffset)
-        .setLeaderEpoch(committed.getRoute().getLeaderEpoch());
-  }
-
-  private void leap(CatalogState.Builder catalog) {
-    int leap = Math.toIntExact(leaps * COUNT_LEAP);
-    catalog.setVersion(catalog.getVersion() + leap).setNextTopic(catalog.getNextTopic() + leap);
-    if (catalog.getMove().getId() != 0) {
-      catalog.getMoveBuilder().setId(catalog.getMove().getId() + leap);
-    }
-  }
-
-  private static long leapsBetween(Route copy, long leg) {
-    return Math.max(1, (leg - copy.getLeg().getNumber()) / LEG_LEAP);
+        .setTo(Leaps.resumeOffset(endOffset, blank.getLeg()))
+        .setUnconfirmedFrom(committedEndOffset);
   }
 }

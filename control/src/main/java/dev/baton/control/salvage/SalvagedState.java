@@ -19,22 +19,26 @@ import dev.baton.core.state.PartitionState;
  * back, all that they have is then older, and they learn that they are retired.
  */
 public final class SalvagedState {
+  private SalvagedState() {}
+
+  /** Where new records begin, given the end of the copy. */
+  public static long resumeOffset(Inquiry.SalvageOrBuilder order, long endOffset) {
+    return order.getLeavesGap() ? Leaps.resumeOffset(endOffset, nextLeg(order)) : endOffset;
+  }
+
   /**
    * An empty partition starts far on, so that no consumer takes new records for ones it has read.
    */
-  private static final long OFFSET_LEAP = 1_000_000_000_000L;
+  public static long offsetAfterTotalLoss(Inquiry.SalvageOrBuilder order) {
+    return Leaps.resumeOffset(order.getLost().getSealOffset(), nextLeg(order));
+  }
 
-  private static final long INDEX_LEAP = 1L << 40;
-  private static final int COUNT_LEAP = 1_000;
-
-  private SalvagedState() {}
-
-  public static long offsetAfterTotalLoss(Route route) {
-    return (route.getSealOffset() / OFFSET_LEAP + 1) * OFFSET_LEAP;
+  private static long nextLeg(Inquiry.SalvageOrBuilder order) {
+    return Math.max(order.getLost().getLeg().getNumber(), order.getHighestLeg()) + 1 + Leaps.LEG;
   }
 
   static Snapshot after(Snapshot copy, Inquiry.Salvage order) {
-    return leap(seal(copy, order), order);
+    return leap(copy, seal(copy, order), order);
   }
 
   static Snapshot empty(PartitionId partition, Inquiry.Salvage order) {
@@ -42,7 +46,7 @@ public final class SalvagedState {
     if (!partition.isData()) {
       return empty.setKeyed(KeyedWrite.getDefaultInstance()).build();
     }
-    long offset = offsetAfterTotalLoss(order.getLost());
+    long offset = offsetAfterTotalLoss(order);
     var data = DataState.newBuilder().setStartOffset(offset).setEndOffset(offset);
     for (int lane = 0; lane < PartitionId.LANES; lane++) {
       data.addLanesBuilder().setNumber(lane).setEndOffset(offset);
@@ -59,20 +63,23 @@ public final class SalvagedState {
     return state.snapshot();
   }
 
-  private static Snapshot leap(Snapshot sealed, Inquiry.Salvage order) {
-    long index = Math.max(sealed.getIndex(), order.getLost().getVersion()) + INDEX_LEAP;
+  private static Snapshot leap(Snapshot copy, Snapshot sealed, Inquiry.Salvage order) {
+    long leg = nextLeg(order);
+    long leaps = Leaps.between(order.getLost(), leg);
+    long index = Math.max(sealed.getIndex(), order.getLost().getVersion()) + leaps * Leaps.INDEX;
     Snapshot.Builder next = sealed.toBuilder().setIndex(index);
     Route.Builder route = next.getRouteBuilder().setVersion(index).clearPlanned().clearCopyFirst();
-    route.setLeaderEpoch(route.getLeaderEpoch() + COUNT_LEAP);
-    route.getLegBuilder().setNumber(route.getLeg().getNumber() + COUNT_LEAP);
+    route.setLeaderEpoch(Math.toIntExact(route.getLeaderEpoch() + leaps * Leaps.COUNT));
+    route.getLegBuilder().setNumber(leg);
     if (next.hasData()) {
       DataState.Builder data = next.getDataBuilder();
       data.getCrossingsBuilder(data.getCrossingsCount() - 1).setSalvaged(true);
+      route.setRecovered(route.getRecovered() || order.getLeavesGap());
+      if (order.getLeavesGap() && order.getIndex() >= 0) {
+        RecoveredState.leaveGaps(data, copy, leg);
+      }
     } else if (next.hasCatalog()) {
-      var catalog = next.getCatalogBuilder();
-      catalog.setVersion(catalog.getVersion() + COUNT_LEAP);
-      catalog.setNextTopic(catalog.getNextTopic() + COUNT_LEAP);
-      catalog.getMoveBuilder().setId(catalog.getMove().getId() + COUNT_LEAP);
+      Leaps.leap(next.getCatalogBuilder(), leaps);
     }
     return next.build();
   }

@@ -5,6 +5,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.port.DataFolder;
 import dev.baton.core.proto.Finding;
 import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Inquiry;
@@ -31,6 +32,7 @@ public final class Salvager {
   private final Host host;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
+  private final Strays strays;
 
   /** The departures that a checkpoint has covered, so that a later round need not wait again. */
   private final Map<PartitionId, Long> outOfJournal = new HashMap<>();
@@ -38,10 +40,11 @@ public final class Salvager {
   private Inquiry.Round claim = Inquiry.Round.getDefaultInstance();
   private long priorityUntilMs = Long.MIN_VALUE;
 
-  public Salvager(Host host, Replicas replicas, Checkpointer checkpointer) {
+  public Salvager(Host host, Replicas replicas, Checkpointer checkpointer, DataFolder folder) {
     this.host = host;
     this.replicas = replicas;
     this.checkpointer = checkpointer;
+    this.strays = new Strays(host, replicas, folder);
   }
 
   public Finding.Builder claim(Inquiry.Round round) {
@@ -58,19 +61,18 @@ public final class Salvager {
     host.journal().whenDurable(() -> list(round, done));
   }
 
-  /** A round that acts counts on the records that are listed, so no crash may take them. */
+  /** An operator or a round counts on the records that are listed, so no crash may take them. */
   private void list(Inquiry.Round round, Consumer<Finding.Builder> done) {
     boolean acts = round.getId() != 0;
     if (acts && !claim.equals(round)) {
       done.accept(complied(false));
       return;
     }
-    var finding = Finding.newBuilder().setHoldings(new HoldingsCollector(host, replicas).take());
-    if (acts) {
-      host.store().flush(() -> done.accept(finding));
-    } else {
-      done.accept(finding);
-    }
+    var finding =
+        Finding.newBuilder()
+            .setHoldings(
+                new HoldingsCollector(host, replicas).take().putAllStrayEnds(strays.ends()));
+    host.store().flush(() -> done.accept(finding));
   }
 
   /**
@@ -110,12 +112,23 @@ public final class Salvager {
   public void recover(
       PartitionId partition, Inquiry.Recover order, Consumer<Finding.Builder> done) {
     Replica replica = replicas.get(partition);
-    if (replica == null) {
-      adopt(partition, order, () -> RecoveredState.empty(order), done);
+    if (replica == null || order.getCopy().getLast().getIndex() == 0) {
+      var blank =
+          new SurvivingLog(RecoveredState.blank(order.getCopy().getRoute()).build(), List.of());
+      strays.survey(
+          partition,
+          blank,
+          stored ->
+              adopt(
+                  partition,
+                  order,
+                  () -> RecoveredState.of(blank, stored, order, host.store()),
+                  done));
       return;
     }
     new StoreSurvey(
             host,
+            host.store(),
             SurvivingLog.of(replica).withoutOverruled(order.getLost()),
             (log, stored) ->
                 adopt(
@@ -143,6 +156,7 @@ public final class Salvager {
               boolean current = isCurrent(partition, order);
               if (current) {
                 replicas.adopt(recovered);
+                strays.forget(partition);
               }
               host.journal().whenDurable(() -> done.accept(complied(current)));
             });

@@ -4,17 +4,23 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.BatchSink;
+import dev.baton.core.port.RecordStore;
 import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Records;
+import dev.baton.core.state.DataContent;
 import dev.baton.core.state.PartitionState;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -28,26 +34,53 @@ import java.util.function.BiConsumer;
 final class StoreSurvey {
   private static final int READ_BYTES = 1 << 20;
 
+  private static final long MAX_CHUNK_BYTES = 16 << 20;
+
+  /** Producers retry only their latest batches. */
+  private static final int MAX_SEQUENCES = 10_000;
+
+  // Where these lie in the header of a Kafka batch.
+  private static final int MAGIC_AT = 16;
+  private static final int PRODUCER_AT = 43;
+  private static final int HEADER_BYTES = 61;
+
+  /**
+   * What the store holds beyond the log.
+   *
+   * @param sequences by offset, who sent the latest batches. They have no payloads
+   */
+  record Beyond(List<Chunk> chunks, SortedMap<Long, Records> sequences) {
+    static final Beyond NOTHING = new Beyond(List.of(), Collections.emptySortedMap());
+  }
+
   /** A batch that the tail would store, and the number of entries before the one that does. */
   private record Pending(long endOffset, long digest, int entriesBefore) {}
 
   private final Host host;
+  private final RecordStore store;
   private final SurvivingLog log;
-  private final BiConsumer<SurvivingLog, List<Chunk>> done;
+  private final BiConsumer<SurvivingLog, Beyond> done;
   private final Queue<PartitionId> unread = new ArrayDeque<>();
   private final Map<PartitionId, Long> committedEnds = new HashMap<>();
   private final Map<PartitionId, NavigableMap<Long, Pending>> pending = new HashMap<>();
 
-  /** One for each batch of records. Those of a lane are no use without their due times. */
+  /**
+   * One for each batch up to the end of the tail. Those of a lane are no use without their due
+   * times.
+   */
   private final List<Chunk> stored = new ArrayList<>();
 
+  private final NavigableMap<Long, Records> sequences = new TreeMap<>();
+  private long tailEnd;
   private int soundEntries;
 
   /**
    * @param done given the log up to where the store contradicts it, and the records after that
    */
-  StoreSurvey(Host host, SurvivingLog log, BiConsumer<SurvivingLog, List<Chunk>> done) {
+  StoreSurvey(
+      Host host, RecordStore store, SurvivingLog log, BiConsumer<SurvivingLog, Beyond> done) {
     this.host = host;
+    this.store = store;
     this.log = log;
     this.done = done;
   }
@@ -65,6 +98,7 @@ final class StoreSurvey {
       soundEntries++;
     }
     state.content().histories().forEach(it -> unread.add(it.key()));
+    tailEnd = state.content() instanceof DataContent data ? data.endOffset() : 0;
     readNextHistory();
   }
 
@@ -74,27 +108,26 @@ final class StoreSurvey {
       read(key, committedEnds.getOrDefault(key, 0L));
     } else {
       SurvivingLog sound = log.first(soundEntries);
-      done.accept(sound, stored.isEmpty() ? List.of() : chunksAfter(sound));
+      done.accept(sound, stored.isEmpty() ? Beyond.NOTHING : beyond(sound));
     }
   }
 
   private void read(PartitionId key, long offset) {
-    long from = host.store().firstHeld(key, offset);
+    long from = store.firstHeld(key, offset);
     if (from == Long.MAX_VALUE) {
       readNextHistory();
       return;
     }
-    host.store()
-        .read(
-            key,
-            from,
-            READ_BYTES,
-            batches -> {
-              batches.forEach(batch -> note(key, batch));
-              // What has turned out to be damaged is no longer held.
-              long next = batches.isEmpty() ? from : end(batches.getLast());
-              host.scheduler().soon(() -> read(key, next));
-            });
+    store.read(
+        key,
+        from,
+        READ_BYTES,
+        batches -> {
+          batches.forEach(batch -> note(key, batch));
+          // What has turned out to be damaged is no longer held.
+          long next = batches.isEmpty() ? from : end(batches.getLast());
+          host.scheduler().soon(() -> read(key, next));
+        });
   }
 
   private void note(PartitionId key, Batch batch) {
@@ -108,7 +141,7 @@ final class StoreSurvey {
     }
     if (key.equals(key.owner())) {
       long nowMs = host.scheduler().wallClockMs();
-      stored.add(
+      Chunk chunk =
           Chunk.newBuilder()
               .setFirstOffset(batch.getBaseOffset())
               .setEndOffset(end(batch))
@@ -117,21 +150,51 @@ final class StoreSurvey {
               .setFirstAppendMs(nowMs)
               .setLastAppendMs(nowMs)
               .setDigest(digest(batch))
-              .build());
+              .build();
+      if (!stored.isEmpty() && stored.getLast().getFirstOffset() >= tailEnd) {
+        add(chunk, stored);
+      } else {
+        stored.add(chunk);
+      }
+      noteSequence(batch, nowMs);
     }
   }
 
-  private List<Chunk> chunksAfter(SurvivingLog sound) {
+  private void noteSequence(Batch batch, long nowMs) {
+    ByteBuffer header = batch.getPayload().asReadOnlyByteBuffer().slice();
+    if (header.remaining() < HEADER_BYTES
+        || header.get(MAGIC_AT) != 2
+        || header.getLong(PRODUCER_AT) < 0) {
+      return;
+    }
+    header.position(PRODUCER_AT);
+    sequences.put(
+        batch.getBaseOffset(),
+        Records.newBuilder()
+            .setProducerId(header.getLong())
+            .setProducerEpoch(header.getShort())
+            .setFirstSequence(header.getInt())
+            .setCount(batch.getCount())
+            .setAppendTimeMs(nowMs)
+            .build());
+    if (sequences.size() > MAX_SEQUENCES) {
+      sequences.pollFirstEntry();
+    }
+  }
+
+  private Beyond beyond(SurvivingLog sound) {
     long logEnd = sound.fold(BatchSink.NONE).data().records().nextOffset();
     var chunks = new ArrayList<Chunk>();
-    for (Chunk next : stored) {
-      if (next.getFirstOffset() >= logEnd) {
-        boolean joins =
-            !chunks.isEmpty() && chunks.getLast().getEndOffset() == next.getFirstOffset();
-        chunks.add(joins ? join(chunks.removeLast(), next) : next);
-      }
-    }
-    return chunks;
+    stored.stream().filter(it -> it.getFirstOffset() >= logEnd).forEach(it -> add(it, chunks));
+    return new Beyond(chunks, sequences.tailMap(logEnd));
+  }
+
+  private static void add(Chunk next, List<Chunk> chunks) {
+    boolean joins =
+        !chunks.isEmpty()
+            && chunks.getLast().getEndOffset() == next.getFirstOffset()
+            && chunks.getLast().getBytes() < MAX_CHUNK_BYTES;
+    chunks.add(joins ? join(chunks.removeLast(), next) : next);
   }
 
   private NavigableMap<Long, Pending> pendingOf(PartitionId key) {

@@ -71,7 +71,8 @@ public final class Reader {
           partition,
           Requests.BARRIER,
           bounds -> {
-            if (Replies.isOk(bounds) && offset > bounds.getOffset()) {
+            if (Replies.isOk(bounds)
+                && offset > Math.max(bounds.getOffset(), bounds.getNextOffset())) {
               done.accept(reading(replica, Status.OFFSET_OUT_OF_RANGE, List.of()));
             } else if (offset > replica.state().data().records().nextOffset()) {
               done.accept(failure(Status.NO_LEADER));

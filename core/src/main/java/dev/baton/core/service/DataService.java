@@ -99,7 +99,12 @@ final class DataService implements Service {
     }
   }
 
-  private void produce(Records records, Consumer<Reply> done) {
+  private void produce(Records sent, Consumer<Reply> done) {
+    Records records =
+        sent.getPredecessor() == Records.Predecessor.LOST
+                && replica.state().data().hasWrittenSinceLoss(sent.getProducerId())
+            ? sent.toBuilder().clearPredecessor().build()
+            : sent;
     loadMeter.onRequest(records.getPayload().size());
     if (acknowledgeRetry(records, done)) {
       return;
@@ -262,7 +267,11 @@ final class DataService implements Service {
 
   private Reply withBounds(Reply reply) {
     DataContent data = replica.state().data();
-    return reply.toBuilder().setStartOffset(data.startOffset()).setOffset(data.endOffset()).build();
+    return reply.toBuilder()
+        .setStartOffset(data.startOffset())
+        .setOffset(data.endOffset())
+        .setNextOffset(data.records().nextOffset())
+        .build();
   }
 
   /** After this read, no earlier coordinator's commit can land and contradict it. */

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.DataState;
 import dev.baton.core.proto.Deliver;
+import dev.baton.core.proto.Gap;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Snapshot;
@@ -161,6 +162,35 @@ public final class DataContent implements Content {
     return answered
         ? Reply.newBuilder().setOffset(offset).setStartOffset(startOffset).build()
         : Replies.OK;
+  }
+
+  /** If so, none of its batches can be missing, and it has no reason to skip a sequence. */
+  public boolean hasWrittenSinceLoss(long producerId) {
+    long resumedAt =
+        records.gaps().stream()
+            .filter(gap -> gap.getLeg() > 0)
+            .mapToLong(Gap::getTo)
+            .max()
+            .orElse(startOffset);
+    return producers.hasBatchFrom(producerId, resumedAt);
+  }
+
+  /**
+   * Makes a batch known to its retries, if a recovery keeps it though the log has no entry for it.
+   */
+  public void noteStored(Records sent, long offset) {
+    producers.leaveLegacyRules();
+    producers.dropIfOutrun(sent.getProducerId(), sent.getProducerEpoch(), sent.getFirstSequence());
+    producers.admit(
+        sent.getProducerId(),
+        sent.getProducerEpoch(),
+        sent.getFirstSequence(),
+        sent.getCount(),
+        sent.getFingerprint(),
+        true,
+        sent.getReceivedBy(),
+        offset,
+        producers.advance(0, sent.getAppendTimeMs()));
   }
 
   /** One entry both gives a message its offset and ends its wait, so it appears exactly once. */

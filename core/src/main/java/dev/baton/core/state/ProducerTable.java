@@ -174,6 +174,11 @@ public final class ProducerTable {
     return Replies.isOk(verdict) ? verdict : null;
   }
 
+  boolean hasBatchFrom(long id, long offset) {
+    byte[] row = rows.get(id);
+    return row != null && Sequences.of(row).hasBatchFrom(offset);
+  }
+
   /** Drops a row that a producer has gone past with batches that were lost, so it can resume. */
   void dropIfOutrun(long id, int epoch, int first) {
     byte[] row = rows.get(id);

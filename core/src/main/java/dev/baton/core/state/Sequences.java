@@ -214,6 +214,10 @@ final class Sequences {
     return week;
   }
 
+  boolean hasBatchFrom(long offset) {
+    return Arrays.stream(batches, 0, size).anyMatch(batch -> batch.offset >= offset);
+  }
+
   /** Orders producers by the week, and then the second, of their last batches. */
   long lastActive() {
     return activeAt(week, batches[size - 1].second);

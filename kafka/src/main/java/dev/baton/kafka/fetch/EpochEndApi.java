@@ -74,7 +74,9 @@ public final class EpochEndApi {
         reply -> {
           Route route = Replies.isOk(reply) ? broker.route(partition) : null;
           if (route != null && epoch <= route.getLeaderEpoch()) {
-            answer.setLeaderEpoch(epoch).setEndOffset(endFor(exchange.client(), reply.getOffset()));
+            // A consumer that has read records which were then lost waits in the gap.
+            long end = Math.max(reply.getOffset(), reply.getNextOffset());
+            answer.setLeaderEpoch(epoch).setEndOffset(endFor(exchange.client(), end));
           } else if (route == null
               || !route.getOpen()
               || route.getLeader() != broker.self().getId()) {

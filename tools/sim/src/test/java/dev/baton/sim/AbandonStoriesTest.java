@@ -36,6 +36,8 @@ import org.junit.jupiter.api.Test;
 
 /** A whole cluster is lost in mid-move, and an operator carries on without it. */
 class AbandonStoriesTest extends Stories {
+  private static final long GAP_END = 1_000_000_000_000L;
+
   @Test
   void aSourceThatStillShadowsEverythingLosesNothingWithTheTarget() {
     start(3, 3);
@@ -60,9 +62,7 @@ class AbandonStoriesTest extends Stories {
   void aSourceThatIsHeldKeepsEverythingWhenTheTargetIsLost() {
     start(3, 3);
     scenario.write(partition, 10);
-    var held = new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of());
-    scenario.order("start move", (operator, done) -> operator.startMove(held, done));
-    scenario.recover();
+    hold();
     scenario.write(partition, 10);
 
     List<Losses.Loss> losses = loseAndAbandon(NEW, OLD);
@@ -230,10 +230,84 @@ class AbandonStoriesTest extends Stories {
 
     new Recovery(scenario).demandThatAllVerifies();
     assertThat(count(Event.DIGEST_MISMATCH)).isZero();
-    assertThat(end).as("it went on from the stale copy").isBetween(6L, 7L);
+    assertThat(end).isEqualTo(GAP_END + 4);
+    assertThat(readUnchecked(0)).as("it went on from the stale copy").hasSizeBetween(7, 8);
   }
 
-  /** The clients' checks would rightly object to offsets that are used again. */
+  @Test
+  void aConsumerThatHadReadLostRecordsMissesNoNewOne() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    hold();
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    wires.drop((_, to, message) -> isOurs(message) && realm.machine(to).cluster().equals(OLD));
+    long position = writeUnchecked("lost", 5) + 1;
+
+    loseAndAbandon(NEW, OLD);
+    writeUnchecked("new", 10);
+
+    assertThat(readUnchecked(position)).hasSize(10);
+  }
+
+  @Test
+  void aPartitionThatLosesEverythingPassesARecoveryThatNoSurvivorKnowsOf() {
+    start(3, 3);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    scenario
+        .followers(partition)
+        .forEach(
+            it -> {
+              it.powerOff();
+              it.wipe();
+            });
+    realm.heal();
+    scenario.runFor(3_000);
+    scenario.recoverLostDisks();
+    long used = writeUnchecked("lost", 3);
+    scenario.runFor(1_000);
+    realm.retired(OLD);
+    realm.cluster(NEW).forEach(Machine::kill);
+    realm.heal();
+
+    abandonThrough(realm.cluster(NEW), OLD);
+
+    assertThat(writeUnchecked("new", 1)).isGreaterThan(used);
+  }
+
+  @Test
+  void aListingDeletesNoCopyThatItsPartitionHasLeft() {
+    start(3, 3);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    writeUnchecked("kept", 5);
+    Machine stale = missTheMove();
+    realm.retired(NEW);
+    stale.start();
+    scenario.runFor(11_000);
+    Incarnation server = stale.process();
+    var lists = new ArrayList<Losses>();
+
+    for (int round = 0; round < 2; round++) {
+      server.run(
+          () -> server.operator().abandon(new AbandonRequest(NEW, false), lists::add, _ -> {}));
+      scenario.runFor(1_000);
+    }
+
+    assertThat(lists)
+        .hasSize(2)
+        .allMatch(it -> it.partitions().getFirst().kind() == Losses.Kind.LATEST_WRITES);
+  }
+
+  private void hold() {
+    var held = new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of());
+    scenario.order("start move", (operator, done) -> operator.startMove(held, done));
+    scenario.recover();
+  }
+
+  private List<Batch> readUnchecked(long from) {
+    return new UncheckedClients(scenario, new Dice(1)).readFrom(partition, from);
+  }
+
+  /** The clients' checks would rightly object to writes that are lost. */
   private long writeUnchecked(String text, int batches) {
     var payload = ByteString.copyFromUtf8(text);
     var records = Records.newBuilder().setCount(1).setPayload(payload);
@@ -336,6 +410,7 @@ class AbandonStoriesTest extends Stories {
   }
 
   private List<Losses.Loss> abandonThrough(List<Machine> asked, String lost) {
+    scenario.checks().allowLeaps();
     var rounds = new ArrayList<Losses>();
     for (int ms = 0; rounds.isEmpty() || !rounds.getLast().abandoned(); ms += 200) {
       assertThat(ms).as("simulated ms, with %s", rounds).isLessThan(20_000);

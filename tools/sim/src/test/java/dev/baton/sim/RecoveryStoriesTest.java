@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -34,12 +35,14 @@ import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires.Mend;
 import dev.baton.sim.world.Witness;
 import dev.baton.storage.simulated.MemoryDisk;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,7 +75,9 @@ class RecoveryStoriesTest extends Stories {
                 survivor.id(),
                 endOf(before),
                 GAP_END,
-                "offsets from " + endOf(before) + " on, and the latest commits",
+                "offsets from "
+                    + endOf(before)
+                    + " on, and the latest commits and scheduled messages",
                 false));
     assertThat(bounds(survivor)).map(Reply::getStatus).contains(Status.NO_LEADER);
 
@@ -136,6 +141,159 @@ class RecoveryStoriesTest extends Stories {
     assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(GAP_END);
     assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(GAP_END);
     assertThat(produce(3).getOffset()).isEqualTo(GAP_END + 1);
+  }
+
+  @Test
+  void aProducerThatHasWrittenSinceCannotOvertakeItself() {
+    begin(3, 0);
+    produce(0);
+    lose(scenario.followers(partition));
+    scenario.recoverLostDisks();
+    produce(1, Records.Predecessor.LOST);
+
+    assertThat(produce(3, Records.Predecessor.LOST, it -> it.getStatus() != Status.NO_LEADER))
+        .matches(not(Replies::isOk));
+    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(GAP_END + 1);
+  }
+
+  @Test
+  void theRetryOfABatchThatOnlyTheStoreHadIsNotStoredAgain() {
+    begin(3, 0);
+    produce(0);
+    scenario.runFor(1_000);
+    Machine survivor = follower(0);
+    List<Machine> others = List.of(leader(), follower(1));
+    isolate(survivor);
+    produce(1);
+    Batch second = clients.readFrom(partition, 1).getFirst();
+    Incarnation process = survivor.process();
+    process.run(() -> process.store().add(partition, second));
+    scenario.runFor(200);
+    lose(others);
+
+    scenario.recoverLostDisks();
+
+    assertThat(produce(1, Records.Predecessor.LOST).getOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void aFetchThatWaitsBeyondTheSurvivorsEndIsNeverOutOfRange() {
+    begin(5, 0);
+    write(3);
+    Machine survivor = follower(0);
+    List<Machine> others = List.of(leader(), follower(1));
+    survivor.powerOff();
+    write(5);
+    long position = endOf(clients.readFrom(partition, 0));
+    lose(others);
+    var answers = new ArrayList<Status>();
+    clients.repeat(
+        10,
+        () -> true,
+        via -> via.broker().read(partition, position, 1, it -> answers.add(it.status())));
+
+    scenario.recoverLostDisks();
+    scenario.runFor(1_000);
+
+    assertThat(answers).contains(Status.OK).doesNotContain(Status.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void aRecoveryWithNoCopyPassesEveryEarlierOne() {
+    begin(9, 0);
+    for (int lost : new int[] {2, 2, 3, 3}) {
+      write(1);
+      long end = endOf(clients.readFrom(partition, 0));
+      awaitRelease();
+      lose(members().subList(0, lost));
+      scenario.recoverLostDisks();
+      write(10);
+
+      assertThat(clients.readFrom(partition, end).getFirst().getBaseOffset()).isGreaterThan(end);
+    }
+  }
+
+  @Test
+  void aPartitionThatIsAddedAgainPassesTheOneThatTheCatalogHasForgotten() {
+    begin(3, 0);
+    Machine survivor = realm.machines().getFirst();
+    List<Machine> others = realm.allBut(List.of(survivor));
+    survivor.powerOff();
+    scenario.runFor(2_000);
+    addPartition();
+    write(20);
+    scenario.runFor(1_000);
+    lose(others);
+    scenario.recoverLostDisks();
+
+    addPartition();
+    write(3);
+    List<Batch> written = clients.readFrom(partition, 0);
+    restore(others.getFirst());
+    realm.heal();
+    scenario.runFor(5_000);
+
+    assertThat(written.getFirst().getBaseOffset()).isEqualTo(GAP_END);
+    assertThat(clients.readFrom(partition, 0)).isEqualTo(written);
+    demandThatAllIsWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesThatOutliveEveryJournalAreKept(boolean moved) {
+    begin(5, 5);
+    write(10);
+    if (moved) {
+      scenario.startMove(OLD, NEW);
+      retireTheOldCluster();
+    }
+    scenario.runFor(1_000);
+    List<Batch> written = clients.readFrom(partition, 0);
+    List<Machine> members = members().stream().toList();
+    members.forEach(it -> it.process().run(() -> it.process().store().flush(() -> {})));
+    scenario.runFor(100);
+    if (moved) {
+      // Then no node knows where the partition had gone.
+      realm.cluster(NEW).forEach(Machine::kill);
+    }
+    for (Machine machine : members) {
+      machine.kill();
+      machine.drive().damageJournal();
+      check.diskLost(machine.id());
+    }
+    realm.heal();
+    scenario.runFor(3_000);
+
+    recoverThrough(
+        realm.cluster(moved ? NEW : OLD).stream()
+            .filter(not(members::contains))
+            .findAny()
+            .orElseThrow());
+
+    assertThat(clients.readFrom(partition, 0)).isEqualTo(written);
+  }
+
+  @Test
+  void aListingDeletesNoCopyThatItsPartitionHasLeft() {
+    begin(3, 7);
+    write(5);
+    Machine stale = missTheMove();
+    lose(members());
+
+    scenario.askToRecover(stale, false);
+    scenario.runFor(1_000);
+    scenario.recoverLostDisks();
+
+    assertThat(clients.readFrom(partition, 0)).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aClusterWithNoDiskLeftIsNotCalledWhole() {
+    begin(3, 3);
+    lose(realm.cluster(NEW));
+
+    assertThat(scenario.askToRecover(leader(), false))
+        .isEqualTo("no disk of cluster new is left: stop its nodes, and run 'baton abandon new'");
   }
 
   @Test
@@ -228,7 +386,7 @@ class RecoveryStoriesTest extends Stories {
     realm.heal();
 
     assertThat(scenario.recoverLostDisks())
-        .anyMatch(it -> it.partition().equals("orders-0") && it.resumesAt() == 2 * GAP_END);
+        .anyMatch(it -> it.partition().equals("orders-0") && it.resumesAt() == 3 * GAP_END);
     demandThatAllIsWhole();
   }
 
@@ -341,13 +499,7 @@ class RecoveryStoriesTest extends Stories {
     Machine survivor = leader();
     lose(overrule(survivor));
 
-    realm.demand(
-        "the recovery ends",
-        Scenario.STEP_LIMIT_MS,
-        () -> {
-          Object answer = scenario.askToRecover(realm.cluster(NEW).getFirst(), true);
-          return answer instanceof RecoveryPlan plan && plan.done() ? null : answer;
-        });
+    recoverThrough(realm.cluster(NEW).getFirst());
 
     assertThat(clients.readFrom(partition, 0))
         .filteredOn(it -> it.getBaseOffset() < GAP_END)
@@ -491,6 +643,16 @@ class RecoveryStoriesTest extends Stories {
     clients = new UncheckedClients(scenario, new Dice(1));
   }
 
+  private void recoverThrough(Machine via) {
+    realm.demand(
+        "the recovery ends",
+        Scenario.STEP_LIMIT_MS,
+        () -> {
+          Object answer = scenario.askToRecover(via, true);
+          return answer instanceof RecoveryPlan plan && plan.done() ? null : answer;
+        });
+  }
+
   private void write(int batches) {
     for (int i = 0; i < batches; i++) {
       clients.insistOnWrite(partition, check::acknowledged);
@@ -502,7 +664,14 @@ class RecoveryStoriesTest extends Stories {
   }
 
   private Reply produce(int sequence, Records.Predecessor predecessor) {
-    var payload = ByteString.copyFromUtf8("batch " + sequence);
+    return produce(sequence, predecessor, Replies::isOk);
+  }
+
+  /** The payload is as much of a Kafka batch's header as says who sent it. */
+  private Reply produce(int sequence, Records.Predecessor predecessor, Predicate<Reply> willDo) {
+    var payload =
+        ByteString.copyFrom(
+            ByteBuffer.allocate(61).put(16, (byte) 2).putLong(43, 7).putInt(53, sequence));
     var records =
         Records.newBuilder()
             .setProducerId(7)
@@ -520,7 +689,26 @@ class RecoveryStoriesTest extends Stories {
                 (server, done) -> server.broker().call(partition, write, done),
                 _ -> {},
                 next),
+        willDo);
+  }
+
+  /** Gives the topic a second partition, which the story is then about. */
+  private void addPartition() {
+    scenario.<Reply>insist(
+        "grow",
+        (via, next) ->
+            via.ask(
+                "grow",
+                (server, done) ->
+                    server
+                        .broker()
+                        .topics()
+                        .grow(server.broker().catalog().topic("orders"), 2, done),
+                _ -> {},
+                next),
         Replies::isOk);
+    partition = new PartitionId(partition.topic(), 1);
+    scenario.runFor(500);
   }
 
   /** Cuts the leader off with a tail, and gives the others once they have used its offsets. */

@@ -4,6 +4,8 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Operator;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
@@ -106,6 +108,30 @@ abstract class Stories {
 
   void awaitOpenOn(String cluster) {
     scenario.runUntil("a leg opens on " + cluster, () -> isOn(cluster) && route().getOpen());
+  }
+
+  /** Moves the topic while a follower is down, and gives that one, which still has its copy. */
+  Machine missTheMove() {
+    scenario.runFor(1_000);
+    Machine stale = follower(0);
+    stale.kill();
+    var request =
+        new MoveRequest(
+            Layout.OLD,
+            Layout.NEW,
+            List.of("orders"),
+            List.of(),
+            0,
+            0,
+            0,
+            false,
+            false,
+            List.of(Operator.Risk.values()));
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    awaitOpenOn(Layout.NEW);
+    awaitRelease();
+    scenario.runFor(2_000);
+    return stale;
   }
 
   void awaitRelease() {

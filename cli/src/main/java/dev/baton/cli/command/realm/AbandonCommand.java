@@ -9,6 +9,7 @@ import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -38,10 +39,15 @@ public final class AbandonCommand extends RealmCommand {
     if (!losses.abandoned() && !acceptLoss) {
       throw new Failure("nothing was changed; if " + cluster + " is gone, add --accept-loss");
     }
+    var shown = new HashSet<>(losses.partitions());
     Deadline deadline = Deadline.after(TIMEOUT);
     while (!losses.abandoned()) {
       deadline.pauseOrFail(losses.partitions().size() + " losses are still to be recorded");
       losses = admin.obtain(client -> client.abandon(new AbandonRequest(cluster, true)));
+      var news = losses.partitions().stream().filter(shown::add).toList();
+      if (!news.isEmpty()) {
+        output.commentary().println(text(new Losses(cluster, false, news)));
+      }
     }
     output.commentary().println("Cluster " + cluster + " is abandoned. Never start it again.");
     return ExitCode.OK;

@@ -9,6 +9,7 @@ import dev.baton.server.AdminClient;
 import dev.baton.server.AdminException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -39,11 +40,22 @@ public final class RecoverCommand extends RealmCommand {
     }
     // A round's answer may be lost, so whatever any round has listed stays in the result.
     var listed = new LinkedHashMap<String, RecoveryPlan.Partition>();
+    var shown = new HashSet<String>();
     boolean raisesLevel = plan.raisesFeatureLevel();
     try {
       Deadline deadline = Deadline.after(TIMEOUT);
       while (!plan.done()) {
         plan.partitions().forEach(it -> listed.put(it.partition() + " " + it.atRiskFrom(), it));
+        // It comes out before the round that acts on it, as a signal would skip any later print.
+        var news =
+            plan.partitions().stream()
+                .filter(it -> shown.add(it.partition() + " " + it.atRisk() + " " + it.resumesAt()))
+                .toList();
+        if (!news.isEmpty()) {
+          output
+              .commentary()
+              .println(text(new RecoveryPlan(false, plan.raisesFeatureLevel(), news)));
+        }
         if (plan.partitions().stream().anyMatch(RecoveryPlan.Partition::recovered)) {
           deadline = Deadline.after(TIMEOUT);
         }
@@ -55,7 +67,9 @@ public final class RecoverCommand extends RealmCommand {
       }
     } finally {
       var result = new RecoveryPlan(plan.done(), raisesLevel, List.copyOf(listed.values()));
-      output.print(result, text(result));
+      if (output.json || listed.isEmpty()) {
+        output.print(result, text(result));
+      }
     }
     output
         .commentary()

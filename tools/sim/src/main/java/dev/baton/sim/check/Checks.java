@@ -94,6 +94,11 @@ public final class Checks {
     }
   }
 
+  /** From now on a read may cross the gap that an abandon leaves, if no batch was ever in it. */
+  public void allowLeaps() {
+    order.allowLeaps();
+  }
+
   /** A consumer was given a batch. */
   public void shown(PartitionId partition, Batch batch) {
     order.intact(partition, batch);

@@ -20,6 +20,11 @@ final class OneDenseOrder {
   private final Map<ByteString, Sent> sent = new HashMap<>();
   private final Map<ByteString, Long> offsets = new HashMap<>();
   private final Map<PartitionId, TreeMap<Long, Sent>> logs = new HashMap<>();
+  private boolean allowsLeaps;
+
+  void allowLeaps() {
+    allowsLeaps = true;
+  }
 
   void sent(Sent batch) {
     sent.put(batch.payload(), batch);
@@ -64,11 +69,16 @@ final class OneDenseOrder {
       long base = batch.getBaseOffset();
       Violation.unless(
           i == 0
-              ? base <= offset && offset < base + batch.getCount()
+              ? (base <= offset || isLeap(partition, offset, base))
+                  && offset < base + batch.getCount()
               : base == batches.get(i - 1).getBaseOffset() + batches.get(i - 1).getCount(),
           this,
           () -> "a read of %s from %d is not dense at %d".formatted(partition, offset, base));
     }
+  }
+
+  private boolean isLeap(PartitionId partition, long from, long to) {
+    return allowsLeaps && to % 1_000_000_000_000L == 0 && log(partition).subMap(from, to).isEmpty();
   }
 
   void intact(PartitionId partition, Batch batch) {
