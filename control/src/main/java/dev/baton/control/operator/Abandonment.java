@@ -153,9 +153,9 @@ final class Abandonment {
       }
     }
     boolean retired = catalog.content().isRetired(lost);
-    boolean waits = !retired && wouldEndAnotherMove(items);
+    Move move = catalog.content().move();
+    boolean waits = !retired && wouldEnd(move, heirs, items);
     if (waits && losses.isEmpty()) {
-      Move move = catalog.content().move();
       failed.accept(
           Replies.refused(
               "retiring %s would end the move from %s to %s: finish and release that move first"
@@ -183,8 +183,7 @@ final class Abandonment {
    * The catalog has one move, which the retirement replaces. What was lost goes on all the same, as
    * that move may be waiting for it.
    */
-  private boolean wouldEndAnotherMove(List<Survey.Item> items) {
-    Move move = catalog.content().move();
+  static boolean wouldEnd(Move move, List<String> heirs, List<Survey.Item> items) {
     if (move.getId() == 0
         || Stream.of(move.getFrom(), move.getTo()).anyMatch(it -> !heirs.contains(it))) {
       return false;

@@ -3,11 +3,13 @@ package dev.baton.sim;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
+import dev.baton.sim.check.LossesAreListed;
 import dev.baton.sim.fault.Fault;
 import dev.baton.sim.fault.FaultBound;
 import dev.baton.sim.fault.Storm;
@@ -21,8 +23,8 @@ import java.util.Set;
 
 /**
  * A run in which a cluster is destroyed in mid-move, and several operators abandon it at once while
- * the survivors are broken too. Writes are lost on purpose, so clients check nothing. But no
- * partition may fork or stay down, and no member may hold a record that its log does not.
+ * the survivors are broken too. Writes are lost on purpose, but each must be listed. No partition
+ * may fork or stay down, and no member may hold a record that its log does not.
  */
 final class Disaster {
   static final Set<Fault> SPARING_DISKS =
@@ -39,6 +41,7 @@ final class Disaster {
   private final Dice dice;
   private final UncheckedClients clients;
   private final List<PartitionId> partitions;
+  private final LossesAreListed lists = new LossesAreListed();
   private boolean writing = true;
   private boolean abandoned;
 
@@ -56,7 +59,7 @@ final class Disaster {
     clients.repeat(
         dice.spread(5, 200),
         () -> writing,
-        via -> clients.write(via, dice.pick(partitions), (_, _, _) -> {}, _ -> {}));
+        via -> clients.write(via, dice.pick(partitions), this::acknowledged, _ -> {}));
     scenario.runFor(dice.spread(1, 3_000));
     startMove();
     storm(dice.spread(100, 6_000));
@@ -98,14 +101,26 @@ final class Disaster {
   }
 
   private void abandon(Incarnation via, String lost) {
+    lists.roundBegan();
     via.operator()
-        .abandon(new AbandonRequest(lost, true), it -> abandoned |= it.abandoned(), _ -> {});
+        .abandon(
+            new AbandonRequest(lost, true),
+            losses -> {
+              lists.roundEnded(losses);
+              abandoned |= losses.abandoned();
+            },
+            _ -> lists.roundFailed());
+  }
+
+  private void acknowledged(PartitionId partition, long offset, ByteString payload) {
+    lists.acknowledged(UncheckedClients.nameOf(partition), offset, payload);
   }
 
   private void demandThatAllIsWhole() {
     realm.demandAllServing(Scenario.STEP_LIMIT_MS);
-    partitions.forEach(partition -> clients.insistOnWrite(partition, (_, _, _) -> {}));
+    partitions.forEach(partition -> clients.insistOnWrite(partition, this::acknowledged));
     new Recovery(scenario).demandThatAllVerifies();
+    clients.demandThatLossesAreListed(lists, partitions);
     // What is found wrong is repaired at once, so only the count shows it.
     if (realm.trace().counts().containsKey(Observer.Event.DIGEST_MISMATCH.name())) {
       throw new Violation("NoLostRecordReturns", "a sound disk held a record of the lost cluster");

@@ -3,9 +3,11 @@ package dev.baton.sim;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.api.RecoveryPlan;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
+import dev.baton.sim.check.LossesAreListed;
 import dev.baton.sim.check.RecoveryKeepsWhatIsLeft;
 import dev.baton.sim.fault.FaultBound;
 import dev.baton.sim.fault.Storm;
@@ -33,6 +35,7 @@ final class DiskLoss {
   private final UncheckedClients clients;
   private final List<PartitionId> partitions;
   private final RecoveryKeepsWhatIsLeft check = new RecoveryKeepsWhatIsLeft();
+  private final LossesAreListed lists = new LossesAreListed();
   private boolean writing = true;
   private boolean recovering;
 
@@ -51,7 +54,7 @@ final class DiskLoss {
     clients.repeat(
         dice.spread(5, 200),
         () -> writing,
-        via -> clients.write(via, dice.pick(partitions), check::acknowledged, _ -> {}));
+        via -> clients.write(via, dice.pick(partitions), this::acknowledged, _ -> {}));
     scenario.runFor(dice.spread(1, 3_000));
     if (dice.chance(0.3)) {
       scenario.startMove(OLD, NEW);
@@ -119,16 +122,25 @@ final class DiskLoss {
       clients.repeat(
           dice.spread(50, 1_000),
           () -> recovering,
-          via -> via.operator().recover(true, this::count, _ -> {}));
+          via -> {
+            lists.roundBegan();
+            via.operator().recover(true, this::count, _ -> lists.roundFailed());
+          });
     }
     storm(dice.spread(1, 6_000));
     realm.heal();
     scenario.runFor(dice.spread(1, 2_000));
     recovering = false;
-    scenario.recoverLostDisks();
+    scenario.recoverLostDisks(plan -> lists.listed(plan.partitions()));
+  }
+
+  private void acknowledged(PartitionId partition, long offset, ByteString payload) {
+    check.acknowledged(partition, offset, payload);
+    lists.acknowledged(UncheckedClients.nameOf(partition), offset, payload);
   }
 
   private void count(RecoveryPlan plan) {
+    lists.roundEnded(plan);
     plan.partitions().stream()
         .filter(RecoveryPlan.Partition::recovered)
         .forEach(
@@ -144,13 +156,14 @@ final class DiskLoss {
   }
 
   private void demandThatAllIsWhole() {
-    partitions.forEach(partition -> clients.insistOnWrite(partition, check::acknowledged));
+    partitions.forEach(partition -> clients.insistOnWrite(partition, this::acknowledged));
     new Recovery(scenario).demandThatAllVerifies();
     for (PartitionId partition : partitions) {
       Consumer<List<Batch>> expectation = check.expectation(partition);
-      clients.insistOnWrite(partition, check::acknowledged);
+      clients.insistOnWrite(partition, this::acknowledged);
       scenario.runFor(500);
       expectation.accept(clients.readFrom(partition, 0));
     }
+    clients.demandThatLossesAreListed(lists, partitions);
   }
 }

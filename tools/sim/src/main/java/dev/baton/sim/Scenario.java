@@ -262,6 +262,10 @@ public final class Scenario {
 
   /** Runs {@code baton recover --accept-loss}, and gives what it has recovered. */
   public List<RecoveryPlan.Partition> recoverLostDisks() {
+    return recoverLostDisks(_ -> {});
+  }
+
+  List<RecoveryPlan.Partition> recoverLostDisks(Consumer<RecoveryPlan> eachPlan) {
     var recovered = new ArrayList<RecoveryPlan.Partition>();
     realm.demand(
         "the recovery ends",
@@ -269,6 +273,7 @@ public final class Scenario {
         () -> {
           Object answer = askToRecover(dice.pick(realm.machines()), true);
           if (answer instanceof RecoveryPlan plan) {
+            eachPlan.accept(plan);
             plan.partitions().stream()
                 .filter(RecoveryPlan.Partition::recovered)
                 .forEach(recovered::add);
@@ -316,7 +321,7 @@ public final class Scenario {
     return dice.pick(realm.serving());
   }
 
-  private Reply bounds(PartitionId partition) {
+  Reply bounds(PartitionId partition) {
     return insist(
         "end offset", (via, next) -> errands.barrier(via, partition, next), Replies::isOk);
   }

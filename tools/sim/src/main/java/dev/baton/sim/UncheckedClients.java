@@ -14,6 +14,7 @@ import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Scheduled;
 import dev.baton.core.proto.Status;
+import dev.baton.sim.check.LossesAreListed;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Realm;
@@ -84,6 +85,22 @@ record UncheckedClients(Scenario scenario, Dice dice) {
             via.ask(
                 "write", (server, done) -> write(server, partition, receipts, done), _ -> {}, next),
         Replies::isOk);
+  }
+
+  /** The name that an operator sees, for the one topic that these runs have. */
+  static String nameOf(PartitionId partition) {
+    return "a-" + partition.index();
+  }
+
+  void demandThatLossesAreListed(LossesAreListed lists, List<PartitionId> partitions) {
+    scenario.runFor(1_000);
+    if (lists.hasEveryList()) {
+      scenario.realm().trace().count("run: the lists of losses are checked");
+      for (PartitionId partition : partitions) {
+        long start = scenario.bounds(partition).getStartOffset();
+        lists.demand(nameOf(partition), readFrom(partition, start));
+      }
+    }
   }
 
   /** Reads from an offset to the end. */

@@ -1,0 +1,43 @@
+package dev.baton.control.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.control.controller.Survey;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.Move;
+import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Seats;
+import dev.baton.core.proto.Topic;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AbandonmentTest {
+  private static final Move MOVE =
+      Move.newBuilder().setId(1).setFrom("old").setTo("new").setHold(true).build();
+  private static final Seats OLD = Seats.newBuilder().setCluster("old").addNodes(1).build();
+  private static final List<String> BOTH = List.of("old", "new");
+
+  @Test
+  void aMoveBetweenSurvivorsIsNotEndedWhileItIsUnfinishedOrHeld() {
+    assertThat(wouldEnd(BOTH, on("old"))).isTrue();
+    assertThat(wouldEnd(BOTH, on("new").addFormer(OLD))).isTrue();
+    assertThat(wouldEnd(BOTH, on("new").setStandbys(OLD))).isTrue();
+    assertThat(wouldEnd(BOTH, on("new"))).isFalse();
+  }
+
+  @Test
+  void aMoveOfTheLostClusterEndsWithIt() {
+    assertThat(wouldEnd(List.of("old"), on("new").setStandbys(OLD))).isFalse();
+  }
+
+  private static Route.Builder on(String cluster) {
+    return Route.newBuilder().setLeg(Leg.newBuilder().setCluster(cluster));
+  }
+
+  private static boolean wouldEnd(List<String> heirs, Route.Builder route) {
+    var partition = new PartitionId(PartitionId.FIRST_USER_TOPIC, 0);
+    var item = new Survey.Item(partition, Topic.getDefaultInstance(), route.build());
+    return Abandonment.wouldEnd(MOVE, heirs, List.of(item));
+  }
+}
