@@ -64,7 +64,9 @@ class RecoveryIT {
           .containsPattern("orders-0 +node 1001 +offsets from 3000 on.* " + GAP_END)
           .contains("nothing was changed");
 
-      assertThat(realm.baton("recover", "--accept-loss", "--json"))
+      assertThat(attempt("recover", "--accept-loss", "--json"))
+          .as("the list comes before the result, in case the command is cut short")
+          .containsPattern("(?s)orders-0 +node 1001 +offsets from 3000 on.*\"done\"")
           .contains("\"done\":true", "\"atRiskFrom\":3000");
 
       assertThat(consumer.committed(Set.of(ORDERS)).get(ORDERS).offset()).isEqualTo(3_000);
@@ -89,11 +91,11 @@ class RecoveryIT {
   }
 
   /** Gives all that a command printed, whether or not it failed. */
-  private String attempt(String verb) throws Exception {
-    var process =
-        new ProcessBuilder(Program.BATON.toString(), verb, "--local", realm.dir().toString())
-            .redirectErrorStream(true)
-            .start();
+  private String attempt(String... words) throws Exception {
+    var command = new ArrayList<>(List.of(Program.BATON.toString()));
+    command.addAll(List.of(words));
+    command.addAll(List.of("--local", realm.dir().toString()));
+    var process = new ProcessBuilder(command).redirectErrorStream(true).start();
     return new String(process.getInputStream().readAllBytes(), UTF_8);
   }
 

@@ -5,6 +5,7 @@ import static dev.baton.sim.world.Layout.OLD;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
@@ -489,6 +490,35 @@ class RecoveryStoriesTest extends Stories {
     realm.heal();
 
     demandThatAllIsWhole();
+  }
+
+  @Test
+  @ExpectedToFail("The survivor cannot tell whether the lost disks had its tail, or another")
+  void noOffsetThatWasReadHoldsAnotherRecord() {
+    begin(3, 0);
+    write(2);
+    List<Machine> others = overrule(leader());
+    List<Batch> read = clients.readFrom(partition, 0);
+    lose(others);
+
+    scenario.recoverLostDisks();
+
+    assertThat(read).containsAll(clients.readFrom(partition, 0).stream().filter(it -> it.getBaseOffset() < endOf(read)).toList());
+  }
+
+  @Test
+  @ExpectedToFail("Its disks are byte for byte those of a cluster that lost power at the backup")
+  void aClusterThatIsRestoredFromBackupsUsesNoOffsetAgain() {
+    begin(3, 0);
+    write(2);
+    realm.machines().forEach(it -> lostDisks.put(it, it.drive().backup()));
+    write(10);
+    realm.machines().forEach(Machine::powerOff);
+
+    realm.machines().forEach(this::restore);
+    realm.heal();
+
+    write(10);
   }
 
   @Test
