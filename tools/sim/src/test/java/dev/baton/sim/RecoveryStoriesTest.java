@@ -5,7 +5,6 @@ import static dev.baton.sim.world.Layout.OLD;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
@@ -47,6 +46,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most of a partition's disks are lost, and an operator has it go on from the best copy left. */
 class RecoveryStoriesTest extends Stories {
@@ -503,7 +503,11 @@ class RecoveryStoriesTest extends Stories {
 
     scenario.recoverLostDisks();
 
-    assertThat(read).containsAll(clients.readFrom(partition, 0).stream().filter(it -> it.getBaseOffset() < endOf(read)).toList());
+    assertThat(read)
+        .containsAll(
+            clients.readFrom(partition, 0).stream()
+                .filter(it -> it.getBaseOffset() < endOf(read))
+                .toList());
   }
 
   @Test
