@@ -321,7 +321,7 @@ public final class Scenario {
     return dice.pick(realm.serving());
   }
 
-  Reply bounds(PartitionId partition) {
+  private Reply bounds(PartitionId partition) {
     return insist(
         "end offset", (via, next) -> errands.barrier(via, partition, next), Replies::isOk);
   }

@@ -97,10 +97,23 @@ record UncheckedClients(Scenario scenario, Dice dice) {
     if (lists.hasEveryList()) {
       scenario.realm().trace().count("run: the lists of losses are checked");
       for (PartitionId partition : partitions) {
-        long start = scenario.bounds(partition).getStartOffset();
-        lists.demand(nameOf(partition), readFrom(partition, start));
+        lists.demand(nameOf(partition), readFrom(partition, startOf(partition)));
       }
     }
+  }
+
+  private long startOf(PartitionId partition) {
+    return scenario
+        .<Reply>insist(
+            "bounds",
+            (via, next) ->
+                via.ask(
+                    "bounds",
+                    (server, done) -> server.broker().call(partition, Requests.BARRIER, done),
+                    _ -> {},
+                    next),
+            Replies::isOk)
+        .getStartOffset();
   }
 
   /** Reads from an offset to the end. */
