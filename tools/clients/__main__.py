@@ -20,6 +20,7 @@ from clients.harness.run import Plan, run
 
 PLANS = {
     "short": Plan(["steady", "move", "back", "upgrade", "kill"], 3, 20, 2, 4_000),
+    "moves": Plan(["steady", "move", "back"], 3, 20, 6, 4_000),
     "table": Plan(
         [
             "steady",
@@ -41,6 +42,8 @@ PLANS = {
         ["kill-in-move", *["faulty-move", "faulty-upgrade"] * 2], 5, 100, 10, cuts_links=True
     ),
 }
+STEPS_THAT_STOP_NO_NODE = {"steady", "move", "back", "turn"}
+QUICK_FORMS = {"short", "moves"}
 PAGE = ROOT / "journal/stock-clients.md"
 EXAMPLES_SHOWN = 3
 
@@ -81,6 +84,10 @@ def parse_arguments() -> argparse.Namespace:
     roster = everyone(arguments.kafkajs_refresh_ms)
     if arguments.secure:  # Its SASL calls what JDK 24 has removed.
         roster = [client for client in roster if not client.name.startswith("java-2.8")]
+    if arguments.form in PLANS:
+        steps = arguments.steps or PLANS[arguments.form].steps
+        stops_nodes = not set(steps) <= STEPS_THAT_STOP_NO_NODE
+        roster = [client for client in roster if not (stops_nodes and client.holds_drains)]
     arguments.clients = [client for client in roster if arguments.only.search(client.name)]
     if not arguments.clients:
         parser.error(f"--only matches none of {', '.join(client.name for client in roster)}")
@@ -93,7 +100,7 @@ def judge(folders: list[Path], *, judge_waits: bool, publish: bool) -> bool:
     records = [load(folder) for folder in folders]
     judged = [(record, violations(record, judge_waits=judge_waits)) for record in records]
     results = (
-        f"Counts, as before / after the first fault:\n\n{outcomes_table(judged)}\n\n"
+        f"Counts, as in calm / under faults:\n\n{outcomes_table(judged)}\n\n"
         f"Worst wait in ms, for an acknowledgement / for delivery:\n\n{waits_table(records)}\n"
     )
     print(f"\n{results}")
@@ -125,7 +132,7 @@ def main() -> int:
             messages_per_second=arguments.rate or plan.messages_per_second,
             secure=arguments.secure,
         )
-        if arguments.form == "short":
+        if arguments.form in QUICK_FORMS:
             # On two cores, a JVM that lives for a minute is better off with the quick compiler.
             os.environ.setdefault("BATON_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
         print(f"Recording in {folder}, with --seed {arguments.seed}", flush=True)
@@ -135,7 +142,7 @@ def main() -> int:
         raise RuntimeError(f"{folder} holds no record")
     kept = judge(
         [folder / client.name for client in clients],
-        judge_waits=arguments.form != "short",
+        judge_waits=arguments.form not in QUICK_FORMS,
         publish=arguments.publish,
     )
     if kept and not arguments.folder:

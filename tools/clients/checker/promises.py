@@ -171,7 +171,7 @@ def retries_get_their_offsets(record: Record) -> Iterator[str]:
     """With idempotence, librdkafka takes a later batch's success for that of a failed one."""
     infers = record.library == "librdkafka" and record.idempotent
     for message in _with_true_offsets(record):
-        inferred = infers and not record.is_calm(message.settled)
+        inferred = infers and not record.had_calm(message)
         if message.acked and message.answers and message.offset < 0 and not inferred:
             yield f"{message.value} was acknowledged with no offset at {message.settled}"
 
@@ -201,7 +201,7 @@ def stalls_are_short(record: Record) -> Iterator[str]:
     for message in record.messages.values():
         step = next((each for each in record.steps if each.holds(message.intended)), None)
         stall_ms = min(message.settled, excused_from) - message.intended
-        refreshing = record.library == "kafka-go" and not record.is_calm(message.settled)
+        refreshing = record.library == "kafka-go" and not record.had_calm(message)
         if step and stall_ms > MAX_STALL_MS + (KAFKA_GO_REFRESH_MS if refreshing else 0):
             yield f"{message.value} waited {stall_ms} ms during '{step.name}'"
 
@@ -241,7 +241,8 @@ def few_commits_are_dropped(record: Record) -> Iterator[str]:
 
 def no_rebalances(record: Record) -> Iterator[str]:
     for each in record.assignments:
-        if record.library not in REJOINING_LIBRARIES and (step := record.planned_step(each.at)):
+        step = record.planned_step(each.at)
+        if step and (step.name == "steady" or record.library not in REJOINING_LIBRARIES):
             yield f"member {each.member} rejoined at {each.at}, during '{step.name}'"
 
 
@@ -269,17 +270,13 @@ CHECKS: dict[int, list[Check]] = {
 # These hold only on a machine with cores to spare.
 TIMED_CHECKS: list[Check] = [stalls_are_short, few_commits_are_dropped]
 
-# So do these without idempotence, where they rest on pauses, and go beyond what is promised.
-SEQUENCE_CHECKS: list[Check] = [stored_in_sending_order, stored_once]
-
 
 def violations(record: Record, *, judge_waits: bool) -> list[Violation]:
-    timed = TIMED_CHECKS if record.idempotent else TIMED_CHECKS + SEQUENCE_CHECKS
     return [
         Violation(promise, check.__name__, detail)
         for promise, checks in CHECKS.items()
         for check in checks
-        if judge_waits or check not in timed
+        if judge_waits or check not in TIMED_CHECKS
         for detail in check(record)
     ]
 
@@ -296,14 +293,14 @@ def _is_dropped_commit(error: Complaint) -> bool:
 
 def _is_owed_order(record: Record, message: Message) -> bool:
     """Without idempotence, a retry after a fault may fall behind later ones."""
-    calm = record.is_calm(message.settled) and not _holds_dead_connections(record, message.settled)
+    calm = record.had_calm(message) and not _holds_dead_connections(record, message.settled)
     return record.idempotent or calm
 
 
 def _holds_dead_connections(record: Record, time: float) -> bool:
-    """Sarama notices that a node has stopped only when it next uses its connection to it."""
-    stops = (step for step in record.steps if step.name in ("upgrade", "retire"))
-    return record.library == "sarama" and any(step.began <= time for step in stops)
+    """Sarama notices that a node has stopped only at its next use, which the next step brings."""
+    latest = [step.name for step in record.steps if step.began <= time][-2:]
+    return record.library == "sarama" and any(name in ("upgrade", "retire") for name in latest)
 
 
 def _dropped_by_library(record: Record) -> set[str]:
@@ -314,7 +311,7 @@ def _dropped_by_library(record: Record) -> set[str]:
     return {
         message.value
         for message in record.messages.values()
-        if not record.is_calm(message.settled)
+        if not record.had_calm(message)
         and not stored[message.value]
         and not (message.acked and message.answers > 0)
     }
@@ -322,7 +319,7 @@ def _dropped_by_library(record: Record) -> set[str]:
 
 def _most_copies(record: Record, message: Message) -> float:
     """After a fault, kafkajs can also send anew what was answered, under a new sequence number."""
-    if record.is_calm(message.settled):
+    if record.had_calm(message):
         return 1
     return max(1, message.answers) if record.idempotent else math.inf
 

@@ -35,6 +35,9 @@ from typing import Any
 
 Event = dict[str, Any]
 
+# How long after its step a fault can still show: librdkafka waits that long for a silent node.
+AFTERMATH_MS = 60_000
+
 
 @dataclass
 class Message:
@@ -133,13 +136,16 @@ class Record:
     def assignments(self) -> list[Assignment]:
         return [each for each in self.consumed if isinstance(each, Assignment)]
 
-    @property
-    def first_fault(self) -> float:
-        return self.faults[0].at if self.faults else math.inf
+    def is_calm(self, time: float, until: float | None = None) -> bool:
+        """Whether nothing was broken, or recovering, at that time or in that span."""
+        last = time if until is None else until
+        return not any(each.at <= last and time <= self._over_at(each) for each in self.faults)
 
-    def is_calm(self, time: float) -> bool:
-        """Whether nothing had been broken yet."""
-        return time < self.first_fault or self.first_fault == math.inf
+    def had_calm(self, message: Message) -> bool:
+        return self.is_calm(message.intended, message.settled)
+
+    def _over_at(self, fault: Fault) -> float:
+        return next((s.at for s in self.steps if s.holds(fault.at)), math.inf) + AFTERMATH_MS
 
     def planned_step(self, time: float) -> Step | None:
         return next((s for s in self.steps if s.holds(time) and self.is_calm(time)), None)

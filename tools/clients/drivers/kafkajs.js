@@ -48,7 +48,7 @@ async function send(producer, orders) {
 async function connectProducer() {
   const producer = kafka.producer({
     idempotent: options.includes("idempotent"),
-    metadataMaxAge: Number(process.env.METADATA_MAX_AGE_MS),
+    metadataMaxAge: Number(process.env.METADATA_MAX_AGE_MS) || undefined,
   });
   try {
     await producer.connect();

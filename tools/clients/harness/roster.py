@@ -21,6 +21,8 @@ class Client:
     options: list[str]
     idempotent: bool
     commit_failure: str = ""
+    holds_drains: bool = False
+    """A node that is to stop waits minutes for it."""
 
     @property
     def library(self) -> str:
@@ -59,14 +61,10 @@ def _go(library: str) -> list[Path]:
 def everyone(kafkajs_refresh_ms: int) -> list[Client]:
     java = _java("4.4.0")
     librdkafka = _python("python", "librdkafka")
-    kafkajs = [
-        "env",
-        f"METADATA_MAX_AGE_MS={kafkajs_refresh_ms}",
-        "node",
-        "tools/clients/drivers/kafkajs.js",
-    ]
+    stock_kafkajs = ["node", "tools/clients/drivers/kafkajs.js"]
+    kafkajs = ["env", f"METADATA_MAX_AGE_MS={kafkajs_refresh_ms}", *stock_kafkajs]
     # With idempotence, any retry can break the older one for good.
-    newest_sarama = _go("sarama")[-1]
+    *old_saramas, newest_sarama = _go("sarama")
     return [
         Client("java-4.4", java, [], True),
         Client("java-4.4-kip-848", java, ["kip-848", "commit-async"], True),
@@ -89,10 +87,22 @@ def everyone(kafkajs_refresh_ms: int) -> list[Client]:
             commit_failure=REPLAYED,
         ),
         Client("librdkafka-2.14-assign", librdkafka, ["idempotent", "assign"], True),
+        Client(
+            "librdkafka-2.14-assign-async",
+            librdkafka,
+            ["idempotent", "assign", "commit-async"],
+            True,
+            commit_failure=REPLAYED,
+        ),
         *_both("librdkafka-1.9", _python("python-old", "librdkafka")),
         *_both("kafka-python-2.3", _python("python", "kafka_python"), commit_failure=UNSENT),
         *_both("kafkajs-2.2", kafkajs),
+        *(replace(each, holds_drains=True) for each in _both("kafkajs-2.2-stock", stock_kafkajs)),
         *(Client(each.name, [str(each)], ["own-id"], False) for each in _go("sarama")),
         Client(f"{newest_sarama.name}-idempotent", [str(newest_sarama)], ["idempotent"], True),
+        *(
+            Client(f"{each.name}-idempotent", [str(each)], ["idempotent"], True, holds_drains=True)
+            for each in old_saramas
+        ),
         *(Client(each.name, [str(each)], [], False) for each in _go("kafka-go")),
     ]

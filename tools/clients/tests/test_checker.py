@@ -181,6 +181,7 @@ VIOLATIONS: list[tuple[str, list[Spoil]]] = [
         [*(dropped_commit(1_000 * n) for n in range(1, 10)), DROPS_COMMITS],
     ),
     ("no_rebalances", [REJOIN]),
+    ("no_rebalances", [REJOIN, SARAMA, change("step", name="steady")]),
 ]
 
 ALLOWED: dict[str, list[Spoil]] = {
@@ -231,11 +232,25 @@ def test_waits_are_judged_only_on_request() -> None:
     assert broken(spoiled(SLOW_ACK), judge_waits=False) == set()
 
 
-def test_order_without_idempotence_is_judged_only_on_request() -> None:
-    disorder = swap_the_sending_of_b_and_c
-    assert broken(spoiled(disorder), judge_waits=False) == set()
-    idempotent = spoiled(disorder, IDEMPOTENT)
-    assert broken(idempotent, judge_waits=False) == {"stored_in_sending_order"}
+def test_order_and_repeats_are_always_judged() -> None:
+    events = spoiled(swap_the_sending_of_b_and_c, STORE_C_TWICE)
+    assert broken(events, judge_waits=False) == {"stored_in_sending_order", "stored_once"}
+
+
+def test_a_fault_excuses_nothing_once_it_is_over() -> None:
+    later = event("step", 90_000, name="move", began=70_001, done=80_000, faulty=False)
+    repeat = [*journey("d", 0, 3, at=75_000), *journey("d", 0, 4, at=75_000)[2:]]
+    events = spoiled(FAULT, add(later, *repeat, event("error", 75_000, text="timed out")))
+    assert broken(events) >= {"no_errors", "stored_once"}
+
+
+def test_a_stop_excuses_sarama_for_one_more_step_only() -> None:
+    steps = [
+        event("step", at + 1_000, name="move", began=at, done=at, faulty=False)
+        for at in (11_000, 13_000)
+    ]
+    late = event("error", 13_500, text="consume: EOF")
+    assert "no_errors" in broken(spoiled(SARAMA, UPGRADE, add(*steps, late)))
 
 
 def test_waits_count_from_the_intended_send_or_the_due_time() -> None:

@@ -27,6 +27,7 @@ import dev.baton.kafka.shedding.ProducerTraffic;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.shedding.Shedder;
+import dev.baton.kafka.shedding.UnreadWrites;
 import dev.baton.kafka.wire.Acceptor;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Clients;
@@ -79,6 +80,7 @@ final class ClientServices implements AutoCloseable {
   private final Leaders leaders;
   private final Shared shared;
   private final Shedder shedder;
+  private final UnreadWrites unreadWrites;
   private final ForcedRefresh refresh;
   private final AccessServices access;
 
@@ -92,6 +94,7 @@ final class ClientServices implements AutoCloseable {
     this.leaders = new Leaders(broker);
 
     this.shedder = new Shedder(broker, clients, leaders, shared.shedding());
+    this.unreadWrites = new UnreadWrites(broker, clients);
     this.refresh = new ForcedRefresh(broker, clients, metadataCache, leaders, shared.shedding());
     addMetadataApis();
     addDataApis();
@@ -112,6 +115,10 @@ final class ClientServices implements AutoCloseable {
 
   Clients clients() {
     return clients;
+  }
+
+  UnreadWrites unreadWrites() {
+    return unreadWrites;
   }
 
   void addStats(NodeStats.Builder stats) {

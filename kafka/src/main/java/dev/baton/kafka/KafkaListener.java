@@ -1,6 +1,7 @@
 package dev.baton.kafka;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.Invariants;
 import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.NodeStats;
@@ -10,6 +11,7 @@ import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
 import dev.baton.kafka.mirror.ReadRoom;
+import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.shedding.SharedByLoops;
 import dev.baton.kafka.socket.Stalls;
 import dev.baton.kafka.socket.TlsPort;
@@ -103,6 +105,7 @@ public final class KafkaListener implements AutoCloseable {
     try {
       var port = new Port(broker, server, bind);
       protocolLoop.execute(() -> publisher.onStarved(port::pause));
+      protocolLoop.execute(() -> broker.setIntake(done -> afterUnreadWrites(services, done)));
       return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
     } catch (UncheckedIOException e) {
       stalls.close();
@@ -145,6 +148,16 @@ public final class KafkaListener implements AutoCloseable {
       EventLoop protocolLoop, Publisher publisher, Map<EventLoop, ClientServices> services) {
     services.forEach((loop, own) -> loop.execute(own::close));
     protocolLoop.execute(publisher::close);
+  }
+
+  private static void afterUnreadWrites(Map<EventLoop, ClientServices> services, Runnable done) {
+    var gather = new Gather();
+    services.forEach(
+        (loop, own) -> {
+          gather.partStarted();
+          TaskQueue.offer(loop, () -> own.unreadWrites().await(gather::partDone));
+        });
+    gather.then(done);
   }
 
   /** Visits each client loop, one after another. */

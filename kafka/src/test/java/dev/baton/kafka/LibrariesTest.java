@@ -11,6 +11,7 @@ import static dev.baton.kafka.Samples.produce;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Status;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -201,6 +202,31 @@ class LibrariesTest extends OnFakeRealm {
 
     assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
     assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PRODUCER_FORGOTTEN, NONE", "STALE_PRODUCER_EPOCH, UNKNOWN"})
+  void startsANewEpochForAForgottenKafkajs(Status verdict, Records.Predecessor predecessor)
+      throws Exception {
+    var replies = new ArrayList<Runnable>();
+    realm.run(
+        () -> {
+          realm.old.callStatus = verdict;
+          realm.old.heldReplies = replies;
+        });
+    client.send(produce(0, idempotentBatch(0)), 7);
+    realm.await(() -> replies.size() == 1);
+    realm.run(
+        () -> {
+          realm.old.callStatus = Status.OK;
+          realm.old.heldReplies = null;
+          replies.getFirst().run();
+        });
+
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
+    Records stored = realm.get(() -> realm.old.lastRequest).getWrite().getRecords();
+    assertThat(stored.getProducerEpoch()).isOne();
+    assertThat(stored.getPredecessor()).isEqualTo(predecessor);
   }
 
   private static MemoryRecords inSecondEpoch(int sequence) {

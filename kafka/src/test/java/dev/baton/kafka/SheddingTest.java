@@ -122,6 +122,25 @@ class SheddingTest extends OnFakeRealm {
   }
 
   @Test
+  void holdsANewcomersPlainBatchUntilTheOldLeaderHasConfirmed() throws Exception {
+    realm.stopClock();
+    try (var newcomer = new RawClient(realm.fresh)) {
+      newcomer.call(metadata(TOPIC), 13, MetadataResponseData.class);
+      realm.move(TOPIC, 0);
+      var replies = new ArrayList<Runnable>();
+      realm.run(() -> realm.fresh.heldReplies = replies);
+      newcomer.send(produce(0, batch(1)), BY_NAME);
+      realm.await(() -> replies.size() == 1);
+
+      assertThat(realm.get(() -> realm.fresh.lastRequest).getBarrier().getBehindWritesAt()).isOne();
+      assertThat(endOffset(0)).isZero();
+      realm.run(() -> realm.fresh.heldReplies = null);
+      realm.run(() -> replies.forEach(Runnable::run));
+      assertThat(only(newcomer.receive(ProduceResponseData.class)).errorCode()).isZero();
+    }
+  }
+
+  @Test
   void goesOnForwardingAProducerThatMayBeKafkajs() throws Exception {
     realm.move(TOPIC, 0);
     for (int sequence = 0; sequence < 80; sequence++) {

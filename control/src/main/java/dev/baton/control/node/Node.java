@@ -122,6 +122,7 @@ public final class Node {
   private final Checkpointer checkpointer;
   private final DiskWatch diskWatch;
   private final Calls calls;
+  private final UnsequencedWrites unsequenced;
   private final SharedState shared;
   private final CatalogCopy catalog;
   private final HistoryPeers historyPeers;
@@ -172,6 +173,7 @@ public final class Node {
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
     diskWatch = new DiskWatch(scheduler, host.journal(), directory, peers, host.observer());
     calls = new Calls(host);
+    unsequenced = new UnsequencedWrites(host, calls);
     shared = new SharedState(host, replicas, calls);
     catalog = new CatalogCopy(replicas, shared);
     historyPeers = new HistoryPeers(host, ports.transfers(), config.heapBytes());
@@ -212,7 +214,7 @@ public final class Node {
             host,
             replicas,
             calls,
-            new UnsequencedWrites(host, calls),
+            unsequenced,
             new HedgedCommits(host, calls),
             catalog,
             new TopicAdmin(host, catalog),
@@ -411,7 +413,7 @@ public final class Node {
       switch (message.getKindCase()) {
         case VOTE_REQUEST, VOTE_REPLY, RESIGN, LEG_NOTICE, FACTS_REQUEST ->
             replicas.receive(from, message);
-        case CALL -> calls.onCall(from, partition, message.getCall());
+        case CALL -> unsequenced.onCall(from, partition, message.getCall());
         case ANSWER -> calls.onAnswer(from, message.getAnswer());
         case ROUTE -> host.routes().offer(message.getRoute());
         case ROUTE_REQUEST -> staleRoutes.onRequest(from, partition, message.getRouteRequest());

@@ -172,9 +172,16 @@ record NodeBroker(
   }
 
   @Override
+  public void setIntake(Consumer<Runnable> afterUnreadWrites) {
+    unsequenced.setIntake(afterUnreadWrites);
+  }
+
+  @Override
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     if (UnsequencedWrites.isUnsequenced(request)) {
       unsequenced.call(partition, request, done);
+    } else if (request.getBarrier().hasBehindWritesAt()) {
+      unsequenced.awaitWritesElsewhere(partition, request, done);
     } else if (HedgedCommits.takes(request)) {
       hedgedCommits.call(partition, request, done);
     } else {

@@ -94,6 +94,11 @@ public interface Broker extends RealmView {
   void onUrgentChange(Runnable listener);
 
   /**
+   * Sets how the node waits until the writes that clients have sent it have come to {@link #call}.
+   */
+  default void setIntake(Consumer<Runnable> afterUnreadWrites) {}
+
+  /**
    * Whether it is cut off for want of CPU or network, and so too slow even to turn clients away.
    */
   boolean isStarved();

@@ -1,36 +1,103 @@
 package dev.baton.core.call;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Answer;
+import dev.baton.core.proto.Call;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * Keeps batches without sequence numbers in order through a handoff. One sent straight to the new
  * leader would overtake those that the old leader is still forwarding, and nothing could tell. So
  * when a partition's leader changes, later batches wait until the earlier ones are answered.
+ *
+ * <p>The same holds for a producer that turns to the new leader by itself. That node first asks the
+ * old one, which answers once all that has reached it is read, forwarded and answered.
  */
 public final class UnsequencedWrites {
   private static final class Line {
     final Queue<Runnable> waiting = new ArrayDeque<>(1);
     int leaderEpoch;
     int unanswered;
+    long started;
+
+    /** The numbers of the batches without an answer, each with what waits for it. */
+    final NavigableMap<Long, List<Runnable>> open = new TreeMap<>();
+
+    /** Whatever waited for this batch goes on waiting for any earlier one. */
+    void close(long number) {
+      List<Runnable> behind = requireNonNull(open.remove(number));
+      Map.Entry<Long, List<Runnable>> earlier = open.lowerEntry(number);
+      if (earlier == null) {
+        behind.forEach(Runnable::run);
+      } else {
+        earlier.getValue().addAll(behind);
+      }
+    }
   }
 
   private final Host host;
   private final Calls calls;
   private final Map<PartitionId, Line> lines = new HashMap<>();
+  private Consumer<Runnable> afterUnreadWrites = Runnable::run;
 
   public UnsequencedWrites(Host host, Calls calls) {
     this.host = host;
     this.calls = calls;
+  }
+
+  /** Answers a new leader's question, and passes any other call on. */
+  public void onCall(Member from, PartitionId partition, Call call) {
+    if (!call.getRequest().getBarrier().hasBehindWritesAt()) {
+      calls.onCall(from, partition, call);
+      return;
+    }
+    var answer = Answer.newBuilder().setId(call.getId()).setReply(Replies.OK);
+    Runnable confirm =
+        () -> host.peers().send(from, PeerMessage.newBuilder().setAnswer(answer).build());
+    afterUnreadWrites.accept(() -> afterAnswers(partition, confirm));
+  }
+
+  public void setIntake(Consumer<Runnable> afterUnreadWrites) {
+    this.afterUnreadWrites = afterUnreadWrites;
+  }
+
+  /** For a barrier that names a node. One that is down has nothing to confirm. */
+  public void awaitWritesElsewhere(PartitionId partition, Request barrier, Consumer<Reply> done) {
+    int node = barrier.getBarrier().getBehindWritesAt();
+    Route route = host.routes().get(partition);
+    if (route == null || node == host.node() || !host.directory().isUp(node)) {
+      host.scheduler().soon(() -> done.accept(Replies.of(Status.NO_LEADER)));
+    } else {
+      calls.callThrough(node, route, barrier, done);
+    }
+  }
+
+  private void afterAnswers(PartitionId partition, Runnable done) {
+    Line line = lines.get(partition);
+    if (line == null || line.open.isEmpty()) {
+      done.run();
+    } else {
+      line.open.lastEntry().getValue().add(done);
+    }
   }
 
   public static boolean isUnsequenced(Request request) {
@@ -39,6 +106,8 @@ public final class UnsequencedWrites {
 
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     Line line = lines.computeIfAbsent(partition, _ -> new Line());
+    long number = line.started++;
+    line.open.put(number, new ArrayList<>());
     line.waiting.add(
         () ->
             calls.call(
@@ -47,6 +116,7 @@ public final class UnsequencedWrites {
                 reply -> {
                   line.unanswered--;
                   done.accept(reply);
+                  line.close(number);
                   host.scheduler().soon(() -> advance(partition, line));
                 }));
     advance(partition, line);

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Answer;
+import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.testing.Samples;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class UnsequencedWritesTest {
@@ -31,6 +34,26 @@ class UnsequencedWritesTest {
     assertThat(newLeader.received).isEmpty();
     answer(1);
     assertThat(newLeader.received).hasSize(1);
+  }
+
+  @Test
+  void confirmsToANewLeaderOnlyOnceItHasReadItsClientsAndHasTheirAnswers() {
+    realm.settle();
+    var reads = new ArrayList<Runnable>();
+    writes.setIntake(reads::add);
+    var barrier = Request.Barrier.newBuilder().setBehindWritesAt(1);
+    var call = Call.newBuilder().setId(7).setRequest(Request.newBuilder().setBarrier(barrier));
+
+    writes.onCall(newLeader.host.self(), Samples.PARTITION, call.build());
+    write(2, "read late");
+    write(2, "read late too");
+    reads.forEach(Runnable::run);
+    write(2, "sent after the question");
+    answer(1);
+    assertThat(newLeader.received).isEmpty();
+
+    answer(0);
+    assertThat(newLeader.received).singleElement().matches(it -> it.getAnswer().getId() == 7);
   }
 
   private void write(int leader, String text) {

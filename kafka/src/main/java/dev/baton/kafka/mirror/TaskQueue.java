@@ -32,7 +32,7 @@ public final class TaskQueue implements Executor {
     waiting.add(task);
   }
 
-  static void offer(Executor loop, Runnable task) {
+  public static void offer(Executor loop, Runnable task) {
     try {
       loop.execute(task);
     } catch (RejectedExecutionException stopping) {

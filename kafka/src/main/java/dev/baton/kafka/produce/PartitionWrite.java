@@ -22,6 +22,12 @@ final class PartitionWrite {
   /** Set once the batch has passed its checks. */
   @Nullable Request request;
 
+  /** The epoch in which the batch was last tried, if not its own. */
+  int lentEpoch;
+
+  /** Its producer is forgotten, and it is not in the log. */
+  boolean resumes;
+
   Errors error = Errors.NONE;
   @Nullable String errorMessage;
   long baseOffset = -1;

@@ -299,7 +299,32 @@ public final class ProduceApi {
       }
     }
 
+    /**
+     * kafkajs never starts a new epoch, so once it is forgotten, this node does that for it. Every
+     * node tries the same epochs in the same order, so a retry meets its first copy.
+     */
+    private boolean triesLaterEpoch(PartitionWrite write, PartitionId partition, Status status) {
+      boolean forgotten = status == Status.PRODUCER_FORGOTTEN;
+      if (!(forgotten || status == Status.STALE_PRODUCER_EPOCH)
+          || !exchange.client().profile().mayBeKafkajsProducer()
+          || write.records().getProducerEpoch() != 0
+          || write.lentEpoch == Short.MAX_VALUE) {
+        return false;
+      }
+      write.lentEpoch = 2 * write.lentEpoch + 1;
+      write.resumes |= forgotten;
+      Records.Builder batch = write.records().toBuilder().setProducerEpoch(write.lentEpoch);
+      if (write.resumes) {
+        batch.setPredecessor(Predecessor.NONE);
+      }
+      call(write, partition, Requests.write(Entry.newBuilder().setRecords(batch)));
+      return true;
+    }
+
     private void answer(PartitionWrite write, PartitionId partition, Reply reply) {
+      if (triesLaterEpoch(write, partition, reply.getStatus())) {
+        return;
+      }
       RefusedBatches refused = exchange.client().refusedBatches();
       if (Replies.isOk(reply)) {
         refused.onStored(partition, write.records());

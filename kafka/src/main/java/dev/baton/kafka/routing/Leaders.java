@@ -7,8 +7,10 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
@@ -21,6 +23,9 @@ public final class Leaders implements AutoCloseable {
   public interface ChangeListener {
     void changed(PartitionId partition, Route before, Route now);
   }
+
+  /** Covers the time in which the old leader sends on the producers that name their library. */
+  public static final long NEWCOMERS_MS = 10_000;
 
   private final Mirror broker;
   private final int self;
@@ -85,6 +90,13 @@ public final class Leaders implements AutoCloseable {
       return 0;
     }
     return followed.partitions.get(id.index()).leaderSinceMs;
+  }
+
+  /** The nodes that led it before the present leader, back to one that led it for long. */
+  public Set<Integer> formerLeaders(PartitionId id) {
+    followCatalog();
+    Followed followed = topics.get(id.topic());
+    return followed == null ? Set.of() : followed.partitions.get(id.index()).formerLeaders;
   }
 
   /** Whether clients have a reason to be here: a partition or a group shard. */
@@ -155,6 +167,7 @@ public final class Leaders implements AutoCloseable {
 
     @Nullable Route route;
     long leaderSinceMs;
+    Set<Integer> formerLeaders = Set.of();
 
     Partition(Followed topic, PartitionId id) {
       this.topic = topic;
@@ -170,7 +183,15 @@ public final class Leaders implements AutoCloseable {
       route = now;
       topic.version++;
       if (before == null || before.getLeader() != now.getLeader()) {
-        leaderSinceMs = broker.scheduler().nowMs();
+        long nowMs = broker.scheduler().nowMs();
+        if (before != null) {
+          var former = new HashSet<>(Set.of(before.getLeader()));
+          if (nowMs - leaderSinceMs < NEWCOMERS_MS) {
+            former.addAll(formerLeaders);
+          }
+          formerLeaders = Set.copyOf(former);
+        }
+        leaderSinceMs = nowMs;
         ledByNode.incrementAndGet(now.getLeader());
         if (before != null) {
           ledByNode.decrementAndGet(before.getLeader());

@@ -1,9 +1,12 @@
 package dev.baton.kafka.shedding;
 
+import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Request;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.SheddingPolicy.Action;
 import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
@@ -24,14 +27,17 @@ import java.util.Set;
  *
  * <ul>
  *   <li>Its first batch to the new leader overtakes its last ones to the old, which take one hop
- *       more. So that first batch waits.
+ *       more. So that first batch waits until the old leader has confirmed that it has none left.
  *   <li>Its connection to the old leader is closed with several batches unread, and Java and
  *       kafka-python queue those again in reverse. So it is throttled, and is closed meanwhile.
  * </ul>
  */
 public final class ProducerTraffic {
-  /** The start that forwarded batches are given. The hop takes a millisecond or two. */
+  /** For batches that are still on their way to the old leader, of which no node can know. */
   private static final long HEAD_START_MS = 100;
+
+  /** The longest wait for the old leader's confirmation. Writes may stall for only 3 s. */
+  static final long CONFIRMATION_MS = 2_000;
 
   /** A shorter silence may be no more than the gap between two requests of a burst. */
   private static final long QUIET_MS = 15;
@@ -45,8 +51,10 @@ public final class ProducerTraffic {
   /** Requests that come closer together than this are taken for a burst. */
   private static final long BURST_MS = 5;
 
-  /** For this long a producer must have sent no burst, before it counts as being in a lull. */
-  private static final long LULL_MS = 1_000;
+  /** Each such request puts a lull off by this much, so a producer with 20 a second has none. */
+  private static final long CALM_PER_BURST_MS = 50;
+
+  private static final long LONGEST_CALM_MS = 1_000;
 
   private record Arrival(Client client, PartitionId partition) {}
 
@@ -78,7 +86,8 @@ public final class ProducerTraffic {
     ClientProfile profile = client.profile();
     long nowMs = scheduler.nowMs();
     if (client.requestsInFlight() > 1 && nowMs - profile.servedAtMs() < BURST_MS) {
-      profile.crowded(nowMs);
+      long fromMs = Math.max(profile.lullFromMs(), nowMs) + CALM_PER_BURST_MS;
+      profile.setLullFromMs(Math.min(fromMs, nowMs + LONGEST_CALM_MS));
     }
     profile.served(nowMs);
   }
@@ -91,8 +100,9 @@ public final class ProducerTraffic {
       line.add(write);
     } else if (redirects.expectsNewcomers(partition, broker.route(partition))
         && admitted.add(arrival)) {
-      scheduler.after(HEAD_START_MS, hold(arrival, write));
-      scheduler.after(Redirects.NEWCOMERS_MS, () -> admitted.remove(arrival));
+      Runnable release = hold(arrival, write);
+      scheduler.after(HEAD_START_MS, () -> afterFormerLeaders(partition, release));
+      scheduler.after(Leaders.NEWCOMERS_MS, () -> admitted.remove(arrival));
     } else if (isInLull(client) && redirects.of(broker.route(partition)) != null) {
       // It may be the first of a burst.
       scheduler.after(BURST_MS, hold(arrival, write));
@@ -101,13 +111,33 @@ public final class ProducerTraffic {
     }
   }
 
-  /** Gives what releases the write, and those that have come behind it. */
+  private void afterFormerLeaders(PartitionId partition, Runnable release) {
+    Scheduler.Timer limit = scheduler.after(CONFIRMATION_MS, release);
+    var gather = new Gather();
+    for (int node : redirects.formerLeaders(partition)) {
+      var barrier = Request.Barrier.newBuilder().setBehindWritesAt(node);
+      broker.call(
+          partition, Request.newBuilder().setBarrier(barrier).build(), gather.part(_ -> {}));
+    }
+    gather.then(
+        () -> {
+          limit.cancel();
+          release.run();
+        });
+  }
+
+  /**
+   * Gives what releases the write, and those that have come behind it. Only its first run counts.
+   */
   private Runnable hold(Arrival arrival, Runnable write) {
     List<Runnable> writes = new ArrayList<>(List.of(write));
     waiting.put(arrival, writes);
     return () -> {
-      waiting.remove(arrival);
-      writes.forEach(Runnable::run);
+      if (!writes.isEmpty()) {
+        waiting.remove(arrival);
+        writes.forEach(Runnable::run);
+        writes.clear();
+      }
     };
   }
 
@@ -115,12 +145,12 @@ public final class ProducerTraffic {
     ClientProfile profile = client.profile();
     return profile.library().redirection() == Redirection.REFUSE_IN_LULL
         && client.requestsInFlight() == 1
-        && scheduler.nowMs() - profile.crowdedAtMs() >= LULL_MS;
+        && scheduler.nowMs() >= profile.lullFromMs();
   }
 
   private boolean refusesInLull(Arrival arrival) {
     if (isInLull(arrival.client()) && sentOn.add(arrival)) {
-      scheduler.after(Redirects.NEWCOMERS_MS, () -> sentOn.remove(arrival));
+      scheduler.after(Leaders.NEWCOMERS_MS, () -> sentOn.remove(arrival));
     }
     return sentOn.contains(arrival);
   }

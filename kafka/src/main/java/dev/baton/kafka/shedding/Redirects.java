@@ -8,6 +8,8 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether, when and where to send on the client of a partition led by another node. */
@@ -28,9 +30,6 @@ public final class Redirects {
 
   /** How long a request is held for a partition that is nowhere to be had. */
   private static final long HOLD_MS = 2_000;
-
-  /** Covers the time in which the old leader sends on the producers that name their library. */
-  static final long NEWCOMERS_MS = 10_000;
 
   private final Mirror broker;
   private final MetadataCache metadataCache;
@@ -116,8 +115,19 @@ public final class Redirects {
       return false;
     }
     return isLedHere(route)
-        ? route.getLeaderEpoch() > 0 && leaderAgeMs(partition) < NEWCOMERS_MS
+        ? route.getLeaderEpoch() > 0 && leaderAgeMs(partition) < Leaders.NEWCOMERS_MS
         : isComingHere(route);
+  }
+
+  /** The other nodes at which a newcomer's earlier batches may be. */
+  Set<Integer> formerLeaders(PartitionId partition) {
+    var nodes = new HashSet<>(leaders.formerLeaders(partition));
+    Route route = broker.route(partition);
+    if (route != null) {
+      nodes.add(route.getLeader());
+    }
+    nodes.remove(self);
+    return nodes;
   }
 
   /** Whether this node has led the partition for so long that no batch can be at another. */

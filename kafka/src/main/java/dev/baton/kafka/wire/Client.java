@@ -152,6 +152,11 @@ public final class Client {
     return requestsInFlight;
   }
 
+  /** Whether a request that has arrived has yet to start. */
+  public boolean hasBacklog() {
+    return held != null || connection.hasBacklog();
+  }
+
   /** Whether it has asked for anything but to log in. */
   public boolean isPastLogin() {
     return lastApi != null && !ConnectionPhase.LOGIN_APIS.contains(lastApi);

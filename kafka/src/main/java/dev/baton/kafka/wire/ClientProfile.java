@@ -44,7 +44,7 @@ public final class ClientProfile {
   private short produceVersion = -1;
   private boolean producedWithoutIdempotence;
   private boolean recognized;
-  private long crowdedAtMs = NEVER;
+  private long lullFromMs = NEVER;
   private long misdirectedAtMs = NEVER;
   private long refusedAtMs = NEVER;
   private boolean knowsSuccessor;
@@ -90,13 +90,13 @@ public final class ClientProfile {
     producedWithoutIdempotence |= !idempotent;
   }
 
-  /** It has sent a batch right behind another. */
-  public void crowded(long nowMs) {
-    crowdedAtMs = nowMs;
+  /** From when a producer that sends in bursts counts as calm. */
+  public long lullFromMs() {
+    return lullFromMs;
   }
 
-  public long crowdedAtMs() {
-    return crowdedAtMs;
+  public void setLullFromMs(long timeMs) {
+    lullFromMs = timeMs;
   }
 
   /** Takes the first batch as evidence of the library. */

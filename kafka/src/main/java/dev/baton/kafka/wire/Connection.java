@@ -183,6 +183,10 @@ final class Connection implements ClientSocket.Owner {
     startRequests();
   }
 
+  boolean hasBacklog() {
+    return state == State.OPEN && (unread != null || socket.hasUnread());
+  }
+
   boolean hasRoomForAnswers() {
     return !room.unsent.isFull();
   }

@@ -1,0 +1,15 @@
+# Two oversized records stalled idempotent librdkafka for 10 s
+
+**Found by** the model tester of public reports.
+
+**How it showed.** Valid records timed out, where Kafka stores them at once.
+
+**Cause.** The second failure leaves a gap in its new epoch, which it closes only when told. A gap was reported only
+after 10 s, in case a batch was on its way through another node.
+
+**Fix.** It is told at once if the node has led the partition for 10 s, and has refused no earlier batch of that epoch
+on the connection. A producer sends its oldest batch first, so nothing can then fill the gap.
+
+**What remains.** In the first 10 s after a change of leader it still waits.
+
+**Test.** `LibrariesTest.tellsLibrdkafkaAtOnceOfAGapThatNothingCanFill`.

@@ -1,0 +1,19 @@
+# `retire` left a consumer behind that polls rarely
+
+**Found by** the model tester of clients.
+
+**How it showed.** A Java 2.8 consumer with `assign` was busy through the move. `retire` succeeded in 1 s, and it never
+read again.
+
+**Cause.** A client counted as gone a second after its connection was closed, though it had not noticed.
+
+**Fix.** The node shuts only its own half of an untold client's connection, and waits for the client to shut the other.
+Until then it is named as dependent. The second for its refresh counts from there.
+
+**What was tried.** Waiting for Metadata from the same name does not work: the client may ask any node.
+
+**Cost.** A client that does not watch its sockets holds `retire` for 90 s.
+
+**What remains.** After those 90 s `retire` goes on, as promised, and the client needs the signpost.
+
+**Test.** `DismissalTest.waitsForAnUntoldClientToNoticeItsDismissal`.
