@@ -3,6 +3,7 @@ package dev.baton.kafka.socket;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
@@ -150,7 +151,8 @@ public final class ClientSocket extends Socket implements EpollIoHandle {
       // The state is the first byte. If the socket is open afterwards, the number was still its
       // own.
       return (socket.getIntOpt(IPPROTO_TCP, TCP_INFO) & 0xff) == TCP_ESTABLISHED && socket.isOpen();
-    } catch (IOException _) {
+    } catch (IOException | ChannelException _) {
+      // It has been closed, and a file may have taken its number.
       return false;
     }
   }
