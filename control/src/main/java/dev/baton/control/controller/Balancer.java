@@ -114,7 +114,7 @@ final class Balancer {
       return;
     }
     List<Integer> members = Routes.nodes(route.getLeg());
-    if (!members.stream().allMatch(this::isUp)) {
+    if (!members.stream().allMatch(this::isUp) || spansACut(members)) {
       return;
     }
     if (offload.isOverloaded(route.getLeader())) {
@@ -136,6 +136,7 @@ final class Balancer {
       for (int giver : members) {
         if (isGap(placer.seats(giver), placer.seats(taker), tolerance)
             && placer.spread().mayReplace(members, giver, taker)
+            && members.stream().noneMatch(node -> host.directory().isCut(node, taker))
             && isDue(sharesOf(item).seats(giver) - sharesOf(item).seats(taker))) {
           List<Integer> nodes = members.stream().map(node -> node == giver ? taker : node).toList();
           int leader = item.route().getLeader();
@@ -228,6 +229,12 @@ final class Balancer {
 
   private List<Integer> returnedHolders(Route route) {
     return Routes.formerNodes(route).stream().filter(this::mayTakeSeats).toList();
+  }
+
+  /** Its leader has been chosen for its links, and another would only hand the lead back. */
+  private boolean spansACut(List<Integer> members) {
+    return members.stream()
+        .anyMatch(one -> members.stream().anyMatch(other -> host.directory().isCut(one, other)));
   }
 
   private boolean isUp(int node) {

@@ -252,7 +252,7 @@ public final class Controller {
     return route.getLeg().getCluster().equals(host.cluster())
         && !route.getDeleted()
         && !placementClient.awaits(item)
-        && host.directory().isUp(route.getLeader());
+        && host.directory().isLed(route);
   }
 
   private void tend(Survey.Item item, MoveScope scope, Placer placer, Standbys standbys) {

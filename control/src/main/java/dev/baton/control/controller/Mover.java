@@ -159,7 +159,7 @@ final class Mover {
   }
 
   private boolean isLed(Survey.Item item) {
-    return host.directory().isUp(item.route().getLeader());
+    return host.directory().isLed(item.route());
   }
 
   private boolean plan(Survey.Item item, Move move, Placer placer) {

@@ -121,7 +121,8 @@ public final class Calls {
   void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
     var pending = new Pending(++lastId, partition, request, done);
     pending.sender = sender;
-    pending.mayDetour = isForSharedState(partition, request) || request.hasGroup();
+    // Nothing would put plain batches in order again that went by different ways.
+    pending.mayDetour = !UnsequencedWrites.isUnsequenced(request);
     if (Requests.isProduce(request)) {
       pending.producedAtMs = host.scheduler().nowMs();
     }
@@ -266,15 +267,29 @@ public final class Calls {
     return true;
   }
 
-  /**
-   * A node cannot serve without control and the catalog, so one broken link must not keep it from
-   * them. Nor can it list groups without their coordinators. Each failure makes the next call try
-   * another member.
-   */
+  /** One broken link must not keep a node from a partition. */
   private boolean detour(Pending pending, Route route) {
+    int way =
+        isForSharedState(pending.partition, pending.request) || pending.request.hasGroup()
+            ? anyWayTo(route)
+            : host.directory().isLed(route) ? host.directory().wayTo(route) : 0;
+    if (way != 0) {
+      pending.detoured = true;
+      host.observer().on(Observer.Event.CALL_DETOURED, pending.partition);
+      forward(pending, route, way);
+    }
+    return way != 0;
+  }
+
+  /**
+   * A node cannot serve without control and the catalog, nor list groups without their
+   * coordinators, so it tries even a node that may not reach them. After a failure it tries
+   * another.
+   */
+  private int anyWayTo(Route route) {
     NodeDirectory directory = host.directory();
     if (host.scheduler().nowMs() - directory.changedAtMs(route.getLeader()) < DETOUR_AFTER_MS) {
-      return false;
+      return 0;
     }
     List<Integer> ways =
         Stream.concat(
@@ -283,13 +298,7 @@ public final class Calls {
             .filter(node -> node != host.node() && directory.isUp(node))
             .distinct()
             .toList();
-    if (ways.isEmpty()) {
-      return false;
-    }
-    pending.detoured = true;
-    host.observer().on(Observer.Event.CALL_DETOURED, pending.partition);
-    forward(pending, route, ways.get(Math.floorMod(failedDetours, ways.size())));
-    return true;
+    return ways.isEmpty() ? 0 : ways.get(Math.floorMod(failedDetours, ways.size()));
   }
 
   private void forward(Pending pending, Route route, int node) {

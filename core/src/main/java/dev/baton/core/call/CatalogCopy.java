@@ -5,6 +5,7 @@ import dev.baton.core.api.Catalog;
 import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Entry;
@@ -59,7 +60,22 @@ public final class CatalogCopy implements Catalog {
    * change of the same subject that was asked for after its sender had given up.
    */
   public void change(CatalogChange.Builder change, Consumer<Reply> done) {
-    send(change.setId(shared.newChangeId()), MAX_TRIES, done);
+    CatalogChange.Configure configure = change.getConfigureTopic();
+    send(
+        change.setId(shared.newChangeId()),
+        MAX_TRIES,
+        MinInSyncRaise.isAskedBy(configure)
+            ? Replies.then(_ -> bind(configure.getTopic(), done), done)
+            : done);
+  }
+
+  private void bind(int number, Consumer<Reply> done) {
+    Topic topic = topic(number);
+    if (topic == null) {
+      done.accept(Replies.OK);
+    } else {
+      shared.newRaise(done).bind(topic, version());
+    }
   }
 
   /** The version is read before the sender is found waiting, so all that follows is above it. */

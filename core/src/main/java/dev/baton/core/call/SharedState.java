@@ -40,6 +40,10 @@ public final class SharedState {
     call(partition, request, Sender.SELF, done);
   }
 
+  MinInSyncRaise newRaise(Consumer<Reply> done) {
+    return new MinInSyncRaise(host, calls, done);
+  }
+
   long newChangeId() {
     return host.random().nextLong();
   }

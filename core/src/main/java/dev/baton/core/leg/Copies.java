@@ -43,6 +43,11 @@ public final class Copies {
     this.matchIndex = matchIndex;
   }
 
+  /** Whether more may be wanted than this node's copy of the catalog says. */
+  public boolean isMinimumInDoubt() {
+    return replica.host().directory().lacksMinInSyncRaise();
+  }
+
   public int membersInSync() {
     int count = 0;
     boolean anyLags = false;

@@ -7,6 +7,7 @@ import dev.baton.core.codec.AppendMessage;
 import dev.baton.core.codec.EncodedEntry;
 import dev.baton.core.codec.Payloads;
 import dev.baton.core.model.Ballot;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Ack;
 import dev.baton.core.proto.FactsRequest;
@@ -60,12 +61,18 @@ final class Follower {
 
   /** Tells those who count on this relay which shadows they must feed themselves. */
   void reportUnreached() {
-    List<Integer> latest =
-        shadows().stream().filter(node -> replica.participant(node) == null).toList();
+    List<Integer> latest = shadows().stream().filter(this::isUnreached).toList();
     if (!latest.equals(unreached)) {
       unreached = latest;
       relay.assignments().forEach(assignment -> sendWhenDurable(assignment.giver(), asShadow()));
     }
+  }
+
+  /** To go round a link that only flaps would hurry a handoff to a node that is in trouble. */
+  private boolean isUnreached(int node) {
+    return ReplicationTargets.isEveryone(replica.id())
+        ? replica.participant(node) == null
+        : replica.host().directory().downForMs(node) >= NodeDirectory.CUT_AFTER_MS;
   }
 
   void onAppend(Member from, AppendMessage append) {

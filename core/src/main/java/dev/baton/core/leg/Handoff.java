@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * one has restarted and must be named anew. A leader that is drained or slow renews its leg with an
  * heir in first place, and leaves any plan to that one. No plan gives a seat to a drained node,
  * whose operator may have been told that it is safe to stop.
+ *
+ * <p>A leader that stays cut from a member or a planned node makes way for a member that reaches
+ * them all. Otherwise one broken link would hold up the plan, the release and the last replica.
  *
  * <p>The next members run laps. Each lap ends when all of them have stored what had committed at
  * its start. A short lap shows that little is left to travel with the seal. A slow minority is not
@@ -37,6 +41,11 @@ final class Handoff {
   private long lapStartMs;
   private long lapIndex;
   private int heir;
+
+  /** The named nodes that were out of reach when the wait for the others' word on them began. */
+  private List<Integer> unreached = List.of();
+
+  private boolean othersHaveTold;
 
   Handoff(Replica replica) {
     this.replica = replica;
@@ -63,6 +72,9 @@ final class Handoff {
         && !directory.slowNodes().wouldLead(route.getPlanned())) {
       wanted = legOn(route.getPlanned());
     }
+    if (wanted == null) {
+      wanted = renewalRoundACut(route);
+    }
     if (wanted == null && hasRestartedMember(route.getLeg())) {
       wanted = renewalLedBy(host.node());
     }
@@ -70,6 +82,16 @@ final class Handoff {
       next = wanted;
       firstLapStartMs = host.scheduler().nowMs();
       startLap();
+      if (wanted != null) {
+        // An idle partition has no other event to end the wait for a minority.
+        host.scheduler().after(MINORITY_WAIT_MS + 1, this::wakeIfWaiting);
+      }
+    }
+  }
+
+  private void wakeIfWaiting() {
+    if (next != null && replica.leadership() != null) {
+      replica.flushSoon();
     }
   }
 
@@ -88,6 +110,60 @@ final class Handoff {
     boolean planned = Routes.seats(next).equals(replica.route().getPlanned());
     replica.report(planned ? Observer.Event.SEALED : Observer.Event.RENEWED);
     return Optional.of(next.toBuilder().setSealedAtMs(host.scheduler().wallClockMs()).build());
+  }
+
+  private @Nullable Leg renewalRoundACut(Route route) {
+    NodeDirectory directory = host.directory();
+    List<Integer> named =
+        Stream.concat(
+                Routes.nodes(route.getLeg()).stream(), route.getPlanned().getNodesList().stream())
+            .toList();
+    List<Integer> missing = named.stream().filter(node -> !directory.isUp(node)).toList();
+    if (!missing.equals(unreached)) {
+      unreached = missing;
+      othersHaveTold = false;
+      if (!missing.isEmpty()) {
+        lookAgainLater(missing);
+      }
+    }
+    if (!othersHaveTold) {
+      return null;
+    }
+    List<Integer> running =
+        named.stream()
+            .filter(node -> directory.isUp(node) || isReachedByAMember(route, node))
+            .toList();
+    if (running.stream().noneMatch(missing::contains)) {
+      return null;
+    }
+    return replica.election().successors().stream()
+        .filter(member -> member != host.node())
+        .filter(member -> running.stream().allMatch(node -> directory.reaches(member, node)))
+        .findFirst()
+        .map(this::renewalLedBy)
+        .orElse(null);
+  }
+
+  private boolean isReachedByAMember(Route route, int node) {
+    return Routes.nodes(route.getLeg()).stream()
+        .anyMatch(member -> member != host.node() && host.directory().reaches(member, node));
+  }
+
+  /** No event tells a partition that another node's links have changed. */
+  @SuppressWarnings("ReferenceEquality")
+  private void lookAgainLater(List<Integer> missing) {
+    Leadership term = replica.leadership();
+    host.scheduler()
+        .after(
+            NodeDirectory.CUT_AFTER_MS,
+            () -> {
+              if (unreached == missing && replica.leadership() == term) {
+                othersHaveTold = true;
+                reconsider();
+                wakeIfWaiting();
+                lookAgainLater(missing);
+              }
+            });
   }
 
   private void startLap() {

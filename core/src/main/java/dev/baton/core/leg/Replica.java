@@ -273,9 +273,7 @@ public final class Replica {
         leadership == null
             ? ReplicationTargets.ofRelay(this, follower.shadows())
             : ReplicationTargets.ofLeader(this));
-    if (ReplicationTargets.isEveryone(id)) {
-      follower.reportUnreached();
-    }
+    follower.reportUnreached();
     if (leadership != null) {
       leadership.reconsiderHandoff();
     }

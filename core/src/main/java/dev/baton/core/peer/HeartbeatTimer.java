@@ -43,6 +43,12 @@ final class HeartbeatTimer {
     beatsUntilDown = 0;
   }
 
+  void prolong() {
+    if (isHeard()) {
+      beatsUntilDown = Math.max(beatsUntilDown, SILENT_BEATS);
+    }
+  }
+
   void use() {
     beatsInUse = BEATS_IN_USE;
   }

@@ -10,6 +10,7 @@ import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
+import dev.baton.core.proto.Route;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one knows of, itself included, and how each of them stands. */
 public final class NodeDirectory {
+  /** By then all the neighbours of a node that has failed say so, and not just this one. */
+  public static final long CUT_AFTER_MS = 1_500;
+
   private static final long MAX_SPARE_OUTBOX_BYTES = 16 << 20;
   private static final Comparator<NodeInfo> BY_ID = Comparator.comparingInt(NodeInfo::getId);
 
@@ -55,6 +59,7 @@ public final class NodeDirectory {
   private int linksUp;
   private int peersWithFullDisks;
   private long lastStranger;
+  private long catalogVersion;
 
   public NodeDirectory(Member self, NodeInfo selfInfo, Scheduler scheduler, Observer observer) {
     this.self = self;
@@ -90,6 +95,22 @@ public final class NodeDirectory {
   /** The one listener hears when a node has become more or less fit to be given work. */
   public void onFitnessChanged(Runnable listener) {
     fitnessListener = listener;
+  }
+
+  /** Notes, and passes on, that a min.insync.replicas was raised at a version of the catalog. */
+  public void noteMinInSyncVersion(long version) {
+    if (version > nodeState.getMinInSyncVersion()) {
+      setNodeState(nodeState.toBuilder().setMinInSyncVersion(version));
+    }
+  }
+
+  public void setCatalogVersion(long version) {
+    catalogVersion = version;
+  }
+
+  /** Whether a min.insync.replicas has been raised since this node's copy of the catalog. */
+  public boolean lacksMinInSyncRaise() {
+    return catalogVersion < nodeState.getMinInSyncVersion();
   }
 
   public boolean isRetired(String cluster) {
@@ -160,6 +181,32 @@ public final class NodeDirectory {
     return stands != null
         && stands.getUnreachedCount() > 0
         && stands.getUnreachedList().contains(neighbour);
+  }
+
+  /**
+   * Another member that is up, and says that it reaches the route's leader, or zero. Released
+   * builds do not say.
+   */
+  public int wayTo(Route route) {
+    for (Member member : route.getLeg().getMembersList()) {
+      int node = member.getNode();
+      if (node != self.getNode() && node != route.getLeader() && reaches(node, route.getLeader())) {
+        return node;
+      }
+    }
+    return 0;
+  }
+
+  /** Whether the route's leader runs, even if its own link with this node is broken. */
+  public boolean isLed(Route route) {
+    return isUp(route.getLeader())
+        || (downForMs(route.getLeader()) >= CUT_AFTER_MS && wayTo(route) != 0);
+  }
+
+  /** Whether a node is up, and is known to have a link with a neighbour of its own. */
+  public boolean reaches(int node, int neighbour) {
+    NodeState stands = nodeState(node);
+    return stands != null && stands.getTellsUnreached() && !isCut(node, neighbour);
   }
 
   /** Whether the node is up, but has been told to end. */
@@ -324,6 +371,13 @@ public final class NodeDirectory {
         && (link.isHeard() || enlisted.contains(from.getNode()))) {
       return ignore(from, "its id belongs to cluster " + link.info.getCluster());
     }
+    if (link.up
+        && !from.equals(link.peer)
+        && !link.info.getPeerAddress().equals(hello.getPeerAddress())) {
+      // If the node has moved, watching its earlier run shows within a second that it has ended.
+      link.heartbeatTimer.use();
+      return ignore(from, "its id is in use at " + link.info.getPeerAddress());
+    }
     if (isNew || !link.info.equals(hello)) {
       link.info = hello;
       nodesChanged();
@@ -354,6 +408,7 @@ public final class NodeDirectory {
   void setNodeState(Link link, NodeState latest) {
     NodeState before = link.nodeState;
     link.nodeState = latest;
+    noteMinInSyncVersion(latest.getMinInSyncVersion());
     peersWithFullDisks += Boolean.compare(latest.getDiskFull(), before.getDiskFull());
     compare(before, latest);
   }
@@ -414,8 +469,12 @@ public final class NodeDirectory {
 
   private void publishUnreached() {
     List<Integer> unreached = neighbours.stream().filter(node -> !isUp(node)).sorted().toList();
-    if (!unreached.equals(nodeState.getUnreachedList())) {
-      setNodeState(nodeState.toBuilder().clearUnreached().addAllUnreached(unreached));
+    if (!unreached.equals(nodeState.getUnreachedList()) || !nodeState.getTellsUnreached()) {
+      setNodeState(
+          nodeState.toBuilder()
+              .clearUnreached()
+              .addAllUnreached(unreached)
+              .setTellsUnreached(true));
     }
   }
 

@@ -179,6 +179,10 @@ public final class Peers {
     if (forUs && envelope.getSequence() <= link.lastReceivedFrom(from)) {
       return;
     }
+    if (!forUs && !lost && link.up) {
+      // It greets a seed, which does not show that its messages for this node arrive.
+      return;
+    }
     if (lost) {
       link.meet(from);
     }
@@ -189,6 +193,7 @@ public final class Peers {
     link.closed = false;
     link.wantsIntroductions = envelope.getWantsIntroductions();
     if (!forUs) {
+      link.hearsUs = false;
       update(link, lost, false);
       return;
     }
@@ -213,6 +218,14 @@ public final class Peers {
     deliver(link, encoded);
     if (link.outbox.isReady() || link.unconfirmedBytes >= Outbox.MAX_ENVELOPE_BYTES) {
       flushSoon(link);
+    }
+  }
+
+  /** Part of a large envelope has come. The peer's heartbeats wait behind it, so it stands in. */
+  public void stillReceiving(Member peer) {
+    Link link = directory.link(peer.getNode());
+    if (link != null && peer.equals(link.peer)) {
+      link.heartbeatTimer.prolong();
     }
   }
 

@@ -115,6 +115,7 @@ public final class LeaderServices {
 
   public void onCatalogChanged() {
     led.forEach(this::configure);
+    host.directory().setCatalogVersion(catalog.version());
   }
 
   private void configure(PartitionId partition, Led parts) {

@@ -18,40 +18,47 @@ final class MinInSync {
   private final int members;
   private final Copies copies;
 
-  /** Zero if a majority is enough. */
-  private int wanted;
+  /** Until the topic is in this node's copy of the catalog, it may be as high as any. */
+  private int configured;
 
   MinInSync(Replica replica, Leadership term) {
     this.members = replica.route().getLeg().getMembersCount();
     this.copies = term.copies();
+    this.configured = members;
   }
 
   void configure(int minInSyncReplicas) {
-    wanted = minInSyncReplicas > members / 2 + 1 ? minInSyncReplicas : 0;
+    configured = minInSyncReplicas;
   }
 
   boolean exceedsMajority() {
-    return wanted > 0;
+    return wanted() > 0;
   }
 
   @Nullable Reply refusal() {
-    return copies.membersInSync() >= wanted ? null : shortfall(Status.OVERLOADED);
+    return copies.membersInSync() >= wanted() ? null : shortfall(Status.OVERLOADED);
   }
 
   /** Passes on that a batch is stored once enough members have all that is folded in by now. */
   void confirm(Reply outcome, boolean isRetry, Consumer<Reply> done) {
     if (Replies.isOk(outcome)) {
       copies.await(
-          wanted, isRetry, met -> done.accept(met ? outcome : shortfall(Status.TOO_FEW_COPIES)));
+          wanted(), isRetry, met -> done.accept(met ? outcome : shortfall(Status.TOO_FEW_COPIES)));
     } else {
       done.accept(outcome);
     }
+  }
+
+  /** Zero if a majority is enough. */
+  private int wanted() {
+    int least = copies.isMinimumInDoubt() ? Math.max(configured, members) : configured;
+    return least > members / 2 + 1 ? least : 0;
   }
 
   private Reply shortfall(Status status) {
     return Replies.of(
         status,
         "min.insync.replicas is %d, and %d of the partition's %d replicas are in sync"
-            .formatted(wanted, Math.min(copies.membersInSync(), wanted - 1), members));
+            .formatted(wanted(), Math.min(copies.membersInSync(), wanted() - 1), members));
   }
 }

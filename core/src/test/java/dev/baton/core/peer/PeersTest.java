@@ -129,6 +129,47 @@ class PeersTest {
   }
 
   @Test
+  void aPeerWhoseLargeEnvelopeIsStillArrivingIsNotSilent() {
+    realm.setWeather((from, _) -> List.of(from == 2 ? 3_000 : 1));
+    for (int ms = 0; ms < 3_000; ms += 100) {
+      realm.scheduler.runFor(100);
+      one.host.peers().stillReceiving(two.host.self());
+    }
+
+    assertThat(one.resets).isEmpty();
+    assertThat(two.resets).isEmpty();
+  }
+
+  @Test
+  void aSecondProcessWithTheIdOfANodeThatIsUpIsIgnored() {
+    TestNode twin = realm.start(Samples.node(2, "zone2").setPeerAddress("node9"));
+    realm.scheduler.runFor(10_000);
+
+    assertThat(twin.sees(1)).isFalse();
+    assertThat(one.resets).isEmpty();
+    assertThat(one.host.directory().info(2)).isEqualTo(two.host.directory().selfInfo());
+
+    realm.stop(2);
+    realm.scheduler.runFor(2_000);
+    assertThat(twin.sees(1)).isTrue();
+  }
+
+  /** The second node's seed is the first, which it greets once it takes that to be elsewhere. */
+  @Test
+  void aNodeThatIsTakenToBeElsewhereCorrectsItsAddress() {
+    realm.setWeather((from, to) -> from == 1 || to == 1 ? List.of() : List.of(1));
+    two.host.peers().connectionLost(one.host.self());
+    var elsewhere = one.host.directory().selfInfo().toBuilder().setPeerAddress("node9").build();
+    two.host.peers().introduce(elsewhere);
+    realm.setWeather(TestRealm.Weather.FAIR);
+    realm.scheduler.runFor(5_000);
+
+    two.host.peers().send(1, numbered(1));
+    realm.settle();
+    assertThat(numbers(one)).containsExactly(1L);
+  }
+
+  @Test
   void nodesThatShareOnlyASeedAreIntroduced() {
     TestNode three = realm.start(3);
     realm.settle();

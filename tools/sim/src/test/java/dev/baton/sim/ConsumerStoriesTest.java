@@ -253,10 +253,10 @@ class ConsumerStoriesTest extends Stories {
 
   @Test
   void aGroupRequestGoesRoundABrokenLinkToItsCoordinator() {
-    start(3, 0);
+    start(3, 3);
     var committer = new Committer(scenario.clients(), partition, 0);
     Machine coordinator = scenario.leader(committer.shard());
-    Machine asked = scenario.followers(committer.shard()).getFirst();
+    Machine asked = realm.cluster(Layout.NEW).getLast();
     wires.cut(List.of(asked), List.of(coordinator));
     scenario.runFor(8_000);
     assertThat(scenario.leader(committer.shard())).isEqualTo(coordinator);

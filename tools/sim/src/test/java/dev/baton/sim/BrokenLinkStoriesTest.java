@@ -1,0 +1,99 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Topic;
+import dev.baton.sim.client.Committer;
+import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One link stays down. That is a minority's fault, so everything goes on meanwhile. */
+class BrokenLinkStoriesTest extends OperatorStories {
+  private int groups;
+
+  static Stream<Arguments> everyLink() {
+    return Stream.of(new int[] {3, 3}, new int[] {4, 6})
+        .flatMap(sizes -> linksOf(sizes[0], sizes[1]));
+  }
+
+  private static Stream<Arguments> linksOf(int oldNodes, int newNodes) {
+    return IntStream.range(0, oldNodes + newNodes)
+        .boxed()
+        .flatMap(b -> IntStream.range(0, b).mapToObj(a -> Arguments.of(oldNodes, newNodes, a, b)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("everyLink")
+  void writesCommitsTopicChangesAndAMoveGoOn(int oldNodes, int newNodes, int one, int other) {
+    start(oldNodes, newNodes, 6);
+    scenario.write(partition, 3);
+    cut(realm.machines().get(one), realm.machines().get(other));
+    scenario.runFor(2_000);
+    demandWork("before");
+
+    scenario.startMove(OLD, NEW);
+    new Recovery(scenario).demandThatTheMoveEnds();
+
+    demandWork("after");
+    scenario.recover();
+  }
+
+  @Test
+  void aLeaderThatIsCutFromAMemberGivesWayForGood() {
+    start(3, 0, 30);
+    Machine controller = scenario.leader(PartitionId.control(OLD));
+    List<Machine> ends = realm.allBut(List.of(controller));
+    cut(ends.get(0), ends.get(1));
+    scenario.runFor(20_000);
+    long handoffs = count(Event.SEALED) + count(Event.RENEWED);
+
+    scenario.runFor(20_000);
+
+    assertThat(scenario.clients().partitions()).map(scenario::leader).containsOnly(controller);
+    assertThat(count(Event.SEALED) + count(Event.RENEWED)).isEqualTo(handoffs);
+  }
+
+  @Test
+  void aWriteGoesRoundToALeaderThatItsNodeCannotReach() {
+    start(3, 3);
+    var producer = new ScriptedProducer(scenario, partition);
+    Machine bystander = realm.cluster(NEW).getLast();
+    cut(bystander, leader());
+    scenario.runFor(8_000);
+
+    assertThat(producer.send(0, bystander).filter(Replies::isOk)).isPresent();
+  }
+
+  private void cut(Machine one, Machine other) {
+    wires.cut(List.of(one), List.of(other));
+  }
+
+  private void demandWork(String name) {
+    scenario.createTopic(name, 6);
+    for (PartitionId each : List.copyOf(scenario.clients().partitions())) {
+      if (List.of("orders", name).contains(scenario.clients().topicName(each))) {
+        scenario.write(each, 1);
+        var committer = new Committer(scenario.clients(), each, groups++);
+        scenario.insist("commit", committer::commit, Committer.Result::isOk);
+      }
+    }
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.runFor(1_000);
+    Topic topic = scenario.anyServer().broker().catalog().topic(name);
+    scenario.<Reply>insist("delete", (via, next) -> admin.delete(via, topic, next), Replies::isOk);
+  }
+}
