@@ -180,6 +180,16 @@ class LibrariesTest extends OnFakeRealm {
   }
 
   @Test
+  void alsoOfTheGapBehindABatchThatWasTooLarge() throws IOException {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    var large = new SimpleRecord(new byte[2 << 20]);
+    write(client, 0, MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, large));
+
+    assertThat(write(client, 0, inSecondEpoch(1)).errorCode())
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+  }
+
+  @Test
   void takesAProduceRequestOfOver32MiBAsSaramaSendsIt() throws IOException {
     var request = produce(0, batch(1));
     var batch = new PartitionProduceData().setRecords(batch(1_000_000));

@@ -359,6 +359,22 @@ public final class KafkaShard {
   }
 
   /**
+   * All of kafka-go's members rejoin when their coordinator changes. Kafka would answer a follower
+   * at once, the leader's join would then fail its sync, and its application would see that. So the
+   * first such join starts the rebalance. kafka-go is known only by its several protocols.
+   */
+  void rebalanceIfAllRejoin(JoinGroupRequestData request) {
+    if (request.groupInstanceId() == null
+        && request.protocols().size() > 1
+        && group(request.groupId()) instanceof ClassicGroup group
+        && group.hasMember(request.memberId())
+        && !group.isLeader(request.memberId())
+        && rosters.isAsLoaded(group)) {
+      write(_ -> rebalance(request.groupId()));
+    }
+  }
+
+  /**
    * Kafka's own way is private, but it takes that way when a member leaves before it has joined.
    */
   private CoordinatorResult<Void, CoordinatorRecord> rebalance(String name) {

@@ -89,6 +89,9 @@ public final class Membership {
     if (kafka.asksMembersFirst(request)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
     }
+    if (!pending.origin().getJava()) {
+      kafka.rebalanceIfAllRejoin(request);
+    }
     var response = new CompletableFuture<JoinGroupResponseData>();
     kafka.join(pending.context(), request, response);
     if (!response.isDone() || response.join().errorCode() == Errors.NONE.code()) {

@@ -208,7 +208,10 @@ public final class ProduceApi {
           "The batch has %d bytes, and max.message.bytes is %d"
               .formatted(
                   requireNonNull(write.sent).size(), TopicSetting.MAX_MESSAGE_BYTES.of(topic));
-      exchange.client().refusedBatches().onRefused(partition, write.records());
+      // A producer that gives the batch up will not fill the gap behind it.
+      if (!exchange.isCatalogConfirmed() || !leavesGaps(write.records())) {
+        exchange.client().refusedBatches().onRefused(partition, write.records());
+      }
       if (!exchange.isCatalogConfirmed()) {
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, cause + " as far as this node can tell");
       } else if (!write.records().hasProducerId()) {
@@ -256,11 +259,14 @@ public final class ProduceApi {
       return batch.getProducerEpoch() > 0 && exchange.client().profile().has(Trait.SKIPS_SEQUENCES);
     }
 
+    private boolean leavesGaps(Records batch) {
+      return batch.getProducerEpoch() > 0 && exchange.client().profile().has(Trait.LEAVES_GAPS);
+    }
+
     /** A producer sends its oldest batch first, so nothing can fill a gap before that one. */
     private boolean isRealGap(PartitionId partition, Records batch) {
       return skipsSequences(batch)
-          || (batch.getProducerEpoch() > 0
-              && exchange.client().profile().has(Trait.LEAVES_GAPS)
+          || (leavesGaps(batch)
               && redirects.isSettledHere(partition)
               && exchange.client().refusedBatches().isOldest(partition, batch));
     }

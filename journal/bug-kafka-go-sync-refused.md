@@ -1,0 +1,12 @@
+# kafka-go reported "Rebalance In Progress" in planned steps
+
+**Found by** the client test, after groups began to log all their members' protocols.
+
+**Cause.** All its members rejoin when their coordinator changes. A loaded group used to know one protocol for each, so any
+join differed and started the rebalance. Now a follower's join was answered at once, as in Kafka, and the leader's join a
+moment later failed the follower's sync.
+
+**Fix.** In the generation in which a group was loaded, a follower's join with several protocols starts the rebalance again,
+unless it is Java's or a static member's.
+
+**Test.** `RosterTest.membersThatAllRejoinAfterAHandoffMeetInOneRebalance`.
