@@ -204,6 +204,7 @@ final class RunningNode implements AutoCloseable {
             secret,
             security.on(Port.PEER),
             node::receive,
+            node::stillReceiving,
             node::connectionLost,
             new TransferServer(loop, transferLoop.next(), node::serve)::adopt);
     awaitBound("peer.listen", peerAddress, listener.bind(peerAddress));

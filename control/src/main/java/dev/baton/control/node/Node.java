@@ -281,6 +281,11 @@ public final class Node {
     }
   }
 
+  /** Part of an envelope from this incarnation has arrived. */
+  public void stillReceiving(Member peer) {
+    host.peers().stillReceiving(peer);
+  }
+
   /** The connection that carried this incarnation's envelopes has closed. */
   public void connectionLost(Member peer) {
     host.peers().connectionLost(peer);

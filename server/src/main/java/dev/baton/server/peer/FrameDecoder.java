@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * damaged, a very large buffer is made only as the bytes do arrive.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
+  /** Fired as bytes arrive that do not yet end a frame. */
+  enum Progress {
+    PART_OF_A_FRAME
+  }
+
   private static final int TRUSTED_BYTES = 4 << 20;
 
   private final EnvelopeCodec codec;
@@ -65,6 +70,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
       partial = null;
       context.fireChannelRead(codec.decode(body.array(), length, checksum));
       codec.partial.giveBack(body);
+    } else {
+      context.fireUserEventTriggered(Progress.PART_OF_A_FRAME);
     }
   }
 }

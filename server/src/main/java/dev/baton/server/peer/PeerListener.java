@@ -36,6 +36,7 @@ public final class PeerListener {
   private final Secret secret;
   private final Encryption encryption;
   private final Consumer<EncodedEnvelope> receive;
+  private final Consumer<Member> stillReceiving;
   private final Consumer<Member> connectionLost;
   private final Consumer<Channel> transfers;
   private final EnvelopeCodec codec = new EnvelopeCodec();
@@ -50,6 +51,7 @@ public final class PeerListener {
       Secret secret,
       Encryption encryption,
       Consumer<EncodedEnvelope> receive,
+      Consumer<Member> stillReceiving,
       Consumer<Member> connectionLost,
       Consumer<Channel> transfers) {
     this.transfers = transfers;
@@ -57,6 +59,7 @@ public final class PeerListener {
     this.secret = secret;
     this.encryption = encryption;
     this.receive = receive;
+    this.stillReceiving = stillReceiving;
     this.connectionLost = connectionLost;
   }
 
@@ -94,7 +97,10 @@ public final class PeerListener {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (event instanceof Handshake.Authenticated(Handshake.Purpose purpose)) {
+      Member from = sender;
+      if (event instanceof FrameDecoder.Progress && from != null) {
+        loop.guard(() -> stillReceiving.accept(from));
+      } else if (event instanceof Handshake.Authenticated(Handshake.Purpose purpose)) {
         unauthenticated.remove(this);
         if (purpose == Handshake.Purpose.TRANSFERS) {
           context.pipeline().remove(this).remove(FrameDecoder.class);

@@ -96,6 +96,7 @@ class PeerTlsTest {
             encryption,
             lent -> received.add(lent.parse()),
             _ -> {},
+            _ -> {},
             channel -> {
               var _ = channel.close();
             });

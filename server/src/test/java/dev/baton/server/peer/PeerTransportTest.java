@@ -44,6 +44,7 @@ class PeerTransportTest {
   private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   private final BlockingQueue<Envelope> received = new LinkedBlockingQueue<>();
   private final BlockingQueue<Member> lost = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Member> receiving = new LinkedBlockingQueue<>();
   private final List<ProtocolLoop> loops = new ArrayList<>();
 
   @AfterEach
@@ -65,6 +66,18 @@ class PeerTransportTest {
         assertThat(next(received).equals(expected)).isTrue();
       }
     }
+  }
+
+  @Test
+  void thePartsOfALargeEnvelopeShowThatItsSenderLives() throws InterruptedException {
+    int port = listen(newLoop(), 0, received::add);
+    var sender = new Sender(Optional.empty());
+    sender.send(port, FROM_ANN);
+    next(received);
+
+    sender.send(port, EnvelopeCodecTest.carrying(20 << 20));
+
+    assertThat(next(receiving)).isEqualTo(ANN);
   }
 
   @Test
@@ -189,6 +202,7 @@ class PeerTransportTest {
             new Secret(SECRET),
             Encryption.NONE,
             lent -> receive.accept(lent.parse()),
+            receiving::add,
             lost::add,
             channel -> {
               var _ = channel.close();

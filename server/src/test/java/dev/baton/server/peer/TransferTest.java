@@ -144,6 +144,7 @@ class TransferTest {
             encryption,
             _ -> {},
             _ -> {},
+            _ -> {},
             channel -> {
               accepted.add(channel);
               server.adopt(channel);
