@@ -48,6 +48,11 @@ enum Evidence {
     return this == STARVED && waitMs >= FALLING_BEHIND_MS ? 2 * points : points;
   }
 
+  /** Load does not explain a loop that hardly runs, or a stalled disk. */
+  static boolean mayComeFromLoad(NodeState peer, int diskMs) {
+    return !Starvation.isShortOfCpu(peer) && diskMs < OBSTRUCTED.allowedMs;
+  }
+
   /**
    * The judge shares partitions with the peer, so it may inherit up to half of the peer's work.
    *

@@ -166,11 +166,13 @@ public final class Probes {
       long limitMs = Math.max(MIN_LATE_MS, TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
       Throttle throttle = peer.link.throttle;
       Evidence evidence =
-          Evidence.against(
-              peer.link.nodeState,
-              directory.nodeState(),
-              peer.trips.diskMs(),
-              mayHaveInherited(peer));
+          isHeir(peer) && Evidence.mayComeFromLoad(peer.link.nodeState, peer.trips.diskMs())
+              ? Evidence.LOADED
+              : Evidence.against(
+                  peer.link.nodeState,
+                  directory.nodeState(),
+                  peer.trips.diskMs(),
+                  mayHaveInherited(peer));
       boolean plain = isPlainlyStarved(peer);
       // Slow disks stall at different times, and this node's would do no better for long.
       long waitMs = ownDiskMs() >= SLOW_DISK_MS ? peer.trips.roundTripMs() : peer.trips.waitMs();
@@ -207,6 +209,14 @@ public final class Probes {
         && !Starvation.isShortOfCpu(directory.nodeState())
         && Starvation.isFarShorterOfCpu(peer.link.nodeState, directory.nodeState())
         && (peer.suspicion.isSuspected() || peer.trips.waitMs() >= Evidence.FALLING_BEHIND_MS);
+  }
+
+  /**
+   * Whether the peer has been given a slow node's leaders. If they fill its network, they would
+   * fill the next heir's too. The slow node need not be a neighbour of this one, so the peer says.
+   */
+  private boolean isHeir(Peer peer) {
+    return peer.link.nodeState.getHeir() && !directory.isSlow(peer.link.node());
   }
 
   private boolean mayHaveInherited(Peer heir) {
@@ -270,6 +280,10 @@ public final class Probes {
   }
 
   private void publish() {
+    boolean heir = directory.slowNodes().all().stream().anyMatch(probed::containsKey);
+    if (heir != directory.nodeState().getHeir()) {
+      directory.setNodeState(directory.nodeState().toBuilder().setHeir(heir));
+    }
     NodeState nodeState = directory.nodeState();
     List<Suspect> suspects =
         probed.values().stream().flatMap(peer -> peer.accusation().stream()).toList();

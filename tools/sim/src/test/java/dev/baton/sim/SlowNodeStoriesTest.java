@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -332,6 +333,19 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void norForANetworkThatThisLoadFills() {
+    startBusy(9, 0, 90);
+    Machine first = leader();
+    Machine weak = follower(0);
+
+    afflict(first, Ailment.DISK);
+    scenario.runUntil("it leads nothing", () -> isSlow(first) && leads(first) == 0);
+    keepBehindWhile(weak, () -> isSlow(first));
+
+    assertThat(realm.timeline().runUntil(() -> isSlow(weak), 20_000)).isFalse();
+  }
+
+  @Test
   void aSlowNodesLeadersAreSharedAmongAllNodesOfTheOtherZones() {
     startBusy(6, 0, 240);
     Machine starved = leader();
@@ -515,6 +529,13 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   private void keepBehind(List<Machine> senders, Machine reader) {
     wires.stall(senders, List.of(reader), 600);
     realm.timeline().afterMs(100, () -> keepBehind(senders, reader));
+  }
+
+  private void keepBehindWhile(Machine sender, BooleanSupplier overloaded) {
+    if (overloaded.getAsBoolean()) {
+      wires.stall(List.of(sender), realm.allBut(List.of(sender)), 300);
+    }
+    realm.timeline().afterMs(100, () -> keepBehindWhile(sender, overloaded));
   }
 
   private void keepWriting(Producer producer) {
