@@ -118,6 +118,7 @@ final class Obstacles {
                 route.getPlanned().getNodesList(),
                 "nodes %s, which are to take it, are down",
                 "start them, or add a node to their zone");
+        down = down == null ? ifCut(route, route.getPlanned().getNodesList(), stillMs) : down;
         if (down == null && Routes.wouldSeat(route, directory::isDraining)) {
           yield ifUnseated(item, stillMs);
         }
@@ -143,6 +144,10 @@ final class Obstacles {
           members,
           "nodes %s, which must copy its history, are down",
           "start them, or add a node to their zone");
+    }
+    Block cut = ifCut(route, members, stillMs);
+    if (cut != null) {
+      return cut;
     }
     if (!full.isEmpty()) {
       return new Block("nodes " + full + " are nearly out of disk", "make room on them", stillMs);
@@ -176,6 +181,18 @@ final class Obstacles {
             List.of(control.getLeader()),
             cluster + " has had no controller " + purpose + " since node %s went down",
             "start most of the nodes of " + cluster);
+  }
+
+  /** It lasts only where no other member can lead in its place. */
+  private @Nullable Block ifCut(Route route, List<Integer> nodes, long stillMs) {
+    int leader = route.getLeader();
+    List<Integer> cut = nodes.stream().filter(it -> directory.isCut(leader, it)).sorted().toList();
+    return cut.isEmpty()
+        ? null
+        : new Block(
+            "its leader, node " + leader + ", has no link with nodes " + cut,
+            "mend that link",
+            stillMs);
   }
 
   private @Nullable Block ifDown(List<Integer> nodes, String cause, String remedy) {

@@ -149,6 +149,15 @@ public final class StatusReport {
       unavailable.add(
           new RealmStatus.Problem(name, "its recovery is not finished", "run 'baton recover'"));
       return Health.UNAVAILABLE;
+    } else if (route.getOpen()
+        && down.contains(route.getLeader())
+        && host.directory().isLed(route)) {
+      degraded.add(
+          new RealmStatus.Problem(
+              name,
+              "its leader, node " + route.getLeader() + ", has no link with node " + host.node(),
+              "mend that link"));
+      return Health.MEMBER_DOWN;
     } else if (isSlowToOpen(item)
         || down.contains(route.getLeader())
         || host.directory().participant(route.getLeader(), item.id()) == null) {

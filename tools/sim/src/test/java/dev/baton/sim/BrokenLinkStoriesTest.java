@@ -4,6 +4,8 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.port.Observer.Event;
@@ -13,7 +15,9 @@ import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +80,36 @@ class BrokenLinkStoriesTest extends OperatorStories {
     scenario.runFor(8_000);
 
     assertThat(producer.send(0, bystander).filter(Replies::isOk)).isPresent();
+  }
+
+  @Test
+  void aNodeThatIsCutFromALeaderDoesNotCallItsPartitionUnavailable() {
+    start(3, 3);
+    Machine bystander = realm.cluster(NEW).getLast();
+    cut(bystander, leader());
+    scenario.runFor(8_000);
+
+    RealmStatus status = bystander.process().status();
+    assertThat(status.unavailable()).isZero();
+    assertThat(status.problems()).anyMatch(it -> it.cause().contains("has no link with"));
+  }
+
+  @Test
+  void aMoveThatHasNoWayRoundNamesTheLink() {
+    start(1, 3);
+    scenario.runFor(2_000);
+    Machine controller = scenario.leader(PartitionId.control(NEW));
+    Machine far = realm.allBut(List.of(controller)).getLast();
+    cut(leader(), far);
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(20_000);
+
+    var seen = new ArrayList<Optional<MoveStatus>>();
+    controller.process().run(() -> controller.process().operator().moveStatus(seen::add));
+    scenario.runUntil("an answer", () -> !seen.isEmpty());
+    assertThat(seen.getFirst().orElseThrow().stuck())
+        .map(MoveStatus.Stuck::cause)
+        .containsOnly("its leader, node 1, has no link with nodes [" + far.id() + "]");
   }
 
   private void cut(Machine one, Machine other) {

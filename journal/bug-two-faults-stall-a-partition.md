@@ -1,0 +1,16 @@
+# Two faults among three members stall a partition
+
+**Found by** the model that listed the known bugs, in the manual's fault bound. **Still open.**
+
+**How it shows.** A partition waits if one member is gone and another has restarted, if most have restarted and one is missing, or if a member fails while a drained one is down.
+
+**Why the first two cannot be fixed.** Let A run, B restart and C be silent. Two histories look the same to A and to the new B:
+
+1. B has its own disk, and C is dead.
+2. A was cut off for a while, B and C acknowledged a write, and B came back from a backup. C is only cut off.
+
+The second has one restored disk and network faults, and must lose nothing. Going on in the first means going on in the second, where the write is lost and its offset is used again. That A was the leader does not help, as B and C may have elected another. A mark of a clean stop does not, as a backup has it too. Only giving up the promise about restored disks would, or a counter that cannot be rolled back, which a data folder is not.
+
+**Why the third is left.** Two of three members are down, so the one left may lack acknowledged writes. It can only be prevented, by giving a drained node's seats to others before it stops. That copies all of a cluster's data in each upgrade, and is impossible with three nodes. An operator who wants it can use five replicas, or `decommission`.
+
+**Test.** `StalledPartitionStoriesTest`, expected to fail.
