@@ -10,6 +10,9 @@ after 10 s, in case a batch was on its way through another node.
 **Fix.** It is told at once if the node has led the partition for 10 s, and has refused no earlier batch of that epoch
 on the connection. A producer sends its oldest batch first, so nothing can then fill the gap.
 
+**Wrong guess.** At first a batch that was too large counted as such a refusal, and librdkafka 1.9 still stalled once. It
+never sends that batch again.
+
 **What remains.** In the first 10 s after a change of leader it still waits.
 
 **Test.** `LibrariesTest.tellsLibrdkafkaAtOnceOfAGapThatNothingCanFill`.

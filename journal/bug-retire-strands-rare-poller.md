@@ -14,6 +14,9 @@ Until then it is named as dependent. The second for its refresh counts from ther
 
 **Cost.** A client that does not watch its sockets holds `retire` for 90 s.
 
-**What remains.** After those 90 s `retire` goes on, as promised, and the client needs the signpost.
+**What remains.** After those 90 s `retire` goes on, and the client needs the signpost. The finder's consumer sleeps until
+the old nodes are off, so its script still shows that: `retire` now waits 88 s, where it waited 1 s. Nothing can be told
+to a client that reads nothing, so the promise that no connected client needs the nodes and the bound of 90 s cannot both
+hold for it. `KnownClientFailuresTest.noNodeLeavesAClientBehindThatHasNotHeardOfTheNewCluster` is expected to fail.
 
 **Test.** `DismissalTest.waitsForAnUntoldClientToNoticeItsDismissal`.

@@ -17,6 +17,7 @@ import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -60,6 +61,21 @@ class KnownClientFailuresTest extends OnFakeRealm {
       assertThat(only(answer).errorCode()).isZero();
       assertThat(realm.stats(realm.old).getDependentClients()).isOne();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing can be told to a client that does not read, and it may hold retire for 90 s",
+      withExceptions = AssertionError.class)
+  void noNodeLeavesAClientBehindThatHasNotHeardOfTheNewCluster() throws IOException {
+    client.call(Samples.metadata(TOPIC), 13, MetadataResponseData.class);
+    realm.move(TOPIC, 0);
+    realm.move(TOPIC, 1);
+    realm.run(() -> realm.old.vacating = true);
+    realm.stats(realm.old);
+    realm.skipMs(100_000);
+
+    assertThat(realm.stats(realm.old).getDependentClients()).isOne();
   }
 
   @Test

@@ -202,7 +202,9 @@ public final class ProducerTraffic {
    */
   public void failedUnanswered(Client client) {
     ClientProfile profile = client.profile();
-    if (profile.library() == ClientLibrary.UNKNOWN || SheddingPolicy.mayClose(profile)) {
+    boolean known =
+        profile.library() != ClientLibrary.UNKNOWN && profile.library() != ClientLibrary.NAMED;
+    if (!known || SheddingPolicy.mayClose(profile)) {
       client.closeAfterAnswers();
     }
   }

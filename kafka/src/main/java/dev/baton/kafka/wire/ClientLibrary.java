@@ -224,11 +224,13 @@ public enum ClientLibrary {
     return switch (software) {
       case "" -> UNKNOWN;
       case "apache-kafka-java" -> JAVA;
-      case "librdkafka" -> LIBRDKAFKA;
       case "kafka-python" -> KAFKA_PYTHON;
       case "kgo" -> FRANZ_GO;
       case "sarama" -> SARAMA;
-      default -> software.startsWith("confluent-kafka-") ? LIBRDKAFKA : NAMED;
+      default ->
+          software.contains("rdkafka") || software.startsWith("confluent-kafka-")
+              ? LIBRDKAFKA
+              : NAMED;
     };
   }
 
