@@ -43,12 +43,16 @@ public record CensusAnswer(Host host, Replicas replicas) {
             .setIndex(replica.state().index())
             .setLeading(replica.leadership() != null);
     if (concerned) {
-      replica.state().content().histories().forEach(history -> copy.addSpans(span(history)));
+      boolean stays = !about.contains(host.node());
+      replica.state().content().histories().forEach(it -> copy.addSpans(span(it, stays)));
     }
   }
 
-  /** A gap that a recovery has left counts as stored, since no node need have it. */
-  private Holdings.Span.Builder span(History history) {
+  /**
+   * No node need have a gap that a recovery has left, so one that stays lists it as stored. One
+   * that is to stop does not: released builds never list it, and it would seem the only holder.
+   */
+  private Holdings.Span.Builder span(History history, boolean stays) {
     Holdings.Span.Builder span =
         Holdings.Span.newBuilder()
             .setKey(history.key().packed())
@@ -56,7 +60,8 @@ public record CensusAnswer(Host host, Replicas replicas) {
             .setEnd(history.endOffset());
     long from = history.retainedFrom();
     while (from < history.endOffset()) {
-      long to = Math.max(history.skipGaps(from), host.store().firstMissing(history.key(), from));
+      long held = host.store().firstMissing(history.key(), from);
+      long to = stays ? Math.max(history.skipGaps(from), held) : held;
       if (to > from) {
         span.addStoredBuilder().setFrom(from).setTo(Math.min(to, history.endOffset()));
         from = to;

@@ -239,6 +239,36 @@ class SafetyStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void theGapOfARecoveryDoesNotKeepANodeAmongReleasedBuilds() {
+    start(3, 0);
+    scenario.write(partition, 3);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    Machine node = realm.machine(1);
+    for (Machine lost : realm.allBut(List.of(node))) {
+      lost.powerOff();
+      lost.wipe();
+    }
+    realm.heal();
+    scenario.runFor(3_000);
+    scenario.recoverLostDisks();
+    new UncheckedClients(scenario, new Dice(1)).insistOnWrite(partition, (_, _, _) -> {});
+    // A released build ignores the field, and lists only what its store has.
+    wires.alter(
+        (_, to, message) -> to != node.id() && message.getInquiry().hasCensus(),
+        it -> it.toBuilder().setInquiry(it.getInquiry().toBuilder().clearCensus()).build());
+    drain(node);
+    scenario.runFor(30_000);
+
+    List<List<String>> verdicts = new ArrayList<>();
+    Incarnation judge = node.process();
+    judge.run(
+        () -> judge.maintenance().checkStop(ids(node), it -> verdicts.add(it.reasons()), _ -> {}));
+    scenario.runFor(5_000);
+
+    assertThat(verdicts).containsExactly(List.of());
+  }
+
+  @Test
   @ExpectedToFail("the catalog's fold counts the topics of every cluster, and must stay as it is")
   void aTopicOnAnotherClusterDoesNotBarADecommission() {
     start(4, 4);
