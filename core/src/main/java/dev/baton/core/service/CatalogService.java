@@ -14,6 +14,7 @@ import dev.baton.core.state.RecentChanges;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
  * <p>A change can lie at a paused node, while a repeat of it is acknowledged and then undone, or
  * while its sender gives up and does something else. So it names the version that its node had
  * seen, and is refused if its subject has changed since. That node sends it again, with a later
- * version, if the sender is still waiting.
+ * version, if the sender is still waiting. Changes with the same effect do not keep each other out.
  */
 final class CatalogService implements Service {
   private static final long MIN_BYTES = 8 << 20;
@@ -37,8 +38,8 @@ final class CatalogService implements Service {
   private final LogService log;
   private final long maxBytes;
 
-  /** How many proposals that have yet to commit alter each subject. */
-  private final Map<Integer, Integer> proposed = new HashMap<>();
+  /** How many proposals that have yet to commit alter each subject, by their effects. */
+  private final Map<Integer, Map<UUID, Integer>> proposed = new HashMap<>();
 
   private long proposedBytes;
 
@@ -59,9 +60,10 @@ final class CatalogService implements Service {
     var catalog = (CatalogContent) replica.state().content();
     Reply first = catalog.recent().replyTo(change);
     long growth = growth(catalog, change);
+    UUID effect = RecentChanges.effectOf(change);
     if (first != null) {
       done.accept(first.toBuilder().setIndex(replica.state().index()).build());
-    } else if (change.hasSeenVersion() && isOvertaken(catalog.recent(), change)) {
+    } else if (change.hasSeenVersion() && isOvertaken(catalog.recent(), change, effect)) {
       // The sender's node waits until its copy has reached this index.
       done.accept(
           Replies.of(Status.NOT_YET, "another change of the same thing came first").toBuilder()
@@ -74,26 +76,37 @@ final class CatalogService implements Service {
               "the realm's topics, users and ACLs may take %d MiB at most"
                   .formatted(maxBytes >> 20)));
     } else {
-      propose(request, catalog.recent().altered(change), growth, done);
+      propose(request, catalog.recent().altered(change), effect, growth, done);
     }
   }
 
-  private boolean isOvertaken(RecentChanges recent, CatalogChange change) {
+  private boolean isOvertaken(RecentChanges recent, CatalogChange change, UUID effect) {
     List<Integer> subjects = recent.undone(change);
-    return recent.mayHaveChanged(subjects, change.getSeenVersion())
-        || subjects.stream().anyMatch(proposed::containsKey);
+    return recent.mayHaveChanged(subjects, effect, change.getSeenVersion())
+        || subjects.stream()
+            .flatMap(it -> proposed.getOrDefault(it, Map.of()).keySet().stream())
+            .anyMatch(other -> !other.equals(effect));
   }
 
-  private void propose(Request request, List<Integer> subjects, long growth, Consumer<Reply> done) {
-    subjects.forEach(subject -> proposed.merge(subject, 1, Integer::sum));
+  private void propose(
+      Request request, List<Integer> subjects, UUID effect, long growth, Consumer<Reply> done) {
+    subjects.forEach(it -> countProposed(it, effect, 1));
     proposedBytes += growth;
     log.handle(
         request,
         reply -> {
-          subjects.forEach(it -> proposed.computeIfPresent(it, (_, n) -> n == 1 ? null : n - 1));
+          subjects.forEach(it -> countProposed(it, effect, -1));
           proposedBytes -= growth;
           done.accept(reply);
         });
+  }
+
+  private void countProposed(int subject, UUID effect, int more) {
+    Map<UUID, Integer> counts = proposed.computeIfAbsent(subject, _ -> new HashMap<>());
+    counts.merge(effect, more, (n, m) -> n + m == 0 ? null : n + m);
+    if (counts.isEmpty()) {
+      proposed.remove(subject);
+    }
   }
 
   /** New passwords and configs replace others, and a full catalog must still take them. */

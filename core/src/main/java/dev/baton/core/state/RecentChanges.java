@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,15 @@ public final class RecentChanges {
 
   private record Folded(long version, Reply reply) {}
 
+  /** A subject's latest change, and the version of the last one with another effect. */
+  private record Latest(long version, UUID effect, long otherVersion) {
+    long versionUnlike(UUID some) {
+      return effect.equals(some) ? otherVersion : version;
+    }
+  }
+
   private final TopicTable topics;
-  private final SequencedMap<Integer, Long> versionsBySubject = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Latest> bySubject = new LinkedHashMap<>();
   private final SequencedMap<Long, Folded> byId = new LinkedHashMap<>();
 
   /** All that was folded after this version is remembered. */
@@ -42,11 +50,23 @@ public final class RecentChanges {
     return folded == null ? null : folded.reply();
   }
 
-  /** Whether one of the subjects may have changed after that version. */
-  public boolean mayHaveChanged(List<Integer> subjects, long version) {
+  /**
+   * A digest that two changes share if neither can undo the other. The fold refuses the second
+   * creation of a name, whatever its terms.
+   */
+  public static UUID effectOf(CatalogChange change) {
+    CatalogChange.Builder bare = change.toBuilder().clearId().clearSeenVersion();
+    if (change.hasCreateTopic()) {
+      bare.setCreateTopic(Topic.newBuilder().setName(change.getCreateTopic().getName()));
+    }
+    return UUID.nameUUIDFromBytes(bare.build().toByteArray());
+  }
+
+  /** Whether one of the subjects may have had a change with another effect after that version. */
+  public boolean mayHaveChanged(List<Integer> subjects, UUID effect, long version) {
     return !subjects.isEmpty()
         && (version < wholeAfter
-            || subjects.stream().anyMatch(it -> versionsBySubject.getOrDefault(it, 0L) > version));
+            || subjects.stream().anyMatch(it -> versionUnlike(it, effect) > version));
   }
 
   /** The subjects that the change alters. */
@@ -67,16 +87,24 @@ public final class RecentChanges {
   }
 
   void add(CatalogChange change, long version, Reply reply) {
-    altered(change).forEach(subject -> versionsBySubject.putLast(subject, version));
+    UUID effect = effectOf(change);
+    for (int subject : altered(change)) {
+      bySubject.putLast(subject, new Latest(version, effect, versionUnlike(subject, effect)));
+    }
     if (change.hasSeenVersion()) {
       byId.putLast(change.getId(), new Folded(version, reply));
     }
-    while (versionsBySubject.size() > MAX_SUBJECTS) {
-      wholeAfter = Math.max(wholeAfter, versionsBySubject.pollFirstEntry().getValue());
+    while (bySubject.size() > MAX_SUBJECTS) {
+      wholeAfter = Math.max(wholeAfter, bySubject.pollFirstEntry().getValue().version());
     }
     if (byId.size() > MAX_REPLIES) {
       byId.pollFirstEntry();
     }
+  }
+
+  private long versionUnlike(int subject, UUID effect) {
+    Latest latest = bySubject.get(subject);
+    return latest == null ? 0 : latest.versionUnlike(effect);
   }
 
   /** Changes with no subject can do no harm when late, or carry a check of their own. */

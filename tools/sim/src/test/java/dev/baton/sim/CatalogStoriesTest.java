@@ -111,6 +111,27 @@ class CatalogStoriesTest extends Stories {
     assertThat(replies).allMatch(it -> Replies.isOk(it.getFirst()));
   }
 
+  /** As when every instance of an application sees to its topic as it starts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCrowdThatAsksForTheSameChangeIsAnsweredTogether(boolean creation) {
+    start(4, 0);
+    Call call =
+        creation
+            ? (node, done) -> node.broker().topics().create("new", 1, 3, Map.of(), done)
+            : configure("1", Sender.SELF);
+    insist(realm.machines().getFirst(), configure("2", Sender.SELF));
+
+    List<List<Reply>> replies =
+        IntStream.range(0, 1_200).mapToObj(i -> begin(realm.machines().get(i % 4), call)).toList();
+    scenario.runUntil("all are answered", () -> replies.stream().noneMatch(List::isEmpty));
+
+    assertThat(replies)
+        .extracting(it -> it.getFirst().getStatus())
+        .containsOnly(
+            creation ? new Status[] {Status.OK, Status.ALREADY_EXISTS} : new Status[] {Status.OK});
+  }
+
   /** The admin port does it on its own thread, and so at any instant of the node's work. */
   @Test
   void bindingChangesToASenderLeavesTheNodeUntouched() {
