@@ -39,6 +39,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Users and ACLs, as Kafka's admin client manages them. */
 class AccessAdminTest extends OnSecuredRealm {
@@ -101,6 +102,18 @@ class AccessAdminTest extends OnSecuredRealm {
         .get();
 
     assertThat(List.of(takesPlain("his own"), takesPlain("third"))).containsExactly(false, true);
+  }
+
+  @Test
+  @ExpectedToFail("only the newer credential says that the older one's password was replaced")
+  void aReplacedPasswordStaysOutOfPlainWhenItsSuccessorIsDeleted() throws Exception {
+    root.alterUserScramCredentials(List.of(upsertion("ann", 4096))).all().get();
+
+    root.alterUserScramCredentials(List.of(new UserScramCredentialDeletion("ann", SHA_512)))
+        .all()
+        .get();
+
+    assertThat(takesPlain(PASSWORD)).isFalse();
   }
 
   @Test
