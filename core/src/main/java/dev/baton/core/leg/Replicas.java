@@ -21,8 +21,10 @@ import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.PartitionState;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +32,12 @@ import org.jspecify.annotations.Nullable;
  * All replicas on a node, and the tombstones of those that have gone.
  *
  * <p>A replica is created only from a snapshot, never because it is missing. It is dropped only
- * when a committed route, at least as late as its own, no longer names this node.
+ * when a committed route, at least as late as its own, no longer names this node. A node that only
+ * hears of that route keeps what may be the last copy until it sees a quorum of the members.
  */
 public final class Replicas {
+  private static final long RECHECK_MS = 1_000;
+
   /** A state on its way to the disk, and the one that it replaces. */
   private record Adoption(Snapshot next, @Nullable PartitionState replaced) {}
 
@@ -43,6 +48,7 @@ public final class Replicas {
   private final PartitionMap<Replica> replicas = new PartitionMap<>();
   private final Map<PartitionId, Route> tombstones = new HashMap<>();
   private final Map<PartitionId, Adoption> adopting = new HashMap<>();
+  private final Set<PartitionId> lingering = new HashSet<>();
   private final PartitionMap<Watchers> watchers = new PartitionMap<>();
   private final EntryPool pool = new EntryPool();
   private final AppendMessage outgoing = new AppendMessage();
@@ -414,10 +420,24 @@ public final class Replicas {
 
   private void dropIfUnneeded(PartitionId partition) {
     Replica replica = replicas.get(partition);
-    if (replica != null && !isNeeded(partition)) {
+    if (replica == null || isNeeded(partition)) {
+      return;
+    }
+    Route latest = requireNonNull(host.routes().get(partition));
+    if (latest.getDeleted()
+        || !Routes.names(replica.route(), host.node())
+        || Quorum.isReached(latest.getLeg(), host.directory()::incarnation)) {
       drop(replica);
-      tombstones.put(partition, requireNonNull(host.routes().get(partition)));
+      tombstones.put(partition, latest);
       checkpoint(partition);
+    } else if (lingering.add(partition)) {
+      host.scheduler()
+          .after(
+              RECHECK_MS,
+              () -> {
+                lingering.remove(partition);
+                dropIfUnneeded(partition);
+              });
     }
   }
 

@@ -27,6 +27,7 @@ import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires.Mend;
 import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
 import java.util.List;
@@ -295,6 +296,31 @@ class AbandonStoriesTest extends Stories {
     assertThat(lists)
         .hasSize(2)
         .allMatch(it -> it.partitions().getFirst().kind() == Losses.Kind.LATEST_WRITES);
+  }
+
+  /** It asks the others for the route, as the members that it knows of are down. */
+  @Test
+  void aNodeThatHearsOfAReleaseKeepsItsCopyWhileTheMembersAreGone() {
+    start(3, 3);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    writeUnchecked("kept", 5);
+    Machine stale = follower(0);
+    Mend holding = drop(PeerMessage::hasHistoryHeld);
+    var request = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    awaitOpenOn(NEW);
+    scenario.runFor(1_000);
+    stale.kill();
+    holding.mend();
+    awaitRelease();
+    scenario.runFor(2_000);
+    realm.retired(NEW);
+    stale.start();
+
+    List<Losses.Loss> losses = abandonThrough(List.of(stale), NEW);
+
+    assertThat(losses).map(Losses.Loss::kind).containsOnly(Losses.Kind.LATEST_WRITES);
+    assertThat(readUnchecked(0)).hasSizeGreaterThanOrEqualTo(5);
   }
 
   private void hold() {
