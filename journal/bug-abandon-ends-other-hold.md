@@ -5,9 +5,10 @@ whose standbys then deleted their copies.
 
 **Cause.** The catalog has one move, and the fold of an abandonment replaces it.
 
-**Fix.** The cluster is not retired while such a move is unfinished or held, and the command says so. Its partitions are
-salvaged all the same, since that move may be waiting for them.
+**Fix.** While such a move is unfinished or held, the cluster gets an ordinary retirement, which keeps the move. That
+would resume a paused move, and voids no plan, so it is refused unless the move runs and no route names the cluster. Its
+partitions are salvaged all the same, since the move may be waiting for them. My first fix always refused.
 
-**Cost.** The operator must end that move first.
+**Cost.** In those cases the operator must end the move first.
 
 **Test.** `AbandonmentTest`. The simulator has only two clusters.

@@ -154,15 +154,21 @@ final class Abandonment {
     }
     boolean retired = catalog.content().isRetired(lost);
     Move move = catalog.content().move();
-    boolean waits = !retired && wouldEnd(move, heirs, items);
-    if (waits && losses.isEmpty()) {
+    boolean keepsMove = !retired && wouldEnd(move, heirs, items);
+    if (keepsMove && losses.isEmpty() && !canRetireAsItIs(items)) {
       failed.accept(
           Replies.refused(
               "retiring %s would end the move from %s to %s: finish and release that move first"
                   .formatted(lost, move.getFrom(), move.getTo())));
       return;
     }
-    if (acts && !retired && !waits) {
+    if (acts && keepsMove && losses.isEmpty()) {
+      var retire =
+          CatalogChange.Retire.newBuilder()
+              .setCluster(lost)
+              .setCheckedVersion(catalog.content().version());
+      catalog.change(CatalogChange.newBuilder().setRetire(retire), _ -> {});
+    } else if (acts && !retired && !keepsMove) {
       var abandon =
           CatalogChange.Abandon.newBuilder()
               .setCluster(lost)
@@ -180,7 +186,7 @@ final class Abandonment {
   }
 
   /**
-   * The catalog has one move, which the retirement replaces. What was lost goes on all the same, as
+   * The catalog has one move, which an abandonment replaces. What was lost goes on all the same, as
    * that move may be waiting for it.
    */
   static boolean wouldEnd(Move move, List<String> heirs, List<Survey.Item> items) {
@@ -198,6 +204,19 @@ final class Abandonment {
                     || (!cancelled && scope.isOnSource(item))
                     || (!scope.isOnSource(item)
                         && Routes.hasHistoryOn(item.route(), move.getFrom())));
+  }
+
+  /** An ordinary retirement keeps the move, but sets it running, and voids no plan. */
+  private boolean canRetireAsItIs(List<Survey.Item> items) {
+    return catalog.content().move().getState() == Move.State.RUNNING
+        && !catalog.content().home().equals(lost)
+        && items.stream()
+            .map(Survey.Item::route)
+            .noneMatch(
+                it ->
+                    Routes.isPlannedOn(it, lost)
+                        || Routes.hasHistoryOn(it, lost)
+                        || it.getStandbys().getCluster().equals(lost));
   }
 
   private boolean allowsGaps() {
