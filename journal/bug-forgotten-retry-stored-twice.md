@@ -19,4 +19,5 @@ and refusing those would fail an ordinary send after each idle hour.
 **Cost.** A forgotten producer's new batch with old timestamps fails if the partition has since removed records of that age.
 
 **Tests.** `ProduceTest.startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved` and
-`searchesFarForAForgottenProducersBatchThatOnlySeemsNew`.
+`searchesFarForAForgottenProducersBatchThatOnlySeemsNew`. What is left has `norForOneThatSeemsNewAsItsProducersClockIsAhead`,
+expected to fail.

@@ -48,6 +48,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProduceTest extends OnFakeRealm {
   @Test
@@ -177,6 +178,20 @@ class ProduceTest extends OnFakeRealm {
 
     assertThat(write(client, 0, sentAt(1, 7, 0)).errorCode())
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells it from the new batch of any producer that wakes",
+      withExceptions = AssertionError.class)
+  void norForOneThatSeemsNewAsItsProducersClockIsAhead() throws IOException {
+    MemoryRecords batch = sentAt(realm.wallClockMs(), 7, 0);
+    write(client, 0, batch);
+    realm.run(() -> realm.log(Samples.TOPIC, 0).startOffset = 1);
+    realm.run(() -> realm.log(Samples.TOPIC, 0).batches.clear());
+    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+
+    assertThat(write(client, 0, batch).errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
   }
 
   @Test
