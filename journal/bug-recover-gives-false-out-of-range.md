@@ -9,4 +9,5 @@ the partition came back, and skipped new records.
 
 **Cost.** One optional field.
 
-**Test.** `RecoveryStoriesTest.aFetchThatWaitsBeyondTheSurvivorsEndIsNeverOutOfRange`.
+**Test.** `RecoveryStoriesTest.aReplicaThatHasYetToHearOfTheGapCallsNoOffsetInItOutOfRange`. My first test, a fetch
+that waited through the recovery, passed without the fix.

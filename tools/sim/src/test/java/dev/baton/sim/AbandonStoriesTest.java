@@ -12,6 +12,7 @@ import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A whole cluster is lost in mid-move, and an operator carries on without it. */
 class AbandonStoriesTest extends Stories {
@@ -240,6 +242,21 @@ class AbandonStoriesTest extends Stories {
     start(3, 3);
     scenario.write(partition, 10);
     hold();
+    demandThatNoNewRecordIsSkipped();
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.1.0 must be able to read the log, and knows no gaps")
+  void belowLevel4ItMissesNoneEither() {
+    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
+    scenario.write(partition, 10);
+    wires.drop((_, _, message) -> message.hasHistoryHeld());
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(5_000);
+    demandThatNoNewRecordIsSkipped();
+  }
+
+  private void demandThatNoNewRecordIsSkipped() {
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
     wires.drop((_, to, message) -> isOurs(message) && realm.machine(to).cluster().equals(OLD));
     long position = writeUnchecked("lost", 5) + 1;

@@ -178,25 +178,29 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
-  void aFetchThatWaitsBeyondTheSurvivorsEndIsNeverOutOfRange() {
+  void aReplicaThatHasYetToHearOfTheGapCallsNoOffsetInItOutOfRange() {
     begin(5, 0);
     write(3);
-    Machine survivor = follower(0);
-    List<Machine> others = List.of(leader(), follower(1));
-    survivor.powerOff();
+    scenario.runFor(1_000);
+    Machine behind = follower(1);
+    MemoryDisk early = behind.drive().backup();
+    List<Machine> others = List.of(leader(), behind);
+    follower(0).powerOff();
     write(5);
     long position = endOf(clients.readFrom(partition, 0));
     lose(others);
-    var answers = new ArrayList<Status>();
-    clients.repeat(
-        10,
-        () -> true,
-        via -> via.broker().read(partition, position, 1, it -> answers.add(it.status())));
-
     scenario.recoverLostDisks();
-    scenario.runFor(1_000);
+    behind.restore(early);
+    realm.heal();
+    wires.drop((_, to, message) -> to == behind.id() && isOf(partition, message));
+    scenario.runFor(2_000);
+    var readings = new ArrayList<Broker.Reading>();
 
-    assertThat(answers).contains(Status.OK).doesNotContain(Status.OFFSET_OUT_OF_RANGE);
+    Incarnation server = behind.process();
+    server.run(() -> server.broker().read(partition, position, 1, readings::add));
+    scenario.runUntil("it answers", () -> !readings.isEmpty());
+
+    assertThat(readings.getFirst().status()).isEqualTo(Status.NO_LEADER);
   }
 
   @Test
