@@ -18,13 +18,11 @@ final class MinInSync {
   private final int members;
   private final Copies copies;
 
-  /** Until the topic is in this node's copy of the catalog, it may be as high as any. */
   private int configured;
 
   MinInSync(Replica replica, Leadership term) {
     this.members = replica.route().getLeg().getMembersCount();
     this.copies = term.copies();
-    this.configured = members;
   }
 
   void configure(int minInSyncReplicas) {
