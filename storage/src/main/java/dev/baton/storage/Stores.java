@@ -2,6 +2,7 @@ package dev.baton.storage;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.DataFolder;
+import dev.baton.core.port.RecordStore;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.FileKind;
 import dev.baton.storage.host.StorageSettings;
@@ -12,7 +13,11 @@ import dev.baton.storage.segments.SegmentFiles;
 import dev.baton.storage.store.BufferedStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +41,11 @@ final class Stores implements DataFolder {
   private final BufferedStore current;
   private final List<BufferedStore> all = new ArrayList<>();
   private final List<SetAside> setAside = new ArrayList<>();
+
+  /** The folders of the stores that are set aside and name no realm. */
+  private final Map<RecordStore, Disk> nameless = new HashMap<>();
+
+  private final Set<RecordStore> proved = new LinkedHashSet<>();
   private final ScrubMark scrubMark;
   private StoreOwner owner;
 
@@ -56,7 +66,7 @@ final class Stores implements DataFolder {
     if (found == null) {
       owner.save(folder);
     }
-    current = open(folder);
+    current = open(folder, false);
     all.add(current);
     for (String name : disk.list()) {
       if (name.startsWith(format.label() + ASIDE)) {
@@ -94,7 +104,31 @@ final class Stores implements DataFolder {
       StoreOwner next = new StoreOwner(owner.diskId(), realmId);
       owner = next;
       workers.inBackground(() -> next.save(folder));
+      proved.forEach(this::proved);
     }
+  }
+
+  @Override
+  public void proved(RecordStore store) {
+    if (owner.realmId() == 0) {
+      proved.add(store);
+      return;
+    }
+    Disk aside = nameless.remove(store);
+    if (aside != null) {
+      long realmId = owner.realmId();
+      setAside.replaceAll(it -> it.store().equals(store) ? new SetAside(store, realmId) : it);
+      workers.inBackground(
+          () -> {
+            long diskId = StoreOwner.load(aside).map(StoreOwner::diskId).orElse(0L);
+            new StoreOwner(diskId, realmId).save(aside);
+          });
+    }
+  }
+
+  @Override
+  public boolean isFreeing() {
+    return all.stream().anyMatch(store -> !store.equals(current) && store.isFreeing());
   }
 
   @Override
@@ -122,22 +156,26 @@ final class Stores implements DataFolder {
 
   private void openSetAside(String name) throws IOException {
     Disk aside = disk.folder(name);
-    BufferedStore store = open(aside);
+    BufferedStore store = open(aside, true);
     if (List.of(StoreOwner.FILE).containsAll(aside.list())) {
       aside.delete(StoreOwner.FILE);
       disk.delete(name);
     } else if (!store.partitions().isEmpty()) {
       LOG.warn("{} holds records of an earlier journal, which count only once proved", aside);
       all.add(store);
-      setAside.add(new SetAside(store, StoreOwner.load(aside).map(StoreOwner::realmId).orElse(0L)));
+      long realmId = StoreOwner.load(aside).map(StoreOwner::realmId).orElse(0L);
+      setAside.add(new SetAside(store, realmId));
+      if (realmId == 0) {
+        nameless.put(store, aside);
+      }
     }
   }
 
-  private BufferedStore open(Disk records) throws IOException {
+  private BufferedStore open(Disk records, boolean isSetAside) throws IOException {
     RecordFiles files =
         switch (format) {
           case SEGMENTS -> SegmentFiles.open(records, settings);
-          case PACKS -> PackFiles.open(records, settings);
+          case PACKS -> PackFiles.open(records, settings, isSetAside);
         };
     return new BufferedStore(files, settings, workers);
   }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreTest {
   static final PartitionId PARTITION = new PartitionId(16, 0);
@@ -147,6 +148,27 @@ class StoreTest {
     node.settle();
     restart();
     assertThat(node.disk.list()).noneMatch(name -> name.contains("aside"));
+  }
+
+  @Test
+  @ExpectedToFail("a check that comes in the rest after the last one is answered unread")
+  void aCheckOfALongJournalFindsDamageThatCameJustAfterTheLastCheck() throws IOException {
+    start(StoreFormat.SEGMENTS);
+    LongStream.range(0, 9).forEach(i -> node.journal().append(Samples.record(i, 1 << 20)));
+    node.settle();
+    MemoryDisk journal = node.disk.folder("journal-" + Long.toHexString(node.storage.diskId()));
+    var checks = new ArrayList<String>();
+    node.journal().check(() -> checks.add("first"));
+    while (checks.isEmpty()) {
+      node.run(1);
+    }
+    journal.delete("manifest");
+
+    node.journal().check(() -> checks.add("second"));
+    node.settle();
+
+    assertThat(checks).hasSize(2);
+    assertThat(journal.list()).contains("manifest");
   }
 
   @ParameterizedTest

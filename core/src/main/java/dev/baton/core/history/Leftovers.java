@@ -40,6 +40,7 @@ public final class Leftovers {
   private final DataFolder folder;
   private final Map<PartitionId, Reply> answers = new HashMap<>();
   private final Set<PartitionId> asked = new HashSet<>();
+  private final List<RecordStore> unproved = new ArrayList<>();
   private List<Leftover> left = new ArrayList<>();
 
   public Leftovers(Host host, Replicas replicas, Calls calls, DataFolder folder) {
@@ -57,10 +58,10 @@ public final class Leftovers {
     }
     folder.enterRealm(realmId);
     for (DataFolder.SetAside aside : folder.setAside()) {
-      if (aside.realmId() == realmId) {
-        aside.store().partitions().forEach(key -> left.add(new Leftover(aside.store(), key)));
+      if (aside.realmId() == realmId || aside.realmId() == 0) {
+        unproved.add(aside.store());
       } else {
-        host.observer().warn("records that are set aside may be another realm's, so they stay");
+        host.observer().warn("records that are set aside are another realm's, so they stay");
       }
     }
     host.store().partitions().stream()
@@ -69,8 +70,18 @@ public final class Leftovers {
     sweep();
   }
 
+  /** A store that an earlier release wrote names no realm until one of its chunks is proved. */
+  private void takeOnProved() {
+    for (DataFolder.SetAside aside : folder.setAside()) {
+      if (aside.realmId() != 0 && unproved.remove(aside.store())) {
+        aside.store().partitions().forEach(key -> left.add(new Leftover(aside.store(), key)));
+      }
+    }
+  }
+
   /** Those that must wait go last, so that all get their turn to ask. */
   private void sweep() {
+    takeOnProved();
     var unasked = new ArrayList<Leftover>();
     var waiting = new ArrayList<Leftover>();
     int questions = 0;
@@ -90,7 +101,7 @@ public final class Leftovers {
     }
     unasked.addAll(waiting);
     left = unasked;
-    if (left.isEmpty()) {
+    if (left.isEmpty() && unproved.isEmpty()) {
       answers.clear();
     } else {
       host.scheduler().after(SWEEP_MS, this::sweep);

@@ -22,13 +22,16 @@ import java.util.function.LongConsumer;
  * Fills holes from the stores that are set aside, which may hold the last copy. It takes only what
  * completes a chunk to the digest that the log gives it.
  *
- * <p>What it has taken is removed there, so it needs little room, and goes on where copies wait.
+ * <p>What it has taken is removed there, so it needs little room, and goes on where copies wait. On
+ * a disk that is short of room, it first lets that space come back.
  */
 final class Reclaimer {
   private static final int READ_BYTES = 1 << 20;
 
-  /** Gives a disk that is short of room the time to free what has been removed. */
-  private static final long PAUSE_MS = 1_000;
+  private static final long PAUSE_MS = 100;
+
+  /** Retention may keep a store freeing for good, and what waits may be the last copy. */
+  private static final long MAX_WAIT_FOR_FREEING_MS = 30_000;
 
   private record Range(long from, long to) {}
 
@@ -36,6 +39,9 @@ final class Reclaimer {
   private final DataFolder folder;
   private final Deque<Job> jobs = new ArrayDeque<>(0);
   private DiskSpace space = new DiskSpace(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  /** Chunks that have been taken, and are removed from their source once they are durable. */
+  private int unflushedChunks;
 
   Reclaimer(Host host, DataFolder folder) {
     this.host = host;
@@ -68,6 +74,13 @@ final class Reclaimer {
         .filter(it -> realmId == 0 || it.realmId() == 0 || it.realmId() == realmId)
         .map(DataFolder.SetAside::store)
         .toList();
+  }
+
+  private boolean hasRoomFor(Piece piece, long waitedMs) {
+    boolean roomIsComing =
+        waitedMs < MAX_WAIT_FOR_FREEING_MS && (unflushedChunks > 0 || folder.isFreeing());
+    return space.freeBytes() - piece.chunk().getBytes() >= space.reserveBytes() / 2
+        && !(space.isShortForMerges() && roomIsComing);
   }
 
   private List<Range> holes(Piece piece) {
@@ -146,7 +159,8 @@ final class Reclaimer {
       LongConsumer judge =
           digest -> {
             if (digest == piece.chunk().getDigest()) {
-              takeOnceThereIsRoom(piece, source, holes);
+              folder.proved(source);
+              takeOnceThereIsRoom(piece, source, holes, 0);
             } else {
               tryInTurn(piece, sources);
             }
@@ -159,9 +173,11 @@ final class Reclaimer {
               held -> addDigests(source, piece.key(), holes.iterator(), held, judge));
     }
 
-    private void takeOnceThereIsRoom(Piece piece, RecordStore source, List<Range> holes) {
-      if (space.freeBytes() - piece.chunk().getBytes() < space.reserveBytes() / 2) {
-        host.scheduler().after(PAUSE_MS, () -> takeOnceThereIsRoom(piece, source, holes));
+    private void takeOnceThereIsRoom(
+        Piece piece, RecordStore source, List<Range> holes, long waitedMs) {
+      if (!hasRoomFor(piece, waitedMs)) {
+        host.scheduler()
+            .after(PAUSE_MS, () -> takeOnceThereIsRoom(piece, source, holes, waitedMs + PAUSE_MS));
       } else {
         take(piece, source, new ArrayDeque<>(holes));
       }
@@ -172,8 +188,15 @@ final class Reclaimer {
       if (hole == null) {
         long from = piece.chunk().getFirstOffset();
         long to = piece.chunk().getEndOffset();
-        host.store().flush(List.of(piece.key()), () -> source.remove(piece.key(), from, to));
-        host.scheduler().after(space.isLow() ? PAUSE_MS : 0, this::nextChunk);
+        unflushedChunks++;
+        host.store()
+            .flush(
+                List.of(piece.key()),
+                () -> {
+                  unflushedChunks--;
+                  source.remove(piece.key(), from, to);
+                });
+        host.scheduler().soon(this::nextChunk);
         return;
       }
       source.read(

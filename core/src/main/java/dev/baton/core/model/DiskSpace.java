@@ -28,6 +28,11 @@ public record DiskSpace(long freeBytes, long totalBytes) {
     return freeBytes < Math.max(totalBytes / 100 * 15, 2 * reserveBytes());
   }
 
+  /** Whether the merges of two stores at once could make it full. */
+  public boolean isShortForMerges() {
+    return freeBytes < 2 * reserveBytes();
+  }
+
   /** What copies of history may take. The rest is left to live traffic. */
   public long bytesForCopies() {
     return freeBytes - reserveBytes() * 5 / 4;

@@ -18,8 +18,14 @@ public interface DataFolder {
     public static final ScrubMark START = new ScrubMark(new PartitionId(0, 0), 0);
   }
 
-  /** They are the same for the whole of a run. */
+  /** The stores are the same for the whole of a run. */
   List<SetAside> setAside();
+
+  /** A store that is set aside holds a chunk of the log. If it names no realm, it is this one's. */
+  void proved(RecordStore store);
+
+  /** Whether the stores that are set aside may yet give back room for what has been removed. */
+  boolean isFreeing();
 
   /** Notes, in the background, whose records the store holds. */
   void enterRealm(long realmId);

@@ -5,7 +5,6 @@ import dev.baton.storage.run.RunFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -62,20 +61,21 @@ final class MergePolicy {
             .map(usage -> List.of(usage.pack()));
     return Stream.concat(dueTiers(packs, fullBytes, roomBytes).stream(), rewrites)
         .min(Comparator.comparingLong(inputs -> inputs.getFirst().number()))
-        .or(() -> lastResort(packs, space))
-        .orElse(List.of());
+        // While the disk may be refusing writes, any removed record is worth a rewrite.
+        .orElseGet(() -> space.isFull(true) ? emptiest(packs, space) : List.of());
   }
 
   static boolean fits(Usage pack, DiskSpace space) {
     return pack.liveBytes() <= roomBytes(space);
   }
 
-  /** While the disk may be refusing writes, any removed record is worth a rewrite. */
-  private static Optional<List<RunFile>> lastResort(List<Usage> packs, DiskSpace space) {
+  /** The pack whose rewrite frees the greatest share of it, if any frees something. */
+  static List<RunFile> emptiest(List<Usage> packs, DiskSpace space) {
     return packs.stream()
-        .filter(it -> space.isFull(true) && it.liveBytes() < it.totalBytes() && fits(it, space))
+        .filter(it -> it.liveBytes() < it.totalBytes() && fits(it, space))
         .min(Comparator.comparingDouble(Usage::liveShare))
-        .map(it -> List.of(it.pack()));
+        .map(it -> List.of(it.pack()))
+        .orElse(List.of());
   }
 
   private static long roomBytes(DiskSpace space) {

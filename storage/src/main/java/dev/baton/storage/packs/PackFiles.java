@@ -47,6 +47,7 @@ public final class PackFiles extends RecordFiles {
   private record Unreadable(Run run, DamagedRecordsException damage) {}
 
   private final StorageSettings settings;
+  private final boolean isSetAside;
 
   /** Packs that may be merged or deleted. A new one enters only once all its runs are in use. */
   private final SortedMap<RunFile, Size> sizes =
@@ -55,13 +56,15 @@ public final class PackFiles extends RecordFiles {
   /** Packs that a start would set aside. Their runs are still known, so they can be rewritten. */
   private final Set<RunFile> damaged = ConcurrentHashMap.newKeySet();
 
-  private PackFiles(Disk folder, StorageSettings settings) throws IOException {
+  private PackFiles(Disk folder, StorageSettings settings, boolean isSetAside) throws IOException {
     super(folder, _ -> {});
+    this.isSetAside = isSetAside;
     this.settings = settings;
   }
 
-  public static PackFiles open(Disk folder, StorageSettings settings) throws IOException {
-    var files = new PackFiles(folder, settings);
+  public static PackFiles open(Disk folder, StorageSettings settings, boolean isSetAside)
+      throws IOException {
+    var files = new PackFiles(folder, settings, isSetAside);
     files.recover();
     return files;
   }
@@ -97,7 +100,11 @@ public final class PackFiles extends RecordFiles {
             .filter(it -> damaged.contains(it.pack()) && MergePolicy.fits(it, space))
             .map(it -> List.of(it.pack()))
             .findFirst()
-            .orElseGet(() -> MergePolicy.choose(live, settings.packBytes(), space));
+            .orElseGet(
+                () ->
+                    owesRoom(space)
+                        ? MergePolicy.emptiest(live, space)
+                        : MergePolicy.choose(live, settings.packBytes(), space));
     if (!inputs.isEmpty()) {
       // Live writes, or another node on the same disk, may take the room that it counted on.
       MergePace.Room room = () -> folder.space().freeBytes() >= space.freeBytes() / 4;
@@ -136,8 +143,13 @@ public final class PackFiles extends RecordFiles {
     return usage;
   }
 
+  /** What is removed from a store that is set aside has been written again beside it. */
+  private boolean owesRoom(DiskSpace space) {
+    return isSetAside && space.isShortForMerges();
+  }
+
   private long mergeBytesPerSecond() throws IOException {
-    return hasDamagedLayout()
+    return hasDamagedLayout() || owesRoom(folder.space())
         ? Long.MAX_VALUE
         : MergePolicy.bytesPerSecond(usage(), settings.packBytes(), folder.space());
   }

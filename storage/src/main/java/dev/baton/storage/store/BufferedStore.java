@@ -88,6 +88,11 @@ public final class BufferedStore implements RecordStore {
     writeBehind.tidy();
   }
 
+  /** Whether the files may yet shrink by what has been removed. */
+  public boolean isFreeing() {
+    return writeBehind.isFreeing();
+  }
+
   public Backlog backlog() {
     return writeBehind.backlog();
   }

@@ -130,6 +130,10 @@ final class WriteBehind {
     tidyIfDue();
   }
 
+  boolean isFreeing() {
+    return !removals.isEmpty() || passing || tidying;
+  }
+
   Flushes flushes() {
     return flushes;
   }

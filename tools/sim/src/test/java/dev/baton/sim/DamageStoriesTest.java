@@ -14,6 +14,8 @@ import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.proto.Topic;
+import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Witness;
@@ -240,6 +242,27 @@ class DamageStoriesTest extends Stories {
     scenario.runUntil("the space is free", () -> setAsideOn(victim).list().size() == 1);
     assertThat(members()).doesNotContain(victim);
     assertThat(holdsAny(victim.process().store())).isFalse();
+  }
+
+  @Test
+  void aStoreOfAnEarlierReleaseIsFreedOnceAChunkHasProvedItToBeTheRealms() throws IOException {
+    start(3, 0);
+    PartitionId other = scenario.createTopic("other", 1);
+    scenario.write(partition, 5);
+    scenario.write(other, 5);
+    scenario.inspect(Inspection.Depth.ALL);
+    Topic topic = leader().process().broker().catalog().topic(other.topic());
+    Machine victim = follower(0);
+    victim.kill();
+    victim.drive().contents().folder("segments").delete("owner");
+    victim.drive().damageJournal();
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist("delete", (via, next) -> admin.delete(via, topic, next), Replies::isOk);
+
+    victim.start();
+
+    scenario.runUntil("the records are held", () -> holdsAny(victim.process().store()));
+    scenario.runUntil("the space is free", () -> setAsideOn(victim).list().size() == 1);
   }
 
   @Test

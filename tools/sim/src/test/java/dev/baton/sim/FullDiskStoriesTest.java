@@ -4,6 +4,7 @@ import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Inspection;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -14,11 +15,13 @@ import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.TopicAdmin;
 import dev.baton.sim.world.Machine;
+import dev.baton.storage.simulated.MemoryDisk;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that runs out of space on a shrunken disk is a violation, so none of these does. */
 class FullDiskStoriesTest extends Stories {
@@ -102,6 +105,17 @@ class FullDiskStoriesTest extends Stories {
   }
 
   @Test
+  void takingPacksBackAfterABadJournalDoesNotFillADiskThatHadRoom() {
+    takePacksBackWithoutFillingTheDisk(2 * ROOM_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail("the new journal and one merge are more than the room beside the reserve")
+  void takingPacksBackDoesNotFillADiskWithUnderTwiceItsReserveFree() {
+    takePacksBackWithoutFillingTheDisk(ROOM_BYTES);
+  }
+
+  @Test
   void aMoveRelievesAFullSourceWhichStoresNothingAsAShadow() {
     start(3, 3);
     members().forEach(machine -> machine.drive().shrink(DISK_BYTES, ROOM_BYTES));
@@ -131,6 +145,30 @@ class FullDiskStoriesTest extends Stories {
     scenario.drain(producers);
     scenario.recover();
     assertThat(readFrom(slow)).isEqualTo(readFrom(leader()));
+  }
+
+  private void takePacksBackWithoutFillingTheDisk(long roomBytes) {
+    start(3, 3, 20);
+    scenario.startMove(OLD, NEW);
+    new Recovery(scenario).demandThatTheMoveEnds();
+    for (int round = 0; round < 100; round++) {
+      scenario.clients().partitions().forEach(it -> scenario.write(it, 2));
+    }
+    scenario.inspect(Inspection.Depth.ALL);
+    Machine victim = follower(0);
+    victim.kill();
+    victim.drive().damageJournal();
+    victim.drive().shrink(DISK_BYTES, roomBytes);
+
+    victim.start();
+
+    MemoryDisk setAside = victim.drive().contents().folder("packs-aside-1");
+    scenario.runUntil(
+        "all is taken back",
+        () -> {
+          assertThat(victim.drive().space().isFull(false)).as("the disk is full").isFalse();
+          return setAside.list().size() == 1;
+        });
   }
 
   private void startOn(String cluster) {
