@@ -11,8 +11,8 @@ dropped all Metadata as older than that commit's leader epoch.
 it still leads. It does so only if some earlier topic has been deleted, as the catalog keeps no deleted names; otherwise
 any epoch is stored, as in Kafka. One that is stored already is read without its epoch.
 
-**Cost.** Such a commit gets `INVALID_COMMIT_OFFSET_SIZE`. So may offsets that are copied from another cluster with
-their epochs.
+**Cost.** Such a commit gets `INVALID_COMMIT_OFFSET_SIZE`. So did offsets that were copied from another cluster with
+their epochs, until [the rule was narrowed](bug-copied-offsets-refused.md).
 
 The comparison with Kafka committed epoch 1 to partitions at epoch 0, and now commits only -1 and 0.
 

@@ -3,10 +3,12 @@ package dev.baton.kafka;
 import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.batch;
 import static dev.baton.kafka.Samples.epochEnd;
+import static dev.baton.kafka.Samples.fetch;
 import static dev.baton.kafka.Samples.hello;
 import static dev.baton.kafka.Samples.idempotentBatch;
 import static dev.baton.kafka.Samples.metadata;
 import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.partitions;
 import static dev.baton.kafka.Samples.produce;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
@@ -33,6 +36,7 @@ import org.apache.kafka.common.utils.internals.Crc32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What single libraries need, spelled out in their requests. */
 class LibrariesTest extends OnFakeRealm {
@@ -55,6 +59,41 @@ class LibrariesTest extends OnFakeRealm {
     assertThat(validate(client, 1, 3).errorCode())
         .as("only the leader can tell")
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  @Test
+  @ExpectedToFail("It ignores Metadata with a lower epoch, and repeats the refused fetch for good")
+  void librdkafkaHasAWayOnFromTheEpochOfADeletedTopic() throws IOException {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    var topics = client.call(metadata(TOPIC), 13, MetadataResponseData.class).topics();
+    var request = fetch(5);
+    var topic = request.topics().getFirst().setTopicId(topics.find(TOPIC).topicId());
+    topic.partitions().getFirst().setCurrentLeaderEpoch(9);
+
+    var answer = partitions(client.call(request, 16, FetchResponseData.class)).getFirst();
+
+    assertThat(answer)
+        .as("a reset, or a hint that makes it forget its epoch")
+        .matches(
+            it ->
+                it.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
+                    || (it.currentLeader().leaderId() >= 0
+                        && it.currentLeader().leaderEpoch() < 0));
+  }
+
+  @Test
+  @ExpectedToFail("For 2 s a follower takes the epoch for a change that it has yet to hear of")
+  void aFollowerDoesNotReadOnFromAPositionInADeletedTopic() throws IOException {
+    write(client, 0, batch(1));
+    write(client, 0, batch(1));
+    realm.stopClock();
+    realm.reroute(TOPIC, 0, route -> route.setLeader(2));
+    var request = fetch(1).setMaxWaitMs(700);
+    request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(9);
+
+    var answer = partitions(client.call(request, 12, FetchResponseData.class));
+
+    assertThat(answer).allMatch(partition -> partition.records().sizeInBytes() == 0);
   }
 
   @Test

@@ -50,6 +50,9 @@ final class DataService implements Service {
   private final ProducerAdmission admission;
   private final MinInSync minInSync;
 
+  /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
+  private boolean isKnownAsRecreated;
+
   DataService(
       Host host,
       Replica replica,
@@ -80,6 +83,7 @@ final class DataService implements Service {
 
   void configure(Topic topic) {
     minInSync.configure(TopicSetting.minInSyncReplicas(topic));
+    isKnownAsRecreated = topic.getFormerProducersCount() > 0;
   }
 
   @Override
@@ -257,12 +261,18 @@ final class DataService implements Service {
 
   /**
    * A consumer that runs while its topic is created anew commits the old topic's position, with an
-   * epoch that this partition has not reached. Java would then drop all Metadata as out of date.
+   * epoch that this partition has not reached. So does an admin who copies offsets from elsewhere,
+   * but never as a member.
    */
   private boolean isOfDeletedTopic(Commit commit) {
-    return commit.getLeaderEpoch() > replica.route().getLeaderEpoch()
+    return hasFutureEpoch(commit)
+        && (commit.getGeneration() > 0 || isKnownAsRecreated)
         && IntStream.range(PartitionId.FIRST_USER_TOPIC, replica.id().topic())
             .anyMatch(topic -> host.routes().isPurged(new PartitionId(topic, 0)));
+  }
+
+  private boolean hasFutureEpoch(Commit commit) {
+    return commit.getLeaderEpoch() > replica.route().getLeaderEpoch();
   }
 
   private Reply withBounds(Reply reply) {
@@ -285,8 +295,8 @@ final class DataService implements Service {
             done.accept(reply);
           } else if (commits.fence(fence.getShard()) > fence.getShardEpoch()) {
             done.accept(Replies.of(Status.FENCED));
-          } else if (commit != null && isOfDeletedTopic(commit)) {
-            // Earlier builds stored those.
+          } else if (commit != null && hasFutureEpoch(commit)) {
+            // Given that epoch, Java would drop all Metadata as out of date.
             done.accept(
                 Reply.newBuilder().setCommit(commit.toBuilder().setLeaderEpoch(-1)).build());
           } else {

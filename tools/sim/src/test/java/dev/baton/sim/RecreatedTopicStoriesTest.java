@@ -7,50 +7,87 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
 import dev.baton.core.proto.Topic;
+import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consumers that run while their topic is deleted and created again. */
 class RecreatedTopicStoriesTest extends Stories {
+  private static final int MEMBER = 1;
+  private static final int NON_MEMBER = 0;
+
   @Test
   void aPositionInTheDeletedTopicIsNotStoredInTheNewOne() {
     start(3, 3);
+    new ScriptedProducer(scenario, partition).store(0);
     changeLeader(Change.HANDOFF);
     int oldEpoch = route().getLeaderEpoch();
-    var admin = new TopicAdmin(scenario.clients());
-    Topic deleted = topic();
-    scenario.<Reply>insist(
-        "delete", (via, next) -> admin.delete(via, deleted, next), Replies::isOk);
-    scenario.createTopic("orders", 1);
-    scenario.runFor(1_000);
-    partition = new PartitionId(topic().getNumber(), 0);
+    replaceTopicBy("orders");
     assertThat(route().getLeaderEpoch()).isLessThan(oldEpoch);
 
-    assertThat(commit(oldEpoch)).isEqualTo(Status.REFUSED);
-    assertThat(commit(route().getLeaderEpoch())).isEqualTo(Status.OK);
+    assertThat(commit(MEMBER, oldEpoch)).isEqualTo(Status.REFUSED);
+    assertThat(commit(NON_MEMBER, oldEpoch)).isEqualTo(Status.REFUSED);
+    assertThat(commit(MEMBER, route().getLeaderEpoch())).isEqualTo(Status.OK);
   }
 
-  private Topic topic() {
-    return scenario.anyServer().broker().catalog().topic("orders");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOffsetThatIsCopiedFromElsewhereIsStoredAndReadWithoutItsEpoch(boolean afterADeletion) {
+    start(3, 0);
+    if (afterADeletion) {
+      replaceTopicBy("invoices");
+    }
+
+    assertThat(commit(NON_MEMBER, 7)).isEqualTo(Status.OK);
+
+    var read =
+        Request.ReadCommit.newBuilder()
+            .setGroup("billing")
+            .setFence(Fence.newBuilder().setShardEpoch(1));
+    Commit stored = ask(Request.newBuilder().setReadCommit(read).build()).getCommit();
+    assertThat(stored.getOffset()).isEqualTo(100);
+    assertThat(stored.getLeaderEpoch()).isEqualTo(-1);
   }
 
-  private Status commit(int leaderEpoch) {
+  private void replaceTopicBy(String name) {
+    var admin = new TopicAdmin(scenario.clients());
+    Topic deleted = topic("orders");
+    scenario.<Reply>insist(
+        "delete", (via, next) -> admin.delete(via, deleted, next), Replies::isOk);
+    scenario.createTopic(name, 1);
+    scenario.runFor(1_000);
+    partition = new PartitionId(topic(name).getNumber(), 0);
+  }
+
+  private Topic topic(String name) {
+    return scenario.anyServer().broker().catalog().topic(name);
+  }
+
+  private Status commit(int generation, int leaderEpoch) {
     var commit =
         Commit.newBuilder()
             .setGroup("billing")
             .setToken(Token.newBuilder().setShardEpoch(1).setCounter(1))
+            .setGeneration(generation)
             .setOffset(100)
             .setLeaderEpoch(leaderEpoch);
-    var request = Requests.write(Entry.newBuilder().setCommit(commit));
+    return ask(Requests.write(Entry.newBuilder().setCommit(commit))).getStatus();
+  }
+
+  private Reply ask(Request request) {
     var replies = new ArrayList<Reply>();
     var server = leader().process();
     server.run(() -> server.broker().call(partition, request, replies::add));
-    scenario.runUntil("the commit is answered", () -> !replies.isEmpty());
-    return replies.getFirst().getStatus();
+    scenario.runUntil("the request is answered", () -> !replies.isEmpty());
+    return replies.getFirst();
   }
 }
