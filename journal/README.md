@@ -87,3 +87,171 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Light clients](light-clients.md): 40,000 producers without 40,000 stock clients.
 - [What light clients cost](cost-of-light-clients.md): their first profile.
 - [A cheaper light load](a-cheaper-light-load.md): keeping the bench from being the limit.
+
+## Bugs
+
+Each has who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../README.md#known-issues) are those that are open.
+
+- [Abandoning a third cluster ended the hold of another move](bug-abandon-ends-other-hold.md)
+- [After abandon, a disk that turned up served records that were given up](bug-abandon-found-disk-splits.md)
+- [Abandon started a partition at offsets that a recovery had given out](bug-abandon-reuses-recovered-offsets.md)
+- [An acknowledged config came back after it was undone](bug-acknowledged-config-comes-back.md)
+- [A move dropped writes that ask for no acknowledgement](bug-acks0-lost-after-close.md)
+- [ACLs within the limits filled the catalog, and no node started again](bug-acl-hosts-fill-catalog.md)
+- [Adding an ACL closed the user's connections](bug-added-acl-closes-connection.md)
+- [An admin change could halt a healthy node](bug-admin-change-halts-node.md)
+- [A relay kept an assignment for ever](bug-assignment-never-withdrawn.md)
+- [Consumers that read a backlog killed every node](bug-backlog-readers-kill-cluster.md)
+- [Consumers with a backlog killed the source of a move](bug-backlog-readers-kill-source.md)
+- [A bad journal stopped writes on a disk that had room](bug-bad-journal-refuses-writes.md)
+- [`move cancel` sent new topics to the cluster that everything had left](bug-cancel-sends-new-topics-to-left-cluster.md)
+- [Fetches with small limits read whole batches without bound](bug-catch-up-fetches-fill-heap.md)
+- [A deposed leader held its clients for as long as a cut lasted](bug-clients-stuck-on-deposed-leader.md)
+- [A clock that was ahead stopped retention](bug-clock-ahead-stops-retention.md)
+- [With logins on, a cluster that is cut from the catalog stops after 30 s](bug-cut-cluster-loses-lease.md)
+- [A cut-off node served a deleted topic as its successor](bug-cut-node-serves-deleted-topic.md)
+- [A partition without a quorum slowed its node's healthy partitions](bug-dead-partition-stalls-node.md)
+- [With TLS, a decommissioned node made new Java clients fail for good](bug-decommission-breaks-tls-clients.md)
+- [Nodes were decommissioned by routes that were out of date](bug-decommission-by-stale-routes.md)
+- [A node with an old catalog said that a deleted topic already exists](bug-deleted-topic-already-exists.md)
+- [A few descriptions at once filled the coordinators' heaps](bug-describe-groups-kills-coordinators.md)
+- [A move just after a group's last KIP-848 member left gave its partitions no owner](bug-downgrade-then-move-orphans-partitions.md)
+- [Scheduled messages that fell due together killed every node](bug-due-together-fills-heap.md)
+- [A group whose offsets had been deleted was never swept](bug-emptied-group-never-swept.md)
+- [Errors and long waits that planned steps still cause](bug-errors-in-planned-steps.md)
+- [A failed fsync during a start exited with 1](bug-failed-fsync-at-start-exits-1.md)
+- [A restart trusted pages that had never reached the disk](bug-failed-writeback-then-restart.md)
+- [One large message killed the leader when many consumers waited for it](bug-fanout-heap.md)
+- [A Fetch answer passed its limit though no batch did](bug-fetch-over-max-bytes.md)
+- [A forgotten kafkajs producer never wrote again](bug-forgotten-producer-fails.md)
+- [A forgotten producer's new scheduled message failed](bug-forgotten-producer-scheduled-fails.md)
+- [A forgotten producer's retry was stored twice](bug-forgotten-retry-stored-twice.md)
+- [A full leader kept a new disk empty](bug-full-leader-blocks-refill.md)
+- [A partition at its limits killed small nodes at each checkpoint](bug-full-partition-kills-checkpoint.md)
+- [A viewer's glob froze or halted nodes](bug-glob-freezes-node.md)
+- [Members took the heap long before their budget refused one](bug-group-budget-undercounts.md)
+- [The journal passed its planned size on a small disk](bug-H11.md)
+- [A halting upgrade killed its restart command](bug-halt-kills-restart-command.md)
+- [One Heartbeat halted its coordinator](bug-heartbeat-halts-coordinator.md)
+- [Partitions that were created during a hold had no standbys](bug-hold-misses-new-partitions.md)
+- [An admin client that hung up could halt its node](bug-hung-up-admin-client-halts-node.md)
+- [A repeated init founded a second realm](bug-init-founds-second-realm.md)
+- [A Java admin client that purged records was never sent on in a move](bug-java-41-delete-records-stranded.md)
+- [kafka-go reported "Rebalance In Progress" in planned steps](bug-kafka-go-sync-refused.md)
+- [A drain gave up on kafka-python 2.0.2 before it had followed](bug-kafka-python-202-never-sent-on.md)
+- [A follower that kept stalling killed both healthy nodes](bug-lagging-follower-kills-majority.md)
+- [Large batches ran through a small disk's reserve](bug-large-batches-overrun-reserve.md)
+- [One large record on a slow link made healthy nodes call each other down](bug-large-record-flaps-links-for-ever.md)
+- [Reading the largest batches leaked native memory](bug-largest-batches-leak-native-memory.md)
+- [The only holder of a history was called safe to stop](bug-last-copy-called-safe.md)
+- [A node that woke from a pause brought back a deleted ACL and a replaced password](bug-late-acl-undoes-revocation.md)
+- [A node that woke from a pause undid `move back`](bug-late-admin-request.md)
+- [A commit that its client had given up brought a deleted group back](bug-late-commit-undoes-group-deletion.md)
+- [An abandoned DeleteRecords trimmed a topic that was created since](bug-late-delete-records-hits-new-topic.md)
+- [An abandoned heartbeat took its member's assignment](bug-late-heartbeat-swallows-assignment.md)
+- [A node that woke from a pause deleted a recreated topic](bug-late-topic-deletion.md)
+- [A batch that went wrong in one node was stored by all](bug-leader-damage-spreads.md)
+- [A target that kept the source's name became part of it](bug-linked-cluster-merges-by-name.md)
+- [With one link down, a listing of groups was silently short](bug-listing-silently-short.md)
+- [A kept admin client's resets and deletions were all refused](bug-long-lived-admin-refused.md)
+- [Lowering `max.message.bytes` stored a retried batch twice](bug-lowered-max-bytes-doubles-retry.md)
+- [The highest timestamp was wrong after DeleteRecords into a batch](bug-max-timestamp-after-delete.md)
+- [A healthy member never counted as in sync again](bug-min-isr-never-rejoins.md)
+- [A valid `min.insync.replicas` was refused while one node restarted](bug-min-isr-refused-in-restart.md)
+- [With `min.insync.replicas=3`, one slow member held up every write](bug-min-isr-slow-member.md)
+- [A node that was safe to stop took all writes of `min.insync.replicas=3` topics with it](bug-min-isr-upgrade-stalls.md)
+- [A missing segment halted the node](bug-missing-segment-halts.md)
+- [A mistyped `cluster` barred a node id](bug-mistyped-cluster-bars-node-id.md)
+- [After a quick move back, nodes turned producers away](bug-move-back-shuts-out-producer.md)
+- [A planned move fenced a restarted static member](bug-move-fences-static-member.md)
+- [A planned move made a group forget its members' other assignors](bug-move-forgets-assignors.md)
+- [A planned move in mid-rebalance cost cooperative members their partitions](bug-move-loses-cooperative-partitions.md)
+- [Partitions were seated on nodes that had been called safe to stop](bug-move-seats-drained-nodes.md)
+- [A move makes Sarama and kafkajs groups skip messages on partitions with no commit](bug-move-skips-uncommitted-partitions.md)
+- [Java members that closed during a planned move lost their leave](bug-move-swallows-leave.md)
+- [The new command could not slow or undo a move through nodes of 0.1.0](bug-new-command-cannot-steer-old-nodes.md)
+- [A node with an empty disk killed the nodes that filled it](bug-new-disk-kills-its-teachers.md)
+- [One OffsetFetch filled its coordinator's heap](bug-offset-fetch-fills-heap.md)
+- [Look-ups by time killed every node](bug-offsets-for-times-fills-heap.md)
+- [A repeated commit rewound the offset once its member's epoch had risen](bug-old-epoch-commit-rewinds.md)
+- [PLAIN took the old password after a new one was set](bug-old-password-works-with-plain.md)
+- [A store outlived its journal, and was believed](bug-old-records-in-new-topic.md)
+- [One dead node in a target of five hung a move](bug-one-dead-target-node-hangs-move.md)
+- [With one link to the controller down, a topic could not be deleted](bug-one-link-blocks-deletion.md)
+- [One cut link hid a node's clients from `retire`](bug-one-link-hides-clients-from-retire.md)
+- [With one link to the controller down, a restarted node never served](bug-one-link-keeps-restarted-node-out.md)
+- [With logins on, one broken link stopped a node's partitions](bug-one-link-lapses-leader.md)
+- [With one link down, the node between its ends was called safe to stop](bug-one-link-safe-to-stop.md)
+- [One broken link stopped a move](bug-one-link-stops-move.md)
+- [With one link down, a node kept consumers whose coordinator it could not reach](bug-one-link-strands-groups.md)
+- [Records stayed for ever after a bad journal](bug-orphans-after-bad-journal.md)
+- [Two oversized records stalled idempotent librdkafka for 10 s](bug-oversize-records-stall-producer.md)
+- [No check read a pack's directory](bug-pack-directory-never-checked.md)
+- [Deleting a small topic freed nothing on a full disk](bug-packs-delete-frees-nothing.md)
+- [Deleting a credential gives PLAIN the replaced password back](bug-password-comes-back-to-plain.md)
+- [Relaying records that were once scheduled reorders them (open)](bug-past-header-reorders.md)
+- [A paused move halted an upgrade of its target](bug-paused-move-halts-upgrade.md)
+- [Listing what abandon would do deleted the last copy](bug-plain-abandon-deletes-last-copy.md)
+- [Listing what recover would do deleted the best copy](bug-plain-recover-deletes-last-copy.md)
+- [Two pipelined group requests halted any node](bug-queued-group-request-halts-node.md)
+- [A raised `min.insync.replicas` was acknowledged, and ignored by leaders cut from the catalog](bug-raised-min-isr-ignored-in-cut.md)
+- [Records expired by a retention that had been raised](bug-raised-retention-ignored-in-cut.md)
+- [Recover called a cluster whole that had no disk left](bug-recover-calls-dead-cluster-whole.md)
+- [A recovery that was cut short listed nothing](bug-recover-cut-short-lists-nothing.md)
+- [Recover told waiting consumers that they were out of range](bug-recover-gives-false-out-of-range.md)
+- [Recover gave up records that every store still had](bug-recover-gives-up-whole-stores.md)
+- [Recover did not list the scheduled messages that it gave up](bug-recover-omits-scheduled-losses.md)
+- [Members differed after a recovery from bad journals](bug-recover-splits-after-bad-journals.md)
+- [After a recovery, an upgrade could not go back](bug-recovery-gap-halts-rollback.md)
+- [A running consumer skipped the first records of a recreated topic](bug-recreated-topic-silently-skipped.md)
+- [Creating a topic anew under a running Java group stopped the group for good](bug-recreated-topic-stalls-group.md)
+- [One regular expression halted one node after another](bug-regex-halts-every-node.md)
+- [A lost disk replaced the records of a partition that was added again](bug-regrown-partition-loses-records.md)
+- [A partition that was added again shared its identity with a lost one](bug-regrown-partition-splits.md)
+- [A restarted node released a hold while the target was down](bug-release-by-restarted-node.md)
+- [A renewed node vouched for records that nobody had checked](bug-renewed-node-vouches-unchecked.md)
+- [A repair was kept only in memory](bug-repair-undone-by-kill.md)
+- [Repeating `move start` undid `move limit`](bug-repeated-start-lifts-limit.md)
+- [Each start of a full standby ate its reserve](bug-replay-eats-the-reserve.md)
+- [A node that restarted in a cut expired records by its old config](bug-restarted-node-expires-by-old-config.md)
+- [A resumed upgrade skipped a node that ran the old build](bug-resumed-upgrade-skips-node.md)
+- [`retire` left a consumer behind that polls rarely](bug-retire-strands-rare-poller.md)
+- [`retire` called nodes of 0.1.0 signposts](bug-retired-old-build-is-no-signpost.md)
+- [Clients that asked for the same change at once were refused](bug-same-change-crowd-refused.md)
+- [A refusal made Sarama 1.45 reorder messages](bug-sarama-145-refusal-reorders.md)
+- [Idempotent Sarama 1.45 failed sends in a move if `Version` was set](bug-sarama-145-version-refused.md)
+- [A backlog made Sarama exceed the size of a request](bug-sarama-burst-over-request-limit.md)
+- [Damage to a scheduled message spread, and passed for intact](bug-scheduled-damage-spreads.md)
+- [Scheduled messages filled a modest heap before their limit refused any](bug-scheduled-limit-ignores-heap.md)
+- [Scheduled messages for one time changed places when a clock stepped back](bug-scheduled-order-after-clock-step.md)
+- [A partition that is sealed as the clusters are cut apart waits out the cut](bug-seal-waits-out-a-cut.md)
+- [A dead member stayed while its coordinator kept changing](bug-short-terms-keep-dead-members.md)
+- [ACLs by host saw a signpost's address, and not its client's](bug-signpost-hides-address.md)
+- [One slow node kept an upgrade by zones from ever stopping a zone](bug-slow-node-halts-upgrade-by-zones.md)
+- [Verdicts of slowness cascaded](bug-slow-verdicts-cascade.md)
+- [A clock that was 100 s ahead expired records at once](bug-small-clock-error-expires.md)
+- [A static member with no rebalance timeout flooded the log](bug-static-member-floods-log.md)
+- [The retry of a stored batch was called not stored](bug-stored-retry-called-not-stored.md)
+- [A third recovery used lost offsets again](bug-third-recovery-reuses-offsets.md)
+- [A second process with a live node's id left the real node cut off](bug-twin-leaves-node-unreachable.md)
+- [Two faults among three members stall a partition](bug-two-faults-stall-a-partition.md)
+- [Changes of users and ACLs went unrecorded, and a viewer could load the disks](bug-unaudited-access-and-viewers-rate.md)
+- [An unnamed plain producer held a drain for 6 minutes](bug-unnamed-producer-holds-drain.md)
+- [A former leader that could not reach its successor froze its consumer](bug-unreachable-leader-frozen-fetch.md)
+- [A group with an odd id halted its coordinator at every sweep](bug-unwritable-group-halts-every-sweep.md)
+- [A store of an earlier release stayed set aside for ever](bug-upgrade-bad-journal-fills-disk.md)
+- [Clocks that differ halted an upgrade](bug-upgrade-subtracts-wall-clocks.md)
+- [`verify` does not read a journal that was checked just before](bug-verify-skips-journal.md)
+- [A commit that fell to 0 was the bench's own](bug-W1-is-true-out-of-range.md)
+- [A batch that went wrong on its way to a disk was served](bug-W10-damaged-batch-served.md)
+- [After a recovery, an offset may hold another record](bug-W12-recover.md)
+- [After a recovery, the retry of a batch from the store was stored again](bug-W12-store-retry-twice.md)
+- [Abandon gave lost offsets to new records](bug-W13-abandon-skips.md)
+- [A cluster that is restored from backups serves its old state](bug-W14-restored-cluster-serves-old-state.md)
+- [A direct batch overtook forwarded ones when the old leader paused](bug-W5-pause-reorders.md)
+- [A drain made kafkajs report success for dropped messages](bug-W6-kafkajs-drain.md)
+- [Stopping a node fails the sends of idempotent Sarama 1.45](bug-W7-sarama-stop.md)
+- [Other records under a used sequence were acknowledged and dropped](bug-W8-other-records-dropped.md)
+- [Look-ups of offsets failed after a planned move](bug-watermarks-refused-after-move.md)
+- [Emptied source nodes counted as holders of a history](bug-wiped-source-counts-as-holder.md)
+- [One wrong clock expired records, and delivered scheduled messages early](bug-wrong-clock-expires.md)

@@ -74,9 +74,11 @@ final class NeverEarly implements Witness {
     Firing at = made.computeIfAbsent(new Slot(term, index), _ -> firingsIn(term).poll());
     long datedMs = entry.getDeliver().getAppendTimeMs();
     Violation.unless(
-        at != null && datedMs >= at.trueMs() - clocks.backdatedMs(),
+        at != null
+            && datedMs >= at.trueMs() - clocks.backdatedMs()
+            && datedMs <= at.trueMs() + clocks.postdatedMs(),
         this,
-        () -> "%s index %d is dated before it was made".formatted(partition, index));
+        () -> "%s index %d has a date that no clock gave".formatted(partition, index));
     for (Deliver.Message message : entry.getDeliver().getMessagesList()) {
       ByteString payload = Garbling.original(message.getBatch());
       Timed timed = scheduled.get(payload);

@@ -36,6 +36,11 @@ public final class WrongClocks implements Witness {
     return Math.max(greatest(behindMs, tolerated), Math.min(greatest(behindMs, 0), MAX_DELAY_MS));
   }
 
+  /** How long after its append a batch may be dated, which only keeps it for longer. */
+  long postdatedMs() {
+    return greatest(aheadMs, 0);
+  }
+
   private static long greatest(Map<Integer, Long> skewsMs, int skipped) {
     return skewsMs.values().stream()
         .sorted(Comparator.reverseOrder())
