@@ -26,6 +26,7 @@ final class Outbox {
 
   private static final int LIVE_WINDOW_BYTES = 16 << 20;
   private static final int BULK_WINDOW_BYTES = 2 << 20;
+  private static final int MAX_FIRST_BUFFER_BYTES = 2 << 20;
 
   private record Sent(long sequence, int liveBytes, int bulkBytes) {}
 
@@ -146,7 +147,9 @@ final class Outbox {
   private ProtoWriter openBuffer() {
     if (live.isEmpty() || live.getLast().size() >= MAX_ENVELOPE_BYTES) {
       closedLiveBytes = waitingLiveBytes();
-      live.addLast(buffers.take(usualLiveBytes + usualLiveBytes / 2));
+      // The window counts what buffers hold, so those that queue must have little to spare.
+      int most = live.isEmpty() ? MAX_FIRST_BUFFER_BYTES : 2 * MAX_ENVELOPE_BYTES;
+      live.addLast(buffers.take(Math.min(usualLiveBytes + usualLiveBytes / 2, most)));
     }
     return live.getLast();
   }

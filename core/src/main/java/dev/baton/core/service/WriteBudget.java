@@ -27,6 +27,10 @@ final class WriteBudget {
   private final SequencedSet<Account> turns = new LinkedHashSet<>();
   private long usedBytes;
   private long waitingBytes;
+
+  /** Those that hold more than {@link #SMALL_BYTES}. */
+  private int busyAccounts;
+
   private boolean turnsDue;
 
   WriteBudget(Host host, long limitBytes) {
@@ -73,7 +77,7 @@ final class WriteBudget {
     private long bytesHeld;
     private boolean closed;
 
-    private Account(Leg leg) {
+    Account(Leg leg) {
       this.leg = leg;
     }
 
@@ -104,7 +108,9 @@ final class WriteBudget {
 
     void take(long bytes) {
       if (!closed) {
+        busyAccounts -= bytesHeld > SMALL_BYTES ? 1 : 0;
         bytesHeld += bytes;
+        busyAccounts += bytesHeld > SMALL_BYTES ? 1 : 0;
         usedBytes += bytes;
       }
     }
@@ -125,8 +131,9 @@ final class WriteBudget {
       return bytesHeld == 0 || bytesHeld + bytes <= limitBytes / 2;
     }
 
+    /** Nobody waits for small writes to end: they pass the line, so they may never do so. */
     private boolean fits(long bytes) {
-      return usedBytes == 0 || usedBytes + bytes <= Math.min(limitBytes, diskRoomBytes());
+      return busyAccounts == 0 || usedBytes + bytes <= Math.min(limitBytes, diskRoomBytes());
     }
 
     private void queueUp() {
