@@ -169,6 +169,38 @@ class DismissalTest extends OnFakeRealm {
     }
   }
 
+  @Test
+  void listsEveryNodeForAKafkajsThatMayBeIdempotent() throws Exception {
+    try (var seed = new RawClient(realm.fresh, "kafkajs");
+        var producer = new RawClient(realm.fresh, "kafkajs")) {
+      seed.call(metadata(TOPIC), 6, MetadataResponseData.class);
+      realm.move(TOPIC, 0);
+      realm.move(TOPIC, 1);
+      realm.moveGroups();
+      producer.call(produce(0, idempotentBatch(0)), 7, ProduceResponseData.class);
+
+      assertThat(seed.call(metadata(TOPIC), 6, MetadataResponseData.class).brokers()).hasSize(2);
+      assertThat(producer.call(metadata(TOPIC), 6, MetadataResponseData.class).brokers())
+          .hasSize(2);
+    }
+  }
+
+  @Test
+  void waitsForAnIdempotentKafkajsUntilItHasHeardThatTheNodeLeadsNothing() throws Exception {
+    try (var producer = new RawClient(realm.old, "kafkajs")) {
+      producer.call(produce(0, idempotentBatch(0)), 7, ProduceResponseData.class);
+      producer.call(metadata(TOPIC), 6, MetadataResponseData.class);
+      realm.moveGroups();
+      letTheNodeDismissWhomItLikes();
+      assertThat(stats().getDependentClients()).isOne();
+
+      producer.call(metadata(TOPIC), 6, MetadataResponseData.class);
+      realm.skipMs(2_000);
+
+      realm.await(() -> realm.old.dependentClients == 0);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"sarama, 7", "app (github.com/segmentio/kafka-go), 8"})
   void neverClosesAProducerThatReadsNothing(String id, int version) throws Exception {

@@ -197,6 +197,7 @@ class LibrariesTest extends OnFakeRealm {
       realm.move(TOPIC, 0);
       realm.move(TOPIC, 1);
       realm.moveGroups();
+      kafkajs.call(produce(0, withZeroSequence((short) 0)), 7, ProduceResponseData.class);
 
       assertThat(kafkajs.call(metadata(TOPIC), 6, MetadataResponseData.class).brokers())
           .extracting(broker -> broker.nodeId())

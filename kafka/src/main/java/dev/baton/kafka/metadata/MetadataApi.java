@@ -6,7 +6,6 @@ import dev.baton.kafka.routing.Endpoint;
 import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
-import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
@@ -34,7 +33,7 @@ public final class MetadataApi {
 
   private static final short FIRST_VERSION_WITH_TOPIC_IDS = 12;
 
-  /** The highest that kafkajs knows. It shows no more of itself on a connection for Metadata. */
+  /** The highest that kafkajs knows. */
   private static final short KAFKAJS_VERSION = 6;
 
   private final Mirror broker;
@@ -108,12 +107,13 @@ public final class MetadataApi {
       }
     }
     BrokerList list = brokerLists.of(serving, alsoListed);
-    boolean mayBeKafkajs =
-        exchange.version() == KAFKAJS_VERSION
-            && (profile.library() == ClientLibrary.KAFKAJS
-                || profile.library() == ClientLibrary.UNKNOWN);
+    boolean kafkajsRefresh =
+        exchange.version() == KAFKAJS_VERSION && profile.mayBeKafkajsProducer() && !named.isEmpty();
+    if (kafkajsRefresh && !leaders.leadsAnything()) {
+      profile.toldOfVacancy(broker.scheduler().nowMs());
+    }
     response.setBrokers(
-        mayBeKafkajs && !named.isEmpty()
+        kafkajsRefresh && !profile.isIdempotentProducer()
             ? withoutVacated(list.brokers(), response.controllerId())
             : list.brokers());
     MetadataResponseData told = refresh.answerMetadata(exchange.client(), response);
@@ -126,8 +126,8 @@ public final class MetadataApi {
   }
 
   /**
-   * kafkajs disconnects from a broker that is not listed, once it has its answers. That is the only
-   * sign that a node gets of a producer's having followed.
+   * kafkajs disconnects from a broker that is not listed, once it has its answers, which shows that
+   * it has followed. An idempotent one would fail the sends that it has queued for that broker.
    */
   private MetadataResponseBrokerCollection withoutVacated(
       MetadataResponseBrokerCollection all, int controller) {

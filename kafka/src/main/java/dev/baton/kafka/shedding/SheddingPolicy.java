@@ -132,7 +132,7 @@ final class SheddingPolicy {
       // Nothing can be told to it on a connection that it does not use.
       return nowMs - profile.servedAtMs() < GROUP_STAY_MS;
     }
-    // kafkajs ends the connection once it has learned that the node leads nothing.
+    // An idle kafkajs may not have learned yet that the node leads nothing.
     return profile.mayBeKafkajsProducer()
         || (profile.isPastHandshake() && !profile.knowsSuccessor())
         || nowMs - profile.servedAtMs() < ACTIVE_MS
@@ -183,6 +183,10 @@ final class SheddingPolicy {
    * that, and always follows in the end. After a long silence it refreshes before it sends.
    */
   static boolean isWorthWaitingFor(ClientProfile profile, long nowMs, long vacantMs) {
+    if (profile.toldOfVacancyAtMs() >= nowMs - vacantMs
+        && nowMs - profile.servedAtMs() >= ACTIVE_MS) {
+      return false;
+    }
     if (profile.isMisdirected()
         && profile.library() == ClientLibrary.KAFKAJS
         && nowMs - profile.servedAtMs() < FRAGILE_PRODUCER_PATIENCE_MS) {

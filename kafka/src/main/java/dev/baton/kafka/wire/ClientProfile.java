@@ -47,6 +47,7 @@ public final class ClientProfile {
   private long lullFromMs = NEVER;
   private long misdirectedAtMs = NEVER;
   private long refusedAtMs = NEVER;
+  private long toldOfVacancyAtMs = NEVER;
   private boolean knowsSuccessor;
 
   private boolean usesGroups;
@@ -120,6 +121,15 @@ public final class ClientProfile {
     return software.isEmpty()
         || produceVersion > ClientLibrary.PRODUCE_OFFERED_TO_SARAMA
         || SARAMA_46_TO_49.matcher(softwareVersion).lookingAt();
+  }
+
+  /** It has refreshed its metadata here, while this node led nothing. */
+  public void toldOfVacancy(long nowMs) {
+    toldOfVacancyAtMs = nowMs;
+  }
+
+  public long toldOfVacancyAtMs() {
+    return toldOfVacancyAtMs;
   }
 
   /** It has produced as kafkajs and kafka-python 2.0 do. */
