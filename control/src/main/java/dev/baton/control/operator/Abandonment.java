@@ -137,12 +137,22 @@ final class Abandonment {
 
   private void giveUp(Inventory inventory, Consumer<Losses> done, Consumer<Reply> failed) {
     List<Survey.Item> items = Survey.of(catalog.content(), inventory.routes());
+    List<Integer> earlier = inventory.nodesThatLeaveNoGaps();
+    if (allowsGaps()
+        && !earlier.isEmpty()
+        && items.stream().anyMatch(it -> needsGap(it, inventory))) {
+      failed.accept(
+          Replies.refused(
+              "nodes " + earlier + " would use lost offsets again: start them with this build"));
+      return;
+    }
     for (Survey.Item item : items) {
-      List<Copy> held = inventory.copies(item.id()).stream().sorted(BEST_FIRST).toList();
+      List<Copy> held = bestFirst(item, inventory);
       Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
       boolean stranded = lostRoute.isPresent();
       if (!item.route().getDeleted() && stranded) {
-        salvage(item, lostRoute.get(), held, inventory.departedAt(item.id()));
+        List<Copy> copies = held.stream().filter(Abandonment::holdsAnything).toList();
+        salvage(item, lostRoute.get(), copies, inventory.departedAt(item.id()));
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
         if (allowsGaps()) {
@@ -217,6 +227,21 @@ final class Abandonment {
                     Routes.isPlannedOn(it, lost)
                         || Routes.hasHistoryOn(it, lost)
                         || it.getStandbys().getCluster().equals(lost));
+  }
+
+  private static List<Copy> bestFirst(Survey.Item item, Inventory inventory) {
+    return inventory.copies(item.id()).stream().sorted(BEST_FIRST).toList();
+  }
+
+  private boolean needsGap(Survey.Item item, Inventory inventory) {
+    return item.id().isData()
+        && !item.route().getDeleted()
+        && Stranding.lostRoute(lost, item.route(), bestFirst(item, inventory)).isPresent();
+  }
+
+  /** A survivor with a new journal has started its first legs again, empty. */
+  private static boolean holdsAnything(Copy copy) {
+    return !copy.hasLast() || copy.getLast().getIndex() > 0;
   }
 
   private boolean allowsGaps() {

@@ -88,6 +88,14 @@ public final class Inventory {
     return copies(partition).stream().max(BEST_LAST);
   }
 
+  /** Those of an earlier release, which would go on from a copy at its next offset. */
+  public List<Integer> nodesThatLeaveNoGaps() {
+    return holdings.entrySet().stream()
+        .filter(it -> !it.getValue().getLeavesGaps())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Each node's floor, or zero where that is not above the leg that the node knows. */
   public LongStream floors(PartitionId partition) {
     return holdings.values().stream()

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A surviving node's part in {@code abandon} and {@code recover}: it says what it holds, and if it
@@ -195,10 +196,18 @@ public final class Salvager {
 
   /** A surviving leg may have committed more since the copies were compared. */
   private boolean isCurrent(PartitionId partition, Inquiry.Salvage order) {
-    Replica replica = replicas.get(partition);
+    Replica replica = copyFor(partition, order);
     long index = replica == null ? -1 : replica.state().index();
     return claim.equals(order.getRound())
         && (isChosen(order) ? index == order.getIndex() : index <= order.getIndex());
+  }
+
+  /** A blank replica counts only if the order does count it, as an earlier release's may. */
+  private @Nullable Replica copyFor(PartitionId partition, Inquiry.Salvage order) {
+    Replica replica = replicas.get(partition);
+    return replica != null && order.getIndex() < 0 && SurvivingLog.isBlank(replica)
+        ? null
+        : replica;
   }
 
   private boolean isChosen(Inquiry.Salvage order) {
@@ -231,7 +240,7 @@ public final class Salvager {
   }
 
   private void goOn(PartitionId partition, Inquiry.Salvage order) {
-    Replica replica = replicas.get(partition);
+    Replica replica = copyFor(partition, order);
     Snapshot copy =
         replica == null ? SalvagedState.empty(partition, order) : replica.state().snapshot();
     replicas.adopt(SalvagedState.after(copy, order));

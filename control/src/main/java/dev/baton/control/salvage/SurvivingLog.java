@@ -20,6 +20,9 @@ public record SurvivingLog(Snapshot committed, List<Entry> tail) {
 
   /** Copies are ranked by this. */
   static Snapshot.TermStart lastEntryOf(Replica replica) {
+    if (isBlank(replica)) {
+      return Snapshot.TermStart.getDefaultInstance();
+    }
     PartitionState state = replica.state();
     List<Entry> tail = tailOf(replica);
     return Snapshot.TermStart.newBuilder()
@@ -27,6 +30,17 @@ public record SurvivingLog(Snapshot committed, List<Entry> tail) {
         .setTerm(tail.isEmpty() ? state.ballot().term() : tail.getLast().getTerm())
         .setIndex(state.index() + tail.size())
         .build();
+  }
+
+  /**
+   * Whether it is only the start of a first leg, which a node with a new journal makes up again.
+   * Its index need not be zero, as that leg may have leapt.
+   */
+  static boolean isBlank(Replica replica) {
+    Route route = replica.route();
+    return replica.state().index() == route.getVersion()
+        && replica.tail().isEmpty()
+        && route.equals(RecoveredState.first(replica.id(), route.getLeg()).getRoute());
   }
 
   /**

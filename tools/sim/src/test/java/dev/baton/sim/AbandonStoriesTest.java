@@ -256,6 +256,36 @@ class AbandonStoriesTest extends Stories {
     demandThatNoNewRecordIsSkipped();
   }
 
+  @Test
+  void aSurvivorOfAnEarlierReleaseIsNotTrustedToLeaveAGap() {
+    start(3, 3);
+    scenario.write(partition, 10);
+    hold();
+    realm.retired(NEW);
+    Machine earlier = realm.cluster(OLD).getLast();
+    wires.alter(
+        (from, _, message) -> from == earlier.id() && message.getFinding().hasHoldings(),
+        message -> {
+          PeerMessage.Builder altered = message.toBuilder();
+          altered.getFindingBuilder().getHoldingsBuilder().clearLeavesGaps();
+          return altered.build();
+        });
+    scenario.runFor(11_000);
+    Incarnation server = realm.cluster(OLD).getFirst().process();
+    var request = new AbandonRequest(NEW, true);
+    var refusals = new ArrayList<Reply>();
+
+    server.run(() -> server.operator().abandon(request, _ -> {}, refusals::add));
+    scenario.runFor(2_000);
+
+    assertThat(refusals)
+        .map(Reply::getReason)
+        .containsExactly(
+            "nodes [%d] would use lost offsets again: start them with this build"
+                .formatted(earlier.id()));
+    assertThat(isOn(NEW)).isTrue();
+  }
+
   private void demandThatNoNewRecordIsSkipped() {
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
     wires.drop((_, to, message) -> isOurs(message) && realm.machine(to).cluster().equals(OLD));
@@ -338,6 +368,23 @@ class AbandonStoriesTest extends Stories {
 
     assertThat(losses).map(Losses.Loss::kind).containsOnly(Losses.Kind.LATEST_WRITES);
     assertThat(readUnchecked(0)).hasSizeGreaterThanOrEqualTo(5);
+  }
+
+  /** A blank node starts every first leg that names it, before it hears where that has gone. */
+  @Test
+  void theEmptyReplicaOfABlankSurvivorIsNoCopy() {
+    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    long used = writeUnchecked("lost", 5);
+    Machine blank = missTheMove();
+    realm.retired(NEW);
+    blank.wipe();
+    blank.start();
+
+    List<Losses.Loss> losses = abandonThrough(realm.cluster(OLD), NEW);
+
+    assertThat(losses).map(Losses.Loss::kind).containsOnly(Losses.Kind.EVERYTHING);
+    assertThat(writeUnchecked("new", 1)).isGreaterThan(used);
   }
 
   private void hold() {

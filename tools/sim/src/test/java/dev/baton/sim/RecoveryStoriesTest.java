@@ -243,6 +243,32 @@ class RecoveryStoriesTest extends Stories {
     demandThatAllIsWhole();
   }
 
+  @Test
+  void aPartitionThatStartedWithALeapKeepsStoresThatOutliveItsJournals() {
+    begin(5, 0);
+    lose(realm.allBut(List.of(realm.machines().getFirst())));
+    scenario.recoverLostDisks();
+    addPartition();
+    write(10);
+    scenario.runFor(1_000);
+    List<Batch> written = clients.readFrom(partition, 0);
+    List<Machine> members = members().stream().toList();
+    members.forEach(it -> it.process().run(() -> it.process().store().flush(() -> {})));
+    scenario.runFor(100);
+    for (Machine machine : members) {
+      machine.kill();
+      machine.drive().damageJournal();
+      check.diskLost(machine.id());
+    }
+    realm.heal();
+    scenario.runFor(3_000);
+
+    recoverThrough(realm.allBut(members).getFirst());
+
+    assertThat(written.getFirst().getBaseOffset()).isEqualTo(GAP_END);
+    assertThat(clients.readFrom(partition, 0)).isEqualTo(written);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void storesThatOutliveEveryJournalAreKept(boolean moved) {
