@@ -7,7 +7,7 @@
 **Cause.** Sarama fills a request up to 100 MiB, as Kafka allows, and the limit was 32. The close also dropped the
 answers to earlier requests, which had been stored.
 
-**Fix.** A Produce request may have 100 MiB, or a quarter of the heap if that is less. It waits for the node's room like
+**Fix.** A Produce request may have 100 MiB, or [a part of the heap](bug-large-produce-fills-heap.md) if that is less. It waits for the node's room like
 any other, and its buffer doubles as it arrives. A request that is too large closes the connection only after the
 earlier ones are answered, and without a reset.
 

@@ -5,6 +5,7 @@ import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.batch;
 import static dev.baton.kafka.Samples.fetch;
 import static dev.baton.kafka.Samples.listOffsets;
+import static dev.baton.kafka.Samples.produce;
 import static dev.baton.kafka.Samples.records;
 import static dev.baton.kafka.Samples.write;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
@@ -16,11 +17,13 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.wire.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -28,6 +31,8 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
@@ -154,6 +159,30 @@ class ReadRoomTest extends OnFakeRealm {
           held.forEach(Runnable::run);
         });
     assertThat(receiveAll(DescribeLogDirsResponseData.class)).hasSize(fit + 10);
+  }
+
+  @Test
+  void aProduceRequestOfOver32MiBTakesTurnsWithThem() throws Exception {
+    int fit = Math.ceilDiv(Limits.NODE_PARTITION_BYTES, Limits.LISTING_BYTES);
+    List<Runnable> held = new ArrayList<>();
+    realm.run(() -> realm.old.heldReplies = held);
+    for (int i = 0; i < fit; i++) {
+      join().send(new DescribeLogDirsRequestData().setTopics(null), 4);
+    }
+    realm.await(() -> held.size() == fit);
+    realm.run(() -> realm.old.heldReplies = null);
+    var request = produce(0, batch(1));
+    var batch = new PartitionProduceData().setRecords(batch(1_000_000));
+    request.topicData().iterator().next().setPartitionData(Collections.nCopies(34, batch));
+
+    var answer = new FutureTask<>(() -> client.call(request, 7, ProduceResponseData.class));
+    Thread.startVirtualThread(answer);
+    Thread.sleep(1_000);
+    assertThat(endOffset(0)).isZero();
+
+    realm.run(() -> held.forEach(Runnable::run));
+    answer.get();
+    assertThat(endOffset(0)).isEqualTo(34);
   }
 
   @Test

@@ -88,6 +88,8 @@ final class ConnectionBudget {
           requestBytes > Limits.FEW_PARTITIONS_BYTES
               ? Limits.PARTITION_EXPANSION * requestBytes
               : 0;
+      // The room for requests lets a second one in beside it, which a small heap cannot hold.
+      case PRODUCE -> requestBytes > Limits.REQUEST_BYTES ? 3 * requestBytes : 0;
       case DESCRIBE_LOG_DIRS, LIST_GROUPS, DESCRIBE_ACLS, DESCRIBE_USER_SCRAM_CREDENTIALS ->
           Limits.LISTING_BYTES;
       default -> 0;

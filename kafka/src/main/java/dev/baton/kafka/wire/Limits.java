@@ -25,8 +25,8 @@ public final class Limits {
 
   public static final int REQUEST_BYTES = 32 << 20;
 
-  /** Sarama fills a request up to Kafka's 100 MiB. A node holds it twice while it is checked. */
-  public static final int PRODUCE_BYTES = Math.max(REQUEST_BYTES, partOfHeap(4, 100 << 20));
+  /** Sarama fills a request up to Kafka's 100 MiB. A node holds it several times over. */
+  public static final int PRODUCE_BYTES = Math.max(REQUEST_BYTES, partOfHeap(10, 100 << 20));
 
   public static final int REQUEST_FIELDS = 250_000;
 
