@@ -14,5 +14,6 @@ room for named partitions, so on a small heap they come one at a time. An eighth
 many partitions wait.
 
 **What remains.** At 400 MiB, two requests of 31 MB for each node can fill a heap, as in the last release.
+They overdraw the room for requests, which `ReadRoomTest.produceRequestsKeepToTheirRoom` shows. It is expected to fail.
 
 **Test.** `ReadRoomTest.aProduceRequestOfOver32MiBTakesTurnsWithThem`.

@@ -21,9 +21,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads that together want more than the node's room for them take turns, and all end well. */
 class ReadRoomTest extends OnFakeRealm {
@@ -183,6 +186,30 @@ class ReadRoomTest extends OnFakeRealm {
     realm.run(() -> held.forEach(Runnable::run));
     answer.get();
     assertThat(endOffset(0)).isEqualTo(34);
+  }
+
+  @Test
+  @ExpectedToFail("the last request overdraws the room by up to 32 MiB, too much for a small heap")
+  void produceRequestsKeepToTheirRoom() throws Exception {
+    List<Runnable> held = new ArrayList<>();
+    realm.run(() -> realm.old.heldReplies = held);
+    var request = produce(0, batch(1));
+    var batch = new PartitionProduceData().setRecords(batch(1_000_000));
+    request.topicData().iterator().next().setPartitionData(Collections.nCopies(31, batch));
+    int fit = Limits.NODE_BYTES_IN_FLIGHT / 31_000_000;
+    var read = new CountDownLatch(fit + 1);
+    for (int i = 0; i <= fit; i++) {
+      RawClient producer = join();
+      Callable<Void> send =
+          () -> {
+            producer.send(request.duplicate(), 7);
+            read.countDown();
+            return null;
+          };
+      Thread.startVirtualThread(new FutureTask<>(send));
+    }
+
+    assertThat(read.await(20, TimeUnit.SECONDS)).as("all were read at once").isFalse();
   }
 
   @Test
