@@ -170,15 +170,38 @@ final class UncleanRecovery {
                   items.stream()
                       .flatMap(item -> IncompleteHistory.of(item, inventory, routesBefore).stream())
                       .toList();
-              next.accept(
-                  inventory,
+              List<LostPartition> lost =
                   items.stream()
                       .flatMap(
                           item -> LostPartition.of(item, inventory, directory, latest).stream())
                       .sorted(Comparator.comparing(LostPartition::id))
-                      .toList());
+                      .toList();
+              List<Integer> unfit = unfitToLeap(lost, inventory);
+              if (unfit.isEmpty()) {
+                next.accept(inventory, lost);
+              } else {
+                failed.accept(
+                    Replies.refused(
+                        "nodes "
+                            + unfit
+                            + " could use lost offsets again: start them with this build"));
+              }
             },
             failed);
+  }
+
+  /** The best copy's node works out the gap, and earlier releases agree only on the first. */
+  private static List<Integer> unfitToLeap(List<LostPartition> lost, Inventory inventory) {
+    return inventory.nodesThatLeaveNoGaps().stream()
+        .filter(
+            node ->
+                lost.stream()
+                    .anyMatch(
+                        it ->
+                            it.best().getNode() == node
+                                && it.id().isData()
+                                && it.leg() >= 2 * Leaps.LEG))
+        .toList();
   }
 
   /**

@@ -263,13 +263,7 @@ class AbandonStoriesTest extends Stories {
     hold();
     realm.retired(NEW);
     Machine earlier = realm.cluster(OLD).getLast();
-    wires.alter(
-        (from, _, message) -> from == earlier.id() && message.getFinding().hasHoldings(),
-        message -> {
-          PeerMessage.Builder altered = message.toBuilder();
-          altered.getFindingBuilder().getHoldingsBuilder().clearLeavesGaps();
-          return altered.build();
-        });
+    answerAsAnEarlierRelease(earlier);
     scenario.runFor(11_000);
     Incarnation server = realm.cluster(OLD).getFirst().process();
     var request = new AbandonRequest(NEW, true);

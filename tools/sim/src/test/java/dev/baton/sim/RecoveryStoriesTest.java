@@ -244,6 +244,32 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  void anEarlierReleaseIsNotTrustedToPassAnEarlierRecovery() {
+    begin(3, 0);
+    write(3);
+    Machine survivor = leader();
+    List<Machine> others = realm.allBut(List.of(survivor));
+    lose(others);
+    scenario.recoverLostDisks();
+    lose(others);
+    answerAsAnEarlierRelease(survivor);
+    // The others can be asked only once they have the catalog.
+    while (!(scenario.askToRecover(survivor, true) instanceof RecoveryPlan plan
+        && plan.partitions().stream()
+            .anyMatch(it -> it.partition().equals("catalog") && it.recovered()))) {
+      scenario.runFor(200);
+    }
+    var answers = new ArrayList<Object>();
+
+    for (int round = 0; round < 10; round++) {
+      answers.add(scenario.askToRecover(others.getFirst(), true));
+      scenario.runFor(1_000);
+    }
+
+    assertThat(answers.getLast()).asString().contains("could use lost offsets again");
+  }
+
+  @Test
   void aPartitionThatStartedWithALeapKeepsStoresThatOutliveItsJournals() {
     begin(5, 0);
     lose(realm.allBut(List.of(realm.machines().getFirst())));

@@ -134,6 +134,17 @@ abstract class Stories {
     return stale;
   }
 
+  /** It no longer says in a poll that it leaves gaps. */
+  void answerAsAnEarlierRelease(Machine earlier) {
+    wires.alter(
+        (from, _, message) -> from == earlier.id() && message.getFinding().hasHoldings(),
+        message -> {
+          PeerMessage.Builder altered = message.toBuilder();
+          altered.getFindingBuilder().getHoldingsBuilder().clearLeavesGaps();
+          return altered.build();
+        });
+  }
+
   void awaitRelease() {
     scenario.runUntil("the release", () -> route().getOpen() && !route().getUnreleased());
   }
