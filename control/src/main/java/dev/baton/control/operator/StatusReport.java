@@ -9,7 +9,9 @@ import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Quorum;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.model.TopicSetting;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts together a {@link RealmStatus} from one node's routes and links. */
 public final class StatusReport {
@@ -141,6 +144,9 @@ public final class StatusReport {
     Collections.sort(restarted);
     String name = item.name();
     LostHistory lost = LostHistory.of(route, host.directory());
+    boolean isLedOutOfReach =
+        route.getOpen() && down.contains(route.getLeader()) && host.directory().isLed(route);
+    RealmStatus.Problem belowMinInSync = ifBelowMinInSync(item, down);
     if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
       unavailable.add(noQuorum(name, down, restarted));
       return Health.UNAVAILABLE;
@@ -149,18 +155,17 @@ public final class StatusReport {
       unavailable.add(
           new RealmStatus.Problem(name, "its recovery is not finished", "run 'baton recover'"));
       return Health.UNAVAILABLE;
-    } else if (route.getOpen()
-        && down.contains(route.getLeader())
-        && host.directory().isLed(route)) {
+    } else if (isLedOutOfReach && belowMinInSync == null) {
       degraded.add(
           new RealmStatus.Problem(
               name,
               "its leader, node " + route.getLeader() + ", has no link with node " + host.node(),
               "mend that link"));
       return Health.MEMBER_DOWN;
-    } else if (isSlowToOpen(item)
-        || down.contains(route.getLeader())
-        || host.directory().participant(route.getLeader(), item.id()) == null) {
+    } else if (!isLedOutOfReach
+        && (isSlowToOpen(item)
+            || down.contains(route.getLeader())
+            || host.directory().participant(route.getLeader(), item.id()) == null)) {
       unavailable.add(new RealmStatus.Problem(name, "a leader is taking over", ""));
       return Health.UNAVAILABLE;
     } else if (hasNoLease(route.getLeader()) && item.id().isData()) {
@@ -170,12 +175,8 @@ public final class StatusReport {
               "its leader, node " + route.getLeader() + ", has no lease and turns clients away",
               "mend that node's links to the catalog's members, or start them"));
       return Health.UNAVAILABLE;
-    } else if (isBelowMinInSync(item, down)) {
-      unavailable.add(
-          new RealmStatus.Problem(
-              name,
-              "nodes " + down + " are down, which leaves fewer than its min.insync.replicas",
-              "start them, add a node to their zone, or lower that config"));
+    } else if (belowMinInSync != null) {
+      unavailable.add(belowMinInSync);
       return Health.UNAVAILABLE;
     } else if (lost != null) {
       lacking.add(new RealmStatus.Problem(name, lost.cause(), lost.remedy()));
@@ -213,9 +214,39 @@ public final class StatusReport {
     return Health.WELL;
   }
 
-  private static boolean isBelowMinInSync(Survey.Item item, List<Integer> down) {
-    int up = item.route().getLeg().getMembersCount() - down.size();
-    return !down.isEmpty() && up < TopicSetting.minInSyncReplicas(item.topic());
+  private RealmStatus.@Nullable Problem ifBelowMinInSync(Survey.Item item, List<Integer> down) {
+    int wanted = TopicSetting.minInSyncReplicas(item.topic());
+    if (wanted == 0) {
+      return null;
+    }
+    int leader = item.route().getLeader();
+    List<Integer> members = Routes.nodes(item.route().getLeg());
+    List<Integer> missing = members.stream().filter(it -> lacks(leader, it)).sorted().toList();
+    if (missing.isEmpty() || members.size() - missing.size() >= wanted) {
+      return null;
+    }
+    String effect = ", which leaves fewer than its min.insync.replicas";
+    return down.containsAll(missing)
+        ? new RealmStatus.Problem(
+            item.name(),
+            "nodes " + missing + " are down" + effect,
+            "start them, add a node to their zone, or lower that config")
+        : new RealmStatus.Problem(
+            item.name(),
+            "its leader, node " + leader + ", has no link with nodes " + missing + effect,
+            "mend that link, or lower that config");
+  }
+
+  /** Writes need the leader's links. This node's own stand in only where the leader is silent. */
+  private boolean lacks(int leader, int member) {
+    NodeDirectory directory = host.directory();
+    if (member == host.node()) {
+      return !directory.isUp(leader);
+    }
+    return member != leader
+        && (directory.isUp(member)
+            ? directory.isCut(leader, member)
+            : leader == host.node() || !directory.reaches(leader, member));
   }
 
   private boolean hasNoLease(int node) {
