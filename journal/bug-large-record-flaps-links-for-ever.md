@@ -8,6 +8,6 @@
 
 **Fix.** Bytes that arrive for an unfinished envelope keep its sender heard (`FrameDecoder`, `Peers.stillReceiving`). That needs no change of protocol. Sending entries in pieces would have let other messages overtake them.
 
-**Cost.** None is new: other partitions' writes on that link still wait behind the record. A receiver of an earlier release keeps the bug.
+**Cost.** Other partitions' writes on that link wait behind the record, [until its sender is judged slow](bug-trickling-leader-stalls-partitions.md). A receiver of an earlier release keeps the bug.
 
 **Test.** `PeersTest.aPeerWhoseLargeEnvelopeIsStillArrivingIsNotSilent`, which fails without the calls, and `PeerTransportTest.thePartsOfALargeEnvelopeShowThatItsSenderLives`.

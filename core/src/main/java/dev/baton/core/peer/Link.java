@@ -38,6 +38,10 @@ final class Link {
   boolean wantsIntroductions;
   long sentSequence;
   long receivedSequence;
+
+  /** How often part of an unfinished envelope has come. */
+  long receivedParts;
+
   int gapsInBeat;
   long resets;
   long peerResets;

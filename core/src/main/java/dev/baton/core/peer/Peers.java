@@ -226,6 +226,7 @@ public final class Peers {
     Link link = directory.link(peer.getNode());
     if (link != null && peer.equals(link.peer)) {
       link.heartbeatTimer.prolong();
+      link.receivedParts++;
     }
   }
 

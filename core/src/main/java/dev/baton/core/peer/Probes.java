@@ -37,6 +37,9 @@ public final class Probes {
   private static final int LAG_OF_A_STARVED_LOOP_MS = 20;
   private static final long OVERDUE_WHEN_BEHIND_MS = 500;
 
+  /** The largest record takes a little less on a link of 100 Mbit/s. */
+  private static final long PATIENCE_FOR_AN_ENVELOPE_MS = 1_500;
+
   /** What is known of one incarnation. */
   private static final class Peer {
     final Link link;
@@ -44,6 +47,7 @@ public final class Probes {
     final Suspicion suspicion = new Suspicion();
     final RoundTrips trips = new RoundTrips();
     long heardSequence;
+    long heardParts;
     @Nullable Suspect accusation;
 
     Peer(Link link, Member incarnation) {
@@ -179,7 +183,7 @@ public final class Probes {
       if (waitMs > Math.max(plain ? 0 : limitMs, evidence.allowedMs)) {
         // While the others are late too there is less to gain.
         peer.suspicion.onLate(
-            peer.heardSequence != peer.link.receivedSequence,
+            peer.heardSequence != peer.link.receivedSequence || isTrickling(peer, nowMs),
             plain || usualMs(peer, RoundTrips::waitMs) <= MIN_LATE_MS
                 ? evidence.points(peer.trips.waitMs())
                 : 1,
@@ -189,6 +193,7 @@ public final class Probes {
         peer.suspicion.onPrompt(!answers(peer) || !throttle.isHoldingBack(), nowMs);
       }
       peer.heardSequence = peer.link.receivedSequence;
+      peer.heardParts = peer.link.receivedParts;
       if (!peer.suspicion.isSuspected()) {
         peer.accusation = null;
       }
@@ -201,6 +206,12 @@ public final class Probes {
         activeUntilMs = nowMs + ACTIVE_FOR_MS;
       }
     }
+  }
+
+  /** An envelope that comes bit by bit keeps its link up, so it must not pass for a pause. */
+  private static boolean isTrickling(Peer peer, long nowMs) {
+    return peer.heardParts != peer.link.receivedParts
+        && peer.trips.overdueMs(nowMs) > PATIENCE_FOR_AN_ENVELOPE_MS;
   }
 
   /** Busy peers make waits of 100 ms or more, and four times theirs would be found out too late. */

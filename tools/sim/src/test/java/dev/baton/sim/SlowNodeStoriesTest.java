@@ -73,6 +73,25 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void aNodeWhoseLargeEnvelopesTrickleOutLosesItsLeadsBeforeTheyEnd() {
+    startBusy(3, 0, PARTITIONS);
+    Machine slow = leader();
+
+    trickleFrom(slow, 20_000);
+
+    assertThat(realm.timeline().runUntil(() -> leads(slow) == 0, 3_000)).isTrue();
+  }
+
+  @Test
+  void aLargeEnvelopeThatSoonEndsIsNoSlowness() {
+    startBusy(3, 0, PARTITIONS);
+
+    trickleFrom(leader(), 1_300);
+
+    assertThat(realm.timeline().runUntil(this::isAnySlow, 5_000)).isFalse();
+  }
+
+  @Test
   void aNodeWithASlowDiskHandsOverWithNoElection() {
     startBusy(3, 0, PARTITIONS);
     Machine slow = leader();
@@ -507,6 +526,16 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     machine.work(
         turnMs.getAsLong(),
         () -> realm.timeline().afterMs(restMs, () -> keepWorking(machine, turnMs, restMs)));
+  }
+
+  private void trickleFrom(Machine sender, long durationMs) {
+    List<Machine> others = realm.allBut(List.of(sender));
+    wires.stall(List.of(sender), others, durationMs);
+    Runnable part =
+        () -> others.forEach(other -> other.process().stillReceiving(sender.process().member()));
+    for (long ms = 0; ms < durationMs; ms += 50) {
+      realm.timeline().afterMs(ms, part);
+    }
   }
 
   private boolean isAnySlow() {

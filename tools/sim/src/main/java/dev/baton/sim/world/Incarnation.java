@@ -166,6 +166,11 @@ public final class Incarnation {
     loop.run(action);
   }
 
+  /** Wires carry whole envelopes, so it is for a story to say that part of one has come. */
+  public void stillReceiving(Member peer) {
+    loop.run(() -> node.stillReceiving(peer));
+  }
+
   /** Passes each later task of the loop to the wrapper, which must run it at once. */
   public void wrapTasks(Executor wrapper) {
     loop.wrapTasks(wrapper);
