@@ -1,5 +1,6 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.port.Observer;
@@ -126,7 +127,7 @@ final class Handoff {
         lookAgainLater(missing);
       }
     }
-    if (!othersHaveTold) {
+    if (!othersHaveTold || mayBeHandedBack(route)) {
       return null;
     }
     List<Integer> running =
@@ -142,6 +143,14 @@ final class Handoff {
         .findFirst()
         .map(this::renewalLedBy)
         .orElse(null);
+  }
+
+  /** The balancer of a released build ignores cuts, and would return the lead again and again. */
+  private boolean mayBeHandedBack(Route route) {
+    Route control = host.routes().get(PartitionId.control(host.cluster()));
+    return !route.hasPlanned()
+        && control != null
+        && !host.directory().runsThisBuild(control.getLeader());
   }
 
   private boolean isReachedByAMember(Route route, int node) {
