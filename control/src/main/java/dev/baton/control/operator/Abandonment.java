@@ -213,7 +213,13 @@ final class Abandonment {
                 (move.getHold() && item.route().hasStandbys())
                     || (!cancelled && scope.isOnSource(item))
                     || (!scope.isOnSource(item)
-                        && Routes.hasHistoryOn(item.route(), move.getFrom())));
+                        && Routes.hasHistoryOn(item.route(), move.getFrom())
+                        && canBeReleased(item.route(), heirs)));
+  }
+
+  /** One with history on the lost cluster drains until that has retired, so it cannot go first. */
+  private static boolean canBeReleased(Route route, List<String> heirs) {
+    return route.getFormerList().stream().allMatch(it -> heirs.contains(it.getCluster()));
   }
 
   /** An ordinary retirement keeps the move, but sets it running, and voids no plan. */

@@ -31,6 +31,14 @@ class AbandonmentTest {
     assertThat(wouldEnd(List.of("old"), on("new").setStandbys(OLD))).isFalse();
   }
 
+  @Test
+  void aPartitionThatDrainsUntilTheLostClusterRetiresDoesNotHoldThatUp() {
+    Seats lost = Seats.newBuilder().setCluster("lost").addNodes(2).build();
+
+    assertThat(wouldEnd(BOTH, on("new").addFormer(OLD).addFormer(lost))).isFalse();
+    assertThat(wouldEnd(BOTH, on("new").addFormer(lost).setStandbys(OLD))).isTrue();
+  }
+
   private static Route.Builder on(String cluster) {
     return Route.newBuilder().setLeg(Leg.newBuilder().setCluster(cluster));
   }
