@@ -92,9 +92,22 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 Each has who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../README.md#known-issues) are those that are open.
 
+- [The journal passed its planned size on a small disk](bug-H11.md)
+- [A commit that fell to 0 was the bench's own](bug-W1-is-true-out-of-range.md)
+- [A batch that went wrong on its way to a disk was served](bug-W10-damaged-batch-served.md)
+- [After a recovery, an offset may hold another record](bug-W12-recover.md)
+- [After a recovery, the retry of a batch from the store was stored again](bug-W12-store-retry-twice.md)
+- [Abandon gave lost offsets to new records](bug-W13-abandon-skips.md)
+- [A cluster that is restored from backups serves its old state](bug-W14-restored-cluster-serves-old-state.md)
+- [A direct batch overtook forwarded ones when the old leader paused](bug-W5-pause-reorders.md)
+- [A drain made kafkajs report success for dropped messages](bug-W6-kafkajs-drain.md)
+- [Stopping a node fails the sends of idempotent Sarama 1.45](bug-W7-sarama-stop.md)
+- [Other records under a used sequence were acknowledged and dropped](bug-W8-other-records-dropped.md)
 - [Abandoning a third cluster ended the hold of another move](bug-abandon-ends-other-hold.md)
 - [After abandon, a disk that turned up served records that were given up](bug-abandon-found-disk-splits.md)
 - [Abandon started a partition at offsets that a recovery had given out](bug-abandon-reuses-recovered-offsets.md)
+- [`abandon` took a blank node's empty replica for a copy](bug-abandon-takes-blank-for-copy.md)
+- [`abandon` waited for a move that was waiting for it](bug-abandon-waits-for-move-that-waits.md)
 - [An acknowledged config came back after it was undone](bug-acknowledged-config-comes-back.md)
 - [A move dropped writes that ask for no acknowledgement](bug-acks0-lost-after-close.md)
 - [ACLs within the limits filled the catalog, and no node started again](bug-acl-hosts-fill-catalog.md)
@@ -108,6 +121,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Fetches with small limits read whole batches without bound](bug-catch-up-fetches-fill-heap.md)
 - [A deposed leader held its clients for as long as a cut lasted](bug-clients-stuck-on-deposed-leader.md)
 - [A clock that was ahead stopped retention](bug-clock-ahead-stops-retention.md)
+- [Offsets that were copied with their leader epochs were refused, or stopped a Java group](bug-copied-offsets-refused.md)
 - [With logins on, a cluster that is cut from the catalog stops after 30 s](bug-cut-cluster-loses-lease.md)
 - [A cut-off node served a deleted topic as its successor](bug-cut-node-serves-deleted-topic.md)
 - [A partition without a quorum slowed its node's healthy partitions](bug-dead-partition-stalls-node.md)
@@ -130,7 +144,6 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A partition at its limits killed small nodes at each checkpoint](bug-full-partition-kills-checkpoint.md)
 - [A viewer's glob froze or halted nodes](bug-glob-freezes-node.md)
 - [Members took the heap long before their budget refused one](bug-group-budget-undercounts.md)
-- [The journal passed its planned size on a small disk](bug-H11.md)
 - [A halting upgrade killed its restart command](bug-halt-kills-restart-command.md)
 - [One Heartbeat halted its coordinator](bug-heartbeat-halts-coordinator.md)
 - [Partitions that were created during a hold had no standbys](bug-hold-misses-new-partitions.md)
@@ -139,9 +152,14 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A Java admin client that purged records was never sent on in a move](bug-java-41-delete-records-stranded.md)
 - [kafka-go reported "Rebalance In Progress" in planned steps](bug-kafka-go-sync-refused.md)
 - [A drain gave up on kafka-python 2.0.2 before it had followed](bug-kafka-python-202-never-sent-on.md)
+- [A broker left out of Metadata broke idempotent kafkajs](bug-kafkajs-unlisted-broker-fails-sends.md)
 - [A follower that kept stalling killed both healthy nodes](bug-lagging-follower-kills-majority.md)
+- [One very large batch stopped all but the smallest writes of its node](bug-large-batch-starves.md)
 - [Large batches ran through a small disk's reserve](bug-large-batches-overrun-reserve.md)
+- [Produce requests of 98 MB killed nodes with small heaps](bug-large-produce-fills-heap.md)
 - [One large record on a slow link made healthy nodes call each other down](bug-large-record-flaps-links-for-ever.md)
+- [After one large record, a link's queue took a hundred times its size](bug-large-record-inflates-link-buffers.md)
+- [Records of 16 MB can fill a heap of 256 MiB](bug-largest-batches-fill-heap.md)
 - [Reading the largest batches leaked native memory](bug-largest-batches-leak-native-memory.md)
 - [The only holder of a history was called safe to stop](bug-last-copy-called-safe.md)
 - [A node that woke from a pause brought back a deleted ACL and a replaced password](bug-late-acl-undoes-revocation.md)
@@ -162,6 +180,8 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A node that was safe to stop took all writes of `min.insync.replicas=3` topics with it](bug-min-isr-upgrade-stalls.md)
 - [A missing segment halted the node](bug-missing-segment-halts.md)
 - [A mistyped `cluster` barred a node id](bug-mistyped-cluster-bars-node-id.md)
+- [`abandon` listed a gap that a survivor of the last release did not leave](bug-mixed-abandon-leaves-no-gap.md)
+- [In a realm of mixed builds, a later `recover` gave lost offsets to new records](bug-mixed-recover-reuses-offsets.md)
 - [After a quick move back, nodes turned producers away](bug-move-back-shuts-out-producer.md)
 - [A planned move fenced a restarted static member](bug-move-fences-static-member.md)
 - [A planned move made a group forget its members' other assignors](bug-move-forgets-assignors.md)
@@ -173,6 +193,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A node with an empty disk killed the nodes that filled it](bug-new-disk-kills-its-teachers.md)
 - [One OffsetFetch filled its coordinator's heap](bug-offset-fetch-fills-heap.md)
 - [Look-ups by time killed every node](bug-offsets-for-times-fills-heap.md)
+- [With one link down in mid-upgrade, leaders changed without end](bug-old-controller-hands-leads-back.md)
 - [A repeated commit rewound the offset once its member's epoch had risen](bug-old-epoch-commit-rewinds.md)
 - [PLAIN took the old password after a new one was set](bug-old-password-works-with-plain.md)
 - [A store outlived its journal, and was believed](bug-old-records-in-new-topic.md)
@@ -181,6 +202,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [One cut link hid a node's clients from `retire`](bug-one-link-hides-clients-from-retire.md)
 - [With one link to the controller down, a restarted node never served](bug-one-link-keeps-restarted-node-out.md)
 - [With logins on, one broken link stopped a node's partitions](bug-one-link-lapses-leader.md)
+- [With one link down, `status` misjudged topics that need all their members](bug-one-link-misjudges-min-isr.md)
 - [With one link down, the node between its ends was called safe to stop](bug-one-link-safe-to-stop.md)
 - [One broken link stopped a move](bug-one-link-stops-move.md)
 - [With one link down, a node kept consumers whose coordinator it could not reach](bug-one-link-strands-groups.md)
@@ -205,7 +227,9 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After a recovery, an upgrade could not go back](bug-recovery-gap-halts-rollback.md)
 - [A running consumer skipped the first records of a recreated topic](bug-recreated-topic-silently-skipped.md)
 - [Creating a topic anew under a running Java group stopped the group for good](bug-recreated-topic-stalls-group.md)
+- [A running librdkafka consumer stops, or skips, when its topic is created anew](bug-recreated-topic-stalls-librdkafka.md)
 - [One regular expression halted one node after another](bug-regex-halts-every-node.md)
+- [`recover` gave up the whole stores of a partition that had started with a leap](bug-regrown-partition-gives-up-stores.md)
 - [A lost disk replaced the records of a partition that was added again](bug-regrown-partition-loses-records.md)
 - [A partition that was added again shared its identity with a lost one](bug-regrown-partition-splits.md)
 - [A restarted node released a hold while the target was down](bug-release-by-restarted-node.md)
@@ -233,6 +257,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A static member with no rebalance timeout flooded the log](bug-static-member-floods-log.md)
 - [The retry of a stored batch was called not stored](bug-stored-retry-called-not-stored.md)
 - [A third recovery used lost offsets again](bug-third-recovery-reuses-offsets.md)
+- [A large record on one node's slow link stalled all the partitions that it led](bug-trickling-leader-stalls-partitions.md)
 - [A second process with a live node's id left the real node cut off](bug-twin-leaves-node-unreachable.md)
 - [Two faults among three members stall a partition](bug-two-faults-stall-a-partition.md)
 - [Changes of users and ACLs went unrecorded, and a viewer could load the disks](bug-unaudited-access-and-viewers-rate.md)
@@ -242,16 +267,6 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A store of an earlier release stayed set aside for ever](bug-upgrade-bad-journal-fills-disk.md)
 - [Clocks that differ halted an upgrade](bug-upgrade-subtracts-wall-clocks.md)
 - [`verify` does not read a journal that was checked just before](bug-verify-skips-journal.md)
-- [A commit that fell to 0 was the bench's own](bug-W1-is-true-out-of-range.md)
-- [A batch that went wrong on its way to a disk was served](bug-W10-damaged-batch-served.md)
-- [After a recovery, an offset may hold another record](bug-W12-recover.md)
-- [After a recovery, the retry of a batch from the store was stored again](bug-W12-store-retry-twice.md)
-- [Abandon gave lost offsets to new records](bug-W13-abandon-skips.md)
-- [A cluster that is restored from backups serves its old state](bug-W14-restored-cluster-serves-old-state.md)
-- [A direct batch overtook forwarded ones when the old leader paused](bug-W5-pause-reorders.md)
-- [A drain made kafkajs report success for dropped messages](bug-W6-kafkajs-drain.md)
-- [Stopping a node fails the sends of idempotent Sarama 1.45](bug-W7-sarama-stop.md)
-- [Other records under a used sequence were acknowledged and dropped](bug-W8-other-records-dropped.md)
 - [Look-ups of offsets failed after a planned move](bug-watermarks-refused-after-move.md)
 - [Emptied source nodes counted as holders of a history](bug-wiped-source-counts-as-holder.md)
 - [One wrong clock expired records, and delivered scheduled messages early](bug-wrong-clock-expires.md)
