@@ -91,6 +91,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 ## Bugs
 
 Each has who found it, how it showed, its cause, the fix with its cost, and the test. [The known issues](../README.md#known-issues) are those that are open.
+[What the fixes cost](cost-of-correctness.md) was also measured for all of them together.
 
 - [The journal passed its planned size on a small disk](bug-H11.md)
 - [A commit that fell to 0 was the bench's own](bug-W1-is-true-out-of-range.md)

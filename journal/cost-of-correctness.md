@@ -1,0 +1,25 @@
+# What the bug fixes cost
+
+[The fixes](README.md#bugs) since `dee16b6c` added a CRC on each member and each read, budgets in front of reads and writes, and proofs before
+trims. This is their cost together. It was not split by fix.
+
+The two builds took turns on an idle 32-core AMD EPYC virtual machine, trained, three runs each. The later one is `c5181c10`. Every run passed the bench's checks.
+
+```sh
+export SERVER_CORES=0-19 CLIENT_CORES=20-31 SECONDS_TIMED=10
+scripts/measure share --warm-up 25s
+scripts/measure move --load depot --warm-up 20s
+```
+
+| What | `dee16b6c` | With the fixes |
+|---|---|---|
+| `share`: server CPU for a message, µs | 88, 72, 69 | 85, 79, 76 |
+| Of that, the thread that replicates | 27, 22, 21 | 29, 26, 25 |
+| `share`: heap allocated for a message, KB | 4.3, 4.2, 4.3 | 6.1, 6.0, 6.1 |
+| `share`: acknowledgement p99, ms | 70, 27, 30 | 99, 75, 39 |
+| `share`: worst wait, ms | 179, 160, 145 | 256, 187, 118 |
+| `depot` move: released after, s | 12.4, 12.3, 12.2 | 12.6, 12.5, 12.7 |
+| `depot` move: worst wait, ms | 144, 118, 104 | 124, 155, 125 |
+
+A message costs about a tenth more CPU at the median, and 40% more garbage. The thread that replicates sets a node's highest rate, and takes
+about a fifth more, so that rate has probably fallen as much. It was not measured. The p99 was worse in each pair of runs. A move is much the same.
