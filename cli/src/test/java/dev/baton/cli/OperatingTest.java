@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.cli.ScriptedNode.Answer;
 import dev.baton.core.api.Audit;
+import dev.baton.core.api.Losses;
 import dev.baton.core.api.MovePlan;
 import dev.baton.core.api.MoveStatus;
 import dev.baton.core.api.RealmStatus;
@@ -218,6 +219,40 @@ class OperatingTest {
         200,
         new UpgradeStatus(
             state, "old", "", List.of(), List.of(7), List.of(), "restarting", "", restart));
+  }
+
+  @Test
+  void aClusterThatOnlyTheSurvivorsCannotReachIsNotAbandoned() throws IOException {
+    List<String> rounds =
+        node.on(
+            AdminRoute.ABANDON,
+            new Answer(200, new Losses("new", false, List.of())),
+            new Answer(200, new Losses("new", true, List.of())));
+    try (var cutOff = new ScriptedNode()) {
+      node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, cutOff));
+      cutOff.on(AdminRoute.STATUS, newClusterAsSeenBy(8, cutOff));
+
+      run("abandon", "new", "--accept-loss").assertFailsWith("new is only cut off: nodes [8]");
+    }
+    assertThat(rounds).singleElement().asString().contains("\"acceptLoss\":false");
+  }
+
+  @Test
+  void aSurvivorAtALostNodesAddressDoesNotPassForIt() {
+    node.on(
+        AdminRoute.ABANDON,
+        new Answer(200, new Losses("new", false, List.of())),
+        new Answer(200, new Losses("new", true, List.of())));
+    node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, node));
+
+    assertThat(run("abandon", "new", "--accept-loss").exitCode()).isZero();
+  }
+
+  private static Answer newClusterAsSeenBy(int asked, ScriptedNode at) {
+    var only = new RealmStatus.NodeStatus(8, "a", "", at.address(), "down", 0, 0, "", "", 4, "");
+    var lost = new RealmStatus.ClusterStatus("new", "packs", false, 0, List.of(only));
+    return new Answer(
+        200, new RealmStatus(asked, "serving", 4, List.of(lost), 0, 0, 0, 0, 0, 0, List.of()));
   }
 
   private static Answer oldClusterAtLevel(int level) {

@@ -94,6 +94,11 @@ public final class AdminClient {
     this(addresses, new AdminAccess(secret, null), timeout);
   }
 
+  /** A client with the same secret, for one other node. */
+  public AdminClient at(String address, Duration timeout) {
+    return new AdminClient(List.of(address), access, timeout, searchPatience);
+  }
+
   /** Only a cluster's first seed accepts this, so it goes on after a refusal too. */
   public void init() throws AdminException {
     call(AdminRoute.INIT, NO_BODY);

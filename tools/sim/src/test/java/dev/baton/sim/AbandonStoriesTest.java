@@ -94,6 +94,24 @@ class AbandonStoriesTest extends Stories {
   }
 
   @Test
+  @ExpectedToFail("It must go on if the other cluster is lost, and cannot tell that from a cut")
+  void aClusterThatIsCutOffFromTheOperatorTooAcknowledgesNothingOnceAbandoned() {
+    start(3, 3);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    hold();
+    Incarnation cutOff = leader().process();
+    wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    abandonThrough(realm.cluster(OLD), NEW);
+    var replies = new ArrayList<Reply>();
+
+    var clients = new UncheckedClients(scenario, new Dice(1));
+    cutOff.run(() -> clients.write(cutOff, partition, (_, _, _) -> {}, replies::add));
+    scenario.runFor(5_000);
+
+    assertThat(replies).noneMatch(Replies::isOk);
+  }
+
+  @Test
   void aTargetGivesUpTheHistoryThatItHadNotCopiedAndTheReportSaysSo() {
     start(3, 3);
     scenario.write(partition, 10);
