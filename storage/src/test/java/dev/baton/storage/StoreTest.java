@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreTest {
   static final PartitionId PARTITION = new PartitionId(16, 0);
@@ -151,7 +150,6 @@ class StoreTest {
   }
 
   @Test
-  @ExpectedToFail("a check that comes in the rest after the last one is answered unread")
   void aCheckOfALongJournalFindsDamageThatCameJustAfterTheLastCheck() throws IOException {
     start(StoreFormat.SEGMENTS);
     LongStream.range(0, 9).forEach(i -> node.journal().append(Samples.record(i, 1 << 20)));

@@ -43,7 +43,12 @@ public final class Inspections {
 
   private static final class Run {
     final Map<PartitionId, Job> jobs = new HashMap<>();
+    final long id;
     long askedAtMs;
+
+    Run(long id) {
+      this.id = id;
+    }
   }
 
   private final Host host;
@@ -51,6 +56,7 @@ public final class Inspections {
   private final Calls calls;
   private final Inquiries inquiries;
   private final Map<Long, Run> runs = new HashMap<>();
+  private long runsBegun;
 
   public Inspections(Host host, CatalogCopy catalog, Calls calls, Inquiries inquiries) {
     this.host = host;
@@ -93,12 +99,14 @@ public final class Inspections {
 
   private void begin(
       Inspection.Request request, List<Survey.Item> left, long nowMs, Consumer<Inspection> done) {
-    Run run = runs.computeIfAbsent(request.run(), _ -> new Run());
+    Run run =
+        runs.computeIfAbsent(
+            request.run(), _ -> new Run(host.self().getIncarnation() + ++runsBegun));
     run.askedAtMs = nowMs;
     run.jobs.keySet().removeIf(partition -> partition.packed() <= request.after());
     var page = new ArrayList<Job>();
     for (Survey.Item item : left.subList(0, Math.min(left.size(), PAGE_PARTITIONS))) {
-      Job job = run.jobs.computeIfAbsent(item.id(), _ -> new Job(item, request));
+      Job job = run.jobs.computeIfAbsent(item.id(), _ -> new Job(item, request, run.id));
       if (job.attempts == 0) {
         job.examine();
       }
@@ -134,13 +142,15 @@ public final class Inspections {
   private final class Job {
     final Survey.Item item;
     final Inspection.Request request;
+    final long runId;
     int attempts;
     boolean finished;
 
     /** None for a partition that has been deleted meanwhile. */
     Inspection.@Nullable Partition row;
 
-    Job(Survey.Item item, Inspection.Request request) {
+    Job(Survey.Item item, Inspection.Request request, long runId) {
+      this.runId = runId;
       this.item = item;
       this.request = request;
     }
@@ -202,6 +212,7 @@ public final class Inspections {
 
     private Examine.Builder question() {
       return Examine.newBuilder()
+          .setInspection(runId)
           .setBytesPerSecond(
               request.bytesPerSecond() > 0
                   ? request.bytesPerSecond()

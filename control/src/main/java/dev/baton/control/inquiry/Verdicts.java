@@ -77,6 +77,9 @@ final class Verdicts {
           Verdict.BEHIND,
           "node %s is behind by %s entries of the log".formatted(node, found.getEntriesBehind()));
     }
+    if (found.getUnmended()) {
+      note(Verdict.DAMAGED, "node " + node + " has a damaged file, and no room to write it again");
+    }
     // A node that is not a member yet, or no longer, need not hold anything either.
     boolean copying =
         found.getRoute().getUnreleased() || Routes.member(found.getRoute().getLeg(), node) == null;

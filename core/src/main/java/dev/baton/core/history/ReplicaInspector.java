@@ -33,6 +33,7 @@ public final class ReplicaInspector {
   private final Host host;
   private final Replicas replicas;
   private final HistoryRepair historyRepair;
+  private final DiskChecks diskChecks;
   private final Pace pace;
   private final Deque<Job> waiting = new ArrayDeque<>();
   private long bytesPerSecond;
@@ -42,6 +43,7 @@ public final class ReplicaInspector {
     this.host = host;
     this.replicas = replicas;
     this.historyRepair = historyRepair;
+    this.diskChecks = new DiskChecks(host);
     this.pace = new Pace(host.scheduler(), () -> bytesPerSecond, this::next);
   }
 
@@ -73,12 +75,16 @@ public final class ReplicaInspector {
     } else {
       bytesPerSecond = request.getBytesPerSecond();
       // Until they are flushed, recent records would be read from memory.
-      Runnable enqueue =
-          () -> {
-            waiting.add(job);
-            next();
-          };
-      host.store().flush(() -> host.store().checkLayout(() -> host.journal().check(enqueue)));
+      host.store()
+          .flush(
+              () ->
+                  diskChecks.run(
+                      request.getInspection(),
+                      sound -> {
+                        job.found.setUnmended(!sound);
+                        waiting.add(job);
+                        next();
+                      }));
     }
   }
 

@@ -36,7 +36,7 @@ public interface Journal {
 
   /**
    * Reads back what a restart would replay, and runs the action once that is sound. Damage is left
-   * behind by checkpoints in new files. A long journal that has just been read is not read again.
+   * behind by checkpoints in new files. Calls that come during one reading share the next.
    */
   void check(Runnable done);
 

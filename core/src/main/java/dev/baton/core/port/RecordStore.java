@@ -78,6 +78,11 @@ public interface RecordStore extends BatchSink {
    */
   void checkLayout(Runnable done);
 
+  /** Whether that check has found damage whose repair waits for room on the disk. */
+  default boolean lacksRoomToRepair() {
+    return false;
+  }
+
   /** Stops holding a range, and frees its space in time. It can be added again afterwards. */
   void remove(PartitionId partition, long fromOffset, long toOffset);
 

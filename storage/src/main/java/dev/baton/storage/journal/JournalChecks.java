@@ -18,12 +18,6 @@ import org.slf4j.LoggerFactory;
 final class JournalChecks {
   private static final Logger LOG = LoggerFactory.getLogger(JournalChecks.class);
 
-  /** An inspection asks once for each partition, so a round is followed by a rest at this rate. */
-  private static final long BYTES_PER_MS = 8_000;
-
-  /** Nobody waits for the end of a longer rest. */
-  private static final long SHORT_REST_MS = 1_000;
-
   private static final long RETRY_MS = 200;
 
   private final JournalFolder folder;
@@ -32,7 +26,6 @@ final class JournalChecks {
   private final LongConsumer leaveFilesThrough;
   private List<Runnable> nextRound = new ArrayList<>();
   private boolean busy;
-  private boolean restingLong;
   private long lastFileToLeave = -1;
 
   /**
@@ -50,10 +43,6 @@ final class JournalChecks {
   }
 
   void request(Runnable done) {
-    if (restingLong) {
-      workers.onLoop(done);
-      return;
-    }
     nextRound.add(done);
     if (!busy) {
       beginRound();
@@ -61,7 +50,6 @@ final class JournalChecks {
   }
 
   private void beginRound() {
-    restingLong = false;
     busy = !nextRound.isEmpty();
     if (busy) {
       read(takeWaiting());
@@ -83,7 +71,7 @@ final class JournalChecks {
           workers.onLoop(
               () -> {
                 if (sound) {
-                  endRound(round, through - manifest.firstFilePosition());
+                  endRound(round);
                 } else {
                   repair(round, manifest);
                 }
@@ -111,13 +99,8 @@ final class JournalChecks {
     workers.onLoopAfter(RETRY_MS, () -> read(round));
   }
 
-  private void endRound(List<Runnable> round, long bytes) {
-    long restMs = Math.max(0, bytes) / BYTES_PER_MS;
-    restingLong = restMs > SHORT_REST_MS;
-    if (restingLong) {
-      round.addAll(takeWaiting());
-    }
-    workers.onLoopAfter(restMs, this::beginRound);
+  private void endRound(List<Runnable> round) {
     round.forEach(Runnable::run);
+    beginRound();
   }
 }

@@ -56,6 +56,8 @@ public final class PackFiles extends RecordFiles {
   /** Packs that a start would set aside. Their runs are still known, so they can be rewritten. */
   private final Set<RunFile> damaged = ConcurrentHashMap.newKeySet();
 
+  private volatile boolean lacksRoomToRepair;
+
   private PackFiles(Disk folder, StorageSettings settings, boolean isSetAside) throws IOException {
     super(folder, _ -> {});
     this.isSetAside = isSetAside;
@@ -95,6 +97,8 @@ public final class PackFiles extends RecordFiles {
     }
     List<MergePolicy.Usage> live = usage().stream().filter(it -> it.liveBytes() > 0).toList();
     DiskSpace space = folder.space();
+    lacksRoomToRepair =
+        live.stream().anyMatch(it -> damaged.contains(it.pack()) && !MergePolicy.fits(it, space));
     List<RunFile> inputs =
         live.stream()
             .filter(it -> damaged.contains(it.pack()) && MergePolicy.fits(it, space))
@@ -132,6 +136,11 @@ public final class PackFiles extends RecordFiles {
   public boolean hasDamagedLayout() {
     damaged.retainAll(sizes.keySet());
     return !damaged.isEmpty();
+  }
+
+  @Override
+  public boolean lacksRoomToRepair() {
+    return lacksRoomToRepair;
   }
 
   private List<MergePolicy.Usage> usage() {

@@ -67,6 +67,11 @@ public abstract class RecordFiles {
     return false;
   }
 
+  /** Whether the last {@link #tidy} had no room to. */
+  public boolean lacksRoomToRepair() {
+    return false;
+  }
+
   /** The next of the losses that writes, syncs and merges have come upon. They go on without it. */
   public final @Nullable DamagedRecordsException pollLoss() {
     return losses.poll();

@@ -284,6 +284,11 @@ public final class BufferedStore implements RecordStore {
   }
 
   @Override
+  public boolean lacksRoomToRepair() {
+    return files.lacksRoomToRepair();
+  }
+
+  @Override
   public void checkLayout(Runnable done) {
     layoutChecks.request(done);
   }

@@ -69,13 +69,7 @@ class DamageStoriesTest extends Stories {
     victim.start();
     scenario.runFor(2_000);
     awaitRelease();
-    MemoryDisk packs = victim.drive().contents().folder("packs");
-    for (String name : packs.list().stream().filter(it -> it.endsWith(".pack")).toList()) {
-      try (DiskFile pack = packs.open(name)) {
-        pack.write(pack.size() - 8, ByteBuffer.allocate(8));
-        pack.sync();
-      }
-    }
+    MemoryDisk packs = damageTheDirectoriesOfPacks(victim);
 
     scenario.inspect(Inspection.Depth.ALL);
     victim.powerOff();
@@ -84,6 +78,37 @@ class DamageStoriesTest extends Stories {
 
     assertThat(packs.list()).noneMatch(name -> name.endsWith(".damaged"));
     assertThat(digestAt(victim)).isEqualTo(digestAt(leader()));
+  }
+
+  @Test
+  void anInspectionReportsADamagedPackThatThereIsNoRoomToRewrite() throws IOException {
+    start(3, 3);
+    changeLeader(Change.HANDOFF);
+    awaitRelease();
+    scenario.write(partition, 100);
+    scenario.inspect(Inspection.Depth.ALL);
+    scenario.runFor(5_000);
+    Machine victim = follower(0);
+    damageTheDirectoriesOfPacks(victim);
+    victim.drive().fill(1_000);
+
+    assertThat(scenario.inspect(Inspection.Depth.ALL).orElseThrow().getFirst().flaws())
+        .containsExactly(
+            "node " + victim.id() + " has a damaged file, and no room to write it again");
+
+    victim.drive().heal();
+    new Recovery(scenario).demandThatAllVerifies();
+  }
+
+  private static MemoryDisk damageTheDirectoriesOfPacks(Machine victim) throws IOException {
+    MemoryDisk packs = victim.drive().contents().folder("packs");
+    for (String name : packs.list().stream().filter(it -> it.endsWith(".pack")).toList()) {
+      try (DiskFile pack = packs.open(name)) {
+        pack.write(pack.size() - 8, ByteBuffer.allocate(8));
+        pack.sync();
+      }
+    }
+    return packs;
   }
 
   @ParameterizedTest

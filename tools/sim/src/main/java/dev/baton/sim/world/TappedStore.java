@@ -114,6 +114,11 @@ final class TappedStore implements RecordStore {
   }
 
   @Override
+  public boolean lacksRoomToRepair() {
+    return store.lacksRoomToRepair();
+  }
+
+  @Override
   public void checkLayout(Runnable done) {
     store.checkLayout(done);
   }
