@@ -1,16 +1,28 @@
-# A cluster that is restored from backups serves its old state
+# A cluster that was restored from backups served its old state
 
-A known issue, shown on real processes by the model tester whose part was recovery. **It is still open.** All three
-nodes were restored. They served the old records, and gave lost offsets to new ones.
+A known issue, shown on real processes by the model tester whose part was recovery. All three nodes were restored. They
+served the old records, and gave lost offsets to new ones.
 
-**Why it cannot be detected.** A backup is what a power loss at that instant would have left, and a cluster must restart
-by itself after one. Every input of every node is then the same in both cases. File times and inode numbers are no
-evidence: snapshots of a volume keep them, and a folder that is moved to a new machine does not.
+**Cause.** A backup has the bytes that a power loss would have left, and the disk's id. So all members together were a
+quorum.
 
-**Evidence from outside** is partial. A linked cluster and a client's leader epoch know of changes of leader, not of
-writes, and in this find there were none. A fetch with an epoch that the partition never had is refused. The cluster is
-not stopped by one, or any client could stop it. Using a linked cluster's later catalog was not attempted.
+**Fix.** A disk that is known to be restored counts as lost. The rules for lost disks then do the rest: peers repair a
+minority, more stop the partition, `status` says why, and `recover` goes on from the best copy after a gap.
 
-**What an operator can do** is restore a minority and run `recover`, which leaves a gap. The manual now says so.
+| Evidence | Use |
+|---|---|
+| No tool copies a file's time of birth | `Origin` notes it. A copy that lies where the original did gets another id |
+| The operator knows | An empty file named `restored` has the same effect |
+| A client's leader epoch | None beyond refusing that client. It counts leaders, not writes, and any client could stop a cluster with it |
 
-**Test.** `RecoveryStoriesTest.aClusterThatIsRestoredFromBackupsUsesNoOffsetAgain`, expected to fail.
+**Cost.** Two restored members of three now wait for `recover`. They used to follow the third, which may have lagged. So does
+a cluster whose folders were all copied back in place with nothing lost, unless `origin` is deleted.
+
+**What cannot be detected.** A volume's snapshot keeps the times, and is what a power loss at that instant leaves. A copy on
+another disk is what a move to new machines leaves. After both, a cluster must start by itself, and every input of every node
+is the same.
+
+**Tests.** `RealFilesTest.aCopyThatTakesAFoldersPlaceIsAnotherDiskToLegs`,
+`RecoveryStoriesTest.aClusterThatKnowsItIsRestoredWaitsForARecoveryWhichKeepsTheBackupsRecords`, and for what is left
+`aClusterThatIsRestoredFromBackupsUsesNoOffsetAgain`, which is expected to fail. The fault suite deletes `origin` from what
+it restores, so that its restores stay undetected.

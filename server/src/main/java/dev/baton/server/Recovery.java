@@ -49,7 +49,7 @@ record Recovery(
     Member self =
         Member.newBuilder()
             .setNode(config.nodeId())
-            .setDisk(storage.diskId())
+            .setDisk(storage.memberDiskId())
             .setIncarnation(entropy.nextLong(1, Long.MAX_VALUE))
             .build();
     var node =

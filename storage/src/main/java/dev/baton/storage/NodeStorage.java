@@ -33,6 +33,7 @@ public final class NodeStorage implements AutoCloseable {
   private final RandomGenerator random;
   private final Workers workers;
   private final StoreFormat format;
+  private final Origin origin;
   private Stores stores;
   private Identity identity;
   private FileJournal journal;
@@ -47,6 +48,7 @@ public final class NodeStorage implements AutoCloseable {
     random = host.random();
     workers = new Workers(host);
     this.format = format;
+    origin = new Origin(disk, random);
     stores = openStores();
     journal = openJournal();
   }
@@ -104,6 +106,14 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   /**
+   * The id by which legs name this disk. A restored one may lack what it had acknowledged, so it
+   * gets another, and quorums count it as lost.
+   */
+  public long memberDiskId() {
+    return identity.diskId() ^ origin.restoreId();
+  }
+
+  /**
    * Gives the journal's records in order. Call it once, on the protocol loop, before any append.
    * What the consumer adds to the store is written inside this call when memory runs short.
    *
@@ -122,7 +132,7 @@ public final class NodeStorage implements AutoCloseable {
           damage);
     }
     stores.start(journal::resume);
-    stores.current().alsoCheck(() -> identity.mend(disk));
+    stores.current().alsoCheck(this::mendSmallFiles);
   }
 
   /**
@@ -188,6 +198,11 @@ public final class NodeStorage implements AutoCloseable {
     } catch (IOException failure) {
       LOG.warn("Could not close {}", disk, failure);
     }
+  }
+
+  private void mendSmallFiles() throws IOException {
+    identity.mend(disk);
+    origin.mend();
   }
 
   private void tidyIfLow(DiskSpace space) {

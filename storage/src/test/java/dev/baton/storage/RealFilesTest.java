@@ -87,6 +87,31 @@ class RealFilesTest {
   }
 
   @Test
+  void aCopyThatTakesAFoldersPlaceIsAnotherDiskToLegs() throws Exception {
+    Path data = dir.resolve("data");
+    long id = memberDiskId(data);
+    assertThat(memberDiskId(data)).isEqualTo(id);
+    Files.move(data, dir.resolve("backup"));
+
+    copy(dir.resolve("backup"), data);
+
+    assertThat(memberDiskId(data)).isNotEqualTo(id).isEqualTo(memberDiskId(data));
+    assertThat(diskId(data)).as("its journal and its store stay").isEqualTo(id);
+  }
+
+  @Test
+  void aCopyElsewhereIsTheSameDiskUnlessItIsMarkedAsRestored() throws Exception {
+    long id = memberDiskId(dir.resolve("a/data"));
+    copy(dir.resolve("a"), dir.resolve("b"));
+    Path data = dir.resolve("b/data");
+    assertThat(memberDiskId(data)).isEqualTo(id);
+
+    Files.createFile(data.resolve("restored"));
+
+    assertThat(memberDiskId(data)).isNotEqualTo(id).isEqualTo(memberDiskId(data));
+  }
+
+  @Test
   void aHardLinkIsSeenSoThatABackupIsNeverCutShort() throws IOException {
     Files.createLink(dir.resolve("backup"), Files.createFile(dir.resolve("linked")));
     Files.createFile(dir.resolve("alone"));
@@ -132,6 +157,19 @@ class RealFilesTest {
     assertThatIOException().isThrownBy(() -> diskId(dir)).withMessageContaining("damaged identity");
     Files.delete(dir.resolve("identity"));
     assertThatIOException().isThrownBy(() -> diskId(dir)).withMessageContaining("no identity");
+  }
+
+  /** It first waits out a tick of the file system's clock. */
+  private static void copy(Path from, Path to) throws Exception {
+    Thread.sleep(20);
+    var copying = new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start();
+    assertThat(copying.waitFor()).isZero();
+  }
+
+  private static long memberDiskId(Path dataDir) throws IOException {
+    try (var storage = open(dataDir, 1, "old", StoreFormat.PACKS)) {
+      return storage.memberDiskId();
+    }
   }
 
   private static long diskId(Path dataDir) throws IOException {

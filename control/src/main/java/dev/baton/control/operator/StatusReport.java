@@ -271,7 +271,9 @@ public final class StatusReport {
     if (down.isEmpty()) {
       return new RealmStatus.Problem(
           name,
-          "no quorum: most of nodes " + restarted + " have lost their disks",
+          "no quorum: most of nodes "
+              + restarted
+              + " are restored from backups, or have lost their disks",
           "start them on the disks that they had; if those are gone, run 'baton recover'");
     }
     String cause = "no quorum: nodes " + down + " are down";

@@ -46,6 +46,15 @@ public interface Disk {
     return false;
   }
 
+  default boolean keepsBirths() {
+    return false;
+  }
+
+  /** A rename keeps it, and no copy does. Some file systems give the last change instead. */
+  default Birth birth(String name) throws IOException {
+    return Birth.UNKNOWN;
+  }
+
   void syncNames() throws IOException;
 
   default Writeback startWriteback() {

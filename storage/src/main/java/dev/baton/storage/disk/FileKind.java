@@ -26,7 +26,8 @@ public enum FileKind {
   PACK("BTPK", 1),
   ERASURES("BTER", 1),
   STORE_OWNER("BTOW", 1),
-  SCRUB_MARK("BTSC", 1);
+  SCRUB_MARK("BTSC", 1),
+  ORIGIN("BTOR", 1);
 
   private static final Logger LOG = LoggerFactory.getLogger(FileKind.class);
   private static final int PREFIX_BYTES = 16;
@@ -122,9 +123,14 @@ public enum FileKind {
     }
   }
 
+  /** The name under which {@link #save} writes a file, before it renames that. */
+  public static String draftOf(String name) {
+    return name + ".tmp";
+  }
+
   /** Replaces a file that is nothing but a header, atomically and durably. */
   public static void save(Disk folder, String name, ByteBuffer header) throws IOException {
-    String draft = name + ".tmp";
+    String draft = draftOf(name);
     try (DiskFile file = folder.openOrCreate(draft)) {
       file.truncate(0);
       file.write(0, header);

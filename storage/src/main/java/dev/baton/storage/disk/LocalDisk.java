@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,20 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public boolean keepsBirths() {
+    return true;
+  }
+
+  @Override
+  public Birth birth(String name) throws IOException {
+    Path folder = path.toRealPath();
+    Path above = folder.resolve("..");
+    boolean isMounted =
+        !Files.getAttribute(above, "unix:dev").equals(Files.getAttribute(folder, "unix:dev"));
+    return new Birth(createdMs(isMounted ? folder : above), createdMs(folder.resolve(name)));
+  }
+
+  @Override
   public void syncNames() throws IOException {
     try (var folder = FileChannel.open(path, READ)) {
       try {
@@ -138,6 +153,10 @@ public final class LocalDisk implements Disk {
   @Override
   public String toString() {
     return path.toString();
+  }
+
+  private static long createdMs(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis();
   }
 
   /** Tells a failure of the disk from a file that is missing or forbidden. */

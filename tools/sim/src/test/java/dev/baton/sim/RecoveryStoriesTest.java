@@ -35,6 +35,7 @@ import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Wires.Mend;
 import dev.baton.sim.world.Witness;
 import dev.baton.storage.simulated.MemoryDisk;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -579,6 +580,40 @@ class RecoveryStoriesTest extends Stories {
     realm.heal();
 
     write(10);
+  }
+
+  @Test
+  void aClusterThatKnowsItIsRestoredWaitsForARecoveryWhichKeepsTheBackupsRecords()
+      throws IOException {
+    begin(5, 0);
+    write(2);
+    scenario.runFor(1_000);
+    List<Batch> saved = clients.readFrom(partition, 0);
+    realm.machines().forEach(it -> lostDisks.put(it, it.drive().backup()));
+    write(10);
+    realm.machines().forEach(Machine::powerOff);
+    for (MemoryDisk backup : lostDisks.values()) {
+      backup.openOrCreate("restored").close();
+    }
+
+    demandThatARestoreWaitsForARecovery(realm.machines(), saved);
+  }
+
+  private void demandThatARestoreWaitsForARecovery(List<Machine> restored, List<Batch> saved) {
+    restored.forEach(it -> check.diskLost(it.id()));
+    restored.forEach(this::restore);
+    realm.heal();
+    scenario.runFor(10_000);
+
+    assertThat(restored.getFirst().process().status().problems())
+        .isNotEmpty()
+        .allMatch(it -> it.cause().contains("restored") && it.remedy().contains("baton recover"));
+    scenario.recoverLostDisks();
+    write(1);
+    assertThat(clients.readFrom(partition, 0)).startsWith(saved.toArray(Batch[]::new));
+    assertThat(clients.readFrom(partition, endOf(saved)).getFirst().getBaseOffset())
+        .isEqualTo(GAP_END);
+    demandThatAllIsWhole();
   }
 
   @Test

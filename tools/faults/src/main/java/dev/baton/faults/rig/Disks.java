@@ -53,9 +53,11 @@ public final class Disks {
     Shell.run("cp", "-aT", node.data(), backup(node));
   }
 
+  /** As with a volume's snapshot, the node cannot tell that it has a copy. */
   public static void restore(Node node) throws IOException, InterruptedException {
     wipe(node);
     Shell.run("cp", "-aT", backup(node), node.data());
+    Files.deleteIfExists(node.data().resolve("origin"));
   }
 
   public static Path backup(Node node) {
