@@ -8,11 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.groups.Connection.Member;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -22,6 +26,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,19 +41,23 @@ final class RosterTest extends RealmFixture {
     final Connection connection = new Connection(realm.one);
     String id = "";
     int generation = -1;
+    byte[] metadata = subscription(20);
     CompletableFuture<?> waiting = CompletableFuture.completedFuture(null);
 
     Consumer(String instance) {
       this.instance = instance;
     }
 
+    JoinGroupRequestData request() {
+      var request = joinRequest(id, PROTOCOLS).setGroupInstanceId(instance);
+      request.protocols().forEach(protocol -> protocol.setMetadata(metadata));
+      return request;
+    }
+
     void join() {
       waiting =
           connection
-              .send(
-                  joinRequest(id, PROTOCOLS).setGroupInstanceId(instance),
-                  9,
-                  JoinGroupResponseData.class)
+              .send(request(), 9, JoinGroupResponseData.class)
               .thenAccept(
                   told -> {
                     boolean known =
@@ -221,12 +230,57 @@ final class RosterTest extends RealmFixture {
     assertThat(shard.current().state().keySet()).noneMatch(RosterTest::isOfRoster);
   }
 
+  @Test
+  void aWideGroupsRosterHoldsItsTopicsOnce() {
+    byte[] metadata = subscription(1_000);
+    var consumers = IntStream.range(0, 50).mapToObj(it -> new Consumer("m" + it)).toList();
+    consumers.forEach(member -> member.metadata = metadata);
+    // Room for the joins, with two protocols each, and for Kafka's record, with one.
+    shard.heapLimitBytes = consumers.size() * metadata.length * 7L / 2;
+    for (int round = 0; round < 2; round++) {
+      consumers.forEach(Consumer::join);
+      consumers.forEach(member -> client.await(member.waiting));
+      consumers.forEach(Consumer::sync);
+      consumers.forEach(member -> client.await(member.waiting));
+    }
+    var newcomer = new Consumer("newcomer");
+    newcomer.metadata = metadata;
+    var leaver = consumers.getLast();
+    leaver.connection.leave(new Member(leaver.id, leaver.generation));
+    consumers.subList(1, 49).forEach(Consumer::join);
+
+    newcomer.join();
+    consumers.getFirst().join();
+
+    client.await(newcomer.waiting);
+    assertThat(newcomer.generation).isPositive();
+    shard.handOff(realm.one);
+    realm.clock.advance(100);
+    var joins =
+        Stream.concat(consumers.stream().limit(49), Stream.of(newcomer))
+            .map(
+                member ->
+                    new Connection(realm.one)
+                        .send(member.request(), 9, JoinGroupResponseData.class))
+            .toList();
+    assertThat(joins.stream().map(client::await).flatMap(told -> told.members().stream()))
+        .hasSize(50)
+        .allMatch(member -> Arrays.equals(member.metadata(), metadata));
+    realm.clock.advance(600_000);
+    assertThat(shard.current().state().keySet()).noneMatch(RosterTest::isOfRoster);
+  }
+
   private Connection copyOfLog() {
     var other = new FakeRealm();
     other.topic(TOPIC, 2);
     other.shardOf(GROUP).current().state().putAll(shard.current().state());
     other.shardOf(GROUP).handOff(other.one);
     return new Connection(other.one);
+  }
+
+  private static byte[] subscription(int topics) {
+    var names = IntStream.range(0, topics).mapToObj(it -> "events.of.tenant." + it).toList();
+    return Utils.toArray(ConsumerProtocol.serializeSubscription(new Subscription(names)));
   }
 
   private static boolean isOfRoster(ByteString key) {

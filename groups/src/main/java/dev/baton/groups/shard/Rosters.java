@@ -4,7 +4,6 @@ import static org.apache.kafka.coordinator.group.classic.ClassicGroupState.PREPA
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.proto.KeyedWrite;
 import dev.baton.groups.proto.RosterHead;
 import dev.baton.groups.proto.RosterKey;
@@ -64,6 +63,12 @@ final class Rosters {
 
     /** The logged members. Each join replaces a member's protocols, so they show any change. */
     final Map<String, JoinGroupRequestProtocolCollection> members = new HashMap<>();
+
+    final RosterTopics topics;
+
+    Roster(String group) {
+      topics = new RosterTopics(group);
+    }
   }
 
   private final ShardLog log;
@@ -90,9 +95,15 @@ final class Rosters {
       var name =
           ShardLog.parse(RosterKey.parser(), key.substring(ShardLog.ROSTER_MEMBER_PREFIX.size()));
       of(name.getGroup()).members.put(name.getMember(), new JoinGroupRequestProtocolCollection());
+      RosterMember member = ShardLog.parse(RosterMember.parser(), value);
+      of(name.getGroup()).topics.note(name.getMember(), member);
       loaded
           .computeIfAbsent(name.getGroup(), _ -> new LinkedHashMap<>())
-          .put(name.getMember(), ShardLog.parse(RosterMember.parser(), value));
+          .put(name.getMember(), member);
+    } else if (key.startsWith(ShardLog.ROSTER_TOPICS_PREFIX)) {
+      var name =
+          ShardLog.parse(RosterKey.parser(), key.substring(ShardLog.ROSTER_TOPICS_PREFIX.size()));
+      of(name.getGroup()).topics.load(name.getTopics(), value);
     }
   }
 
@@ -130,7 +141,7 @@ final class Rosters {
           } else if (roster.recordHasMembers) {
             roster.partialIn = roster.recordGeneration;
           }
-          if (!holds && (head != null || !roster.members.isEmpty())) {
+          if (!holds && (head != null || !roster.members.isEmpty() || !roster.topics.isEmpty())) {
             touch(name, true);
           }
         });
@@ -149,7 +160,7 @@ final class Rosters {
     if (groups.apply(name) instanceof ClassicGroup group) {
       members.forEach(
           (id, member) -> {
-            var protocols = protocolsOf(member);
+            var protocols = protocolsOf(member, roster.topics);
             if (group.hasMember(id)
                 && (roster.rebalancing || protocols.find(head.getProtocol()) != null)) {
               group.updateMember(
@@ -257,13 +268,17 @@ final class Rosters {
     wanted.forEach(member -> gone.remove(member.memberId()));
     for (String member : gone) {
       roster.members.remove(member);
+      roster.topics.forget(member);
       pairs.add(pairOf(group, member).build());
     }
     for (ClassicGroupMember member : wanted) {
       if (isReplaced(roster, member)) {
-        pairs.add(pairOf(group, member.memberId()).setValue(valueOf(member)).build());
+        RosterMember value = valueOf(member, roster.topics, pairs);
+        roster.topics.note(member.memberId(), value);
+        pairs.add(pairOf(group, member.memberId()).setValue(value.toByteString()).build());
       }
     }
+    roster.topics.dropUnnamed(pairs);
     var part = KeyedWrite.newBuilder();
     long bytes = 0;
     for (KeyedWrite.Pair pair : pairs) {
@@ -285,7 +300,7 @@ final class Rosters {
   }
 
   private Roster of(String group) {
-    return rosters.computeIfAbsent(group, _ -> new Roster());
+    return rosters.computeIfAbsent(group, Roster::new);
   }
 
   /** The record that Kafka would log if the rebalance ended now, with the old assignments. */
@@ -299,7 +314,7 @@ final class Rosters {
             .setLeader(members.containsKey(head.getLeader()) ? head.getLeader() : null);
     members.forEach(
         (id, member) -> {
-          var chosen = protocolsOf(member).find(head.getProtocol());
+          var chosen = protocolsOf(member, of(name).topics).find(head.getProtocol());
           String instance = member.hasInstanceId() ? member.getInstanceId() : null;
           value
               .members()
@@ -335,7 +350,8 @@ final class Rosters {
         .setKey(ShardLog.ROSTER_MEMBER_PREFIX.concat(key.toByteString()));
   }
 
-  private static ByteString valueOf(ClassicGroupMember member) {
+  private static RosterMember valueOf(
+      ClassicGroupMember member, RosterTopics topics, List<KeyedWrite.Pair> pairs) {
     var value =
         RosterMember.newBuilder()
             .setClientId(member.clientId())
@@ -344,21 +360,19 @@ final class Rosters {
             .setSessionTimeoutMs(member.sessionTimeoutMs());
     member.groupInstanceId().ifPresent(value::setInstanceId);
     for (var protocol : member.supportedProtocols()) {
-      value
-          .addProtocolsBuilder()
-          .setName(protocol.name())
-          .setMetadata(UnsafeByteOperations.unsafeWrap(protocol.metadata()));
+      value.addProtocols(topics.shorten(protocol.metadata(), pairs).setName(protocol.name()));
     }
-    return value.build().toByteString();
+    return value.build();
   }
 
-  private static JoinGroupRequestProtocolCollection protocolsOf(RosterMember member) {
+  private static JoinGroupRequestProtocolCollection protocolsOf(
+      RosterMember member, RosterTopics topics) {
     var protocols = new JoinGroupRequestProtocolCollection();
     for (var protocol : member.getProtocolsList()) {
       protocols.add(
           new JoinGroupRequestProtocol()
               .setName(protocol.getName())
-              .setMetadata(protocol.getMetadata().toByteArray()));
+              .setMetadata(topics.metadataOf(protocol)));
     }
     return protocols;
   }
