@@ -17,7 +17,7 @@ whenever the change is sent to [the catalog's leader](bug-acknowledged-config-co
 
 A limit on a request's age was rejected, since it would refuse requests that only wait their turn.
 
-**What remains.** A request that the network delays looks new. So does one whose client gave up within a stall of under
+**What remains.** A request that [a proxy delays](bug-held-back-change.md) looks new. So does one whose client gave up within a stall of under
 2 s and kept its connection.
 
 **Cost.** A change that arrives in such a stall, or up to 0.4 s after it, gets `NOT_CONTROLLER`, and must be sent again.

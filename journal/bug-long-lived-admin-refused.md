@@ -13,8 +13,8 @@ that token if the client is still connected and no loop has stalled. That works 
 deletions, and for non-members' commits without a leader epoch that are another client's or replace a position. The same
 signal keeps a second commit on a closed connection from passing for the retry of the first.
 
-**Cost.** Such a call takes 200 ms longer. Optional fields between nodes. A reset or deletion that the network holds
-up, while it holds its client's close for 200 ms more, now applies as it would on Kafka; it was refused before. Two
+**Cost.** Such a call takes 200 ms longer. Optional fields between nodes. A reset or deletion that the network held
+up then applied, [until the node probed its client](bug-held-back-change.md). Two
 older tests now say that their client has hung up.
 
 **Test.** `LateRequestTest.aKeptAdminClientResetsAndDeletesAtTheFirstTry` and

@@ -2,6 +2,7 @@ package dev.baton.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Sender;
 import dev.baton.groups.proto.Origin;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
@@ -62,6 +63,34 @@ final class Connection {
   /** Whether its node can see that the client has given the connection up. */
   boolean hungUp;
 
+  /** The client has closed it, but only a probe shows that, after a second. */
+  boolean closeIsHeldBack;
+
+  private final class End implements Sender {
+    private boolean beingProbed;
+
+    @Override
+    public boolean isWaiting() {
+      return !hungUp;
+    }
+
+    @Override
+    public void probe() {
+      beingProbed = closeIsHeldBack;
+      clock.after(
+          1_000,
+          () -> {
+            beingProbed = false;
+            hungUp |= closeIsHeldBack;
+          });
+    }
+
+    @Override
+    public boolean isBeingProbed() {
+      return beingProbed;
+    }
+  }
+
   private final FakeNode node;
   private final FakeClock clock;
   private final GroupClient client;
@@ -104,7 +133,7 @@ final class Connection {
     var future = new CompletableFuture<R>();
     node.api.handle(
         client,
-        new Asker(() -> !hungUp, sparedMs, room),
+        new Asker(new End(), sparedMs, room),
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,
         response -> {

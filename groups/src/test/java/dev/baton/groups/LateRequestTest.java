@@ -370,9 +370,23 @@ final class LateRequestTest extends RealmFixture {
     assertThat(next.committed()).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResetOrDeletionThatTheNetworkHeldUpSparesNewerCommits(boolean resets) {
+    var consumer = Connection.ofLibrdkafka(realm.one);
+    Member member = consumer.join();
+    consumer.commit(member, 500);
+    consumer.leave(member);
+    client.closeIsHeldBack = true;
+
+    assertThat(resets ? client.commit(Member.NONE, 0) : client.deleteGroup())
+        .isNotEqualTo(Errors.NONE);
+    assertThat(client.committed()).isEqualTo(500);
+  }
+
   @Test
-  @ExpectedToFail("Until its close arrives, its client cannot be told from one that still waits")
-  void aDeletionThatTheNetworkHeldUpSparesNewerCommits() {
+  @ExpectedToFail("The proxy answers the probe, so every byte is that of a client that still waits")
+  void aDeletionThatAProxyHeldUpSparesNewerCommits() {
     new Connection(realm.one).commit(Member.NONE, 500);
 
     client.deleteGroup();

@@ -28,9 +28,12 @@ import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admin requests whose client may have given up, or whose node may have an old catalog. */
 class LateChangesTest extends OnFakeRealm {
@@ -49,6 +52,27 @@ class LateChangesTest extends OnFakeRealm {
 
     settle();
     assertThat(realm.get(() -> realm.topic(TOPIC))).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeIsMadeOnlyOnceItsClientsEndHasAnswered(boolean closes) throws Exception {
+    client.close();
+    client = RawClient.withSmallWindow(realm.old);
+    client.send(Samples.metadata("x".repeat(24_000)), 12);
+    client.send(DELETION, 5);
+    Thread.sleep(500);
+    assertThat(realm.get(() -> realm.topic(TOPIC))).isNotNull();
+
+    if (closes) {
+      hangUp();
+      Thread.sleep(100);
+      settle();
+      assertThat(realm.get(() -> realm.topic(TOPIC))).isNotNull();
+    } else {
+      client.receive(MetadataResponseData.class);
+      assertThat(deletionError()).isEqualTo(Errors.NONE);
+    }
   }
 
   @Test

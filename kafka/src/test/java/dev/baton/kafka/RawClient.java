@@ -32,8 +32,20 @@ final class RawClient implements AutoCloseable {
   }
 
   RawClient(FakeBroker broker, String clientId) throws IOException {
+    this(broker, clientId, new Socket());
+  }
+
+  /** Until it reads, its kernel soon acknowledges nothing more, as if the way there were cut. */
+  static RawClient withSmallWindow(FakeBroker broker) throws IOException {
+    var socket = new Socket();
+    socket.setReceiveBufferSize(4_096);
+    return new RawClient(broker, "test", socket);
+  }
+
+  private RawClient(FakeBroker broker, String clientId, Socket socket) throws IOException {
     this.clientId = clientId;
-    socket = new Socket(broker.address.getAddress(), broker.address.getPort());
+    this.socket = socket;
+    socket.connect(broker.address);
     socket.setSoTimeout(20_000);
     socket.setTcpNoDelay(true);
     in = new DataInputStream(socket.getInputStream());

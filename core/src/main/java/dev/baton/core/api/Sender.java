@@ -13,4 +13,14 @@ public interface Sender {
 
   /** False if it may have given up by this instant. Any thread may ask. */
   boolean isWaiting();
+
+  /**
+   * Asks its end of the connection, whose close the network may be holding back. Once {@link
+   * #isBeingProbed} is false again, {@link #isWaiting} has the outcome. Any thread may ask.
+   */
+  default void probe() {}
+
+  default boolean isBeingProbed() {
+    return false;
+  }
 }

@@ -49,7 +49,7 @@ public final class RequestQueue implements PendingRequest.Caller {
 
   private static final long REPEAT_PAUSE_MS = 10;
 
-  /** If the network has held a request up, its client's close is a round trip behind it. */
+  /** A proxy answers a probe by itself, and its client's close may be a round trip behind. */
   private static final long CONFIRM_PAUSE_MS = 200;
 
   private record Job(ClientCall call, Asker asker, Consumer<ApiMessage> done) {
@@ -157,18 +157,20 @@ public final class RequestQueue implements PendingRequest.Caller {
   @Override
   public void doubted(Token now) {
     Job job = requireNonNull(current);
+    job.asker().sender().probe();
+    broker.scheduler().after(CONFIRM_PAUSE_MS, () -> confirm(job, now));
+  }
 
-    broker
-        .scheduler()
-        .after(
-            CONFIRM_PAUSE_MS,
-            () -> {
-              Origin.Builder next = job.call().origin().toBuilder().setCanConfirm(false);
-              if (job.asker().sender().isWaiting()) {
-                next.setConfirmedEpoch(now.getShardEpoch()).setConfirmedCounter(now.getCounter());
-              }
-              repeat(job.with(job.call().from(next.build())));
-            });
+  private void confirm(Job job, Token now) {
+    if (job.asker().sender().isBeingProbed()) {
+      broker.scheduler().after(REPEAT_PAUSE_MS, () -> confirm(job, now));
+      return;
+    }
+    Origin.Builder next = job.call().origin().toBuilder().setCanConfirm(false);
+    if (job.asker().sender().isWaiting()) {
+      next.setConfirmedEpoch(now.getShardEpoch()).setConfirmedCounter(now.getCounter());
+    }
+    repeat(job.with(job.call().from(next.build())));
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.baton.core.model.BrokenInvariant;
 import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.mirror.TaskQueue;
+import dev.baton.kafka.socket.Probe;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -270,6 +271,15 @@ public final class Client {
             startHeld();
           }
         });
+  }
+
+  void holdForProbe(Exchange exchange) {
+    held = new ArrayList<>(List.of(exchange));
+    exchange.probe(this::startHeld);
+  }
+
+  Probe newProbe(Exchange exchange, Runnable done) {
+    return connection.newProbe(exchange, done);
   }
 
   /** A change may be sent to the catalog more than once, and the next must not overtake it. */

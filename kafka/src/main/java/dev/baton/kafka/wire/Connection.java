@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.baton.groups.request.Moment;
 import dev.baton.kafka.mirror.TaskQueue;
 import dev.baton.kafka.socket.ClientSocket;
+import dev.baton.kafka.socket.Probe;
 import dev.baton.kafka.socket.TlsPort;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -198,6 +199,21 @@ final class Connection implements ClientSocket.Owner {
   /** See {@link Exchange#isWaiting}. */
   boolean isAwaited(Exchange exchange) {
     return ClientSocket.isEstablished(socket) && !arrivals.hasStalledSince(exchange.arrivedAfterMs);
+  }
+
+  Probe newProbe(Exchange exchange, Runnable done) {
+    return new Probe(
+        socket, loop.events(), () -> beginAnswer(exchange), () -> toHandlers.execute(done));
+  }
+
+  /** An answer begins with its size, whose first byte is zero below 16 MiB. */
+  private boolean beginAnswer(Exchange exchange) {
+    if (exchange.isNextToBeAnswered() && !exchange.isFinished() && !exchange.isAnswerBegun) {
+      exchange.isAnswerBegun = true;
+      socket.outgoing(1).put((byte) 0);
+      socket.flush();
+    }
+    return exchange.isAnswerBegun && socket.unsentBytes() == 0;
   }
 
   void closeIfQuiet(long requestsSeen) {
@@ -453,7 +469,11 @@ final class Connection implements ClientSocket.Owner {
           loop.forAnswerRoom().join(resumeAnswers);
           return false;
         }
-        RequestCodec.encode(exchange.header(), layout, socket.outgoing(bytes));
+        if (exchange.isAnswerBegun) {
+          RequestCodec.encodeRest(exchange.header(), layout, socket.outgoing(bytes));
+        } else {
+          RequestCodec.encode(exchange.header(), layout, socket.outgoing(bytes));
+        }
         if (large) {
           socket.flush();
           countUnsent();
@@ -461,6 +481,8 @@ final class Connection implements ClientSocket.Owner {
       } catch (RuntimeException | Error e) {
         drop("cannot encode the answer to " + exchange.header().apiKey().name + ": " + e);
       }
+    } else if (exchange.isAnswerBegun && state != State.MUTE) {
+      closeNow();
     }
     loop.forAnswerRoom().leave(resumeAnswers);
     return true;

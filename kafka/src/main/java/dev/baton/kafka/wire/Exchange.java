@@ -4,6 +4,7 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.model.BrokenInvariant;
 import dev.baton.core.model.Invariants;
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.socket.Probe;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -11,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A request on its way to an answer. */
 public final class Exchange implements Sender {
+  /**
+   * A larger request takes several round trips, so a close would have caught up with its end. And
+   * its answer may be too long to begin with a zero.
+   */
+  private static final int MAX_PROBED_BYTES = 64 << 10;
+
   /** Sees an answer last, and may change it. If it does not pass, the client has been barred. */
   public interface ResponseFilter {
     boolean passes(Object response);
@@ -42,6 +49,11 @@ public final class Exchange implements Sender {
   private @Nullable Object response;
 
   private @Nullable Supplier<Response> layout;
+
+  private volatile @Nullable Probe probe;
+
+  /** The first byte of its answer has gone ahead. */
+  boolean isAnswerBegun;
 
   private boolean change;
   private boolean finished;
@@ -160,6 +172,10 @@ public final class Exchange implements Sender {
     if (awaitCatalog()) {
       return true;
     }
+    if (probe == null && requestBytes <= MAX_PROBED_BYTES) {
+      client.holdForProbe(this);
+      return true;
+    }
     change = true;
     client.holdBehindChange();
     return false;
@@ -175,7 +191,27 @@ public final class Exchange implements Sender {
    */
   @Override
   public boolean isWaiting() {
-    return client.awaits(this);
+    Probe last = probe;
+    return client.awaits(this) && (last == null || !last.hasFailed());
+  }
+
+  @Override
+  public void probe() {
+    if (probe == null && requestBytes <= MAX_PROBED_BYTES) {
+      probe(() -> {});
+    }
+  }
+
+  void probe(Runnable done) {
+    Probe started = client.newProbe(this, done);
+    probe = started;
+    started.start();
+  }
+
+  @Override
+  public boolean isBeingProbed() {
+    Probe last = probe;
+    return last != null && last.isRunning();
   }
 
   /** Whether a topic's absence from the catalog is a fact that this client may be told. */

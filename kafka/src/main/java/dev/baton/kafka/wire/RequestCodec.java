@@ -107,6 +107,18 @@ final class RequestCodec {
     bytes.putInt(start, bytes.position() - start - PREFIX_BYTES);
   }
 
+  /** The same, but for the frame's first byte, which has been sent as a zero. */
+  static void encodeRest(Header request, Response response, ByteBuffer bytes) {
+    int start = bytes.position();
+    encode(request, response, bytes);
+    if (bytes.get(start) != 0) {
+      bytes.position(start);
+      throw new IllegalStateException("it has 16 MiB or more");
+    }
+    int end = bytes.position() - 1;
+    bytes.put(start, bytes, start + 1, end - start).position(end);
+  }
+
   /** A client opens with its newest ApiVersions, and expects a refusal in the oldest layout. */
   private static Api askForOlderVersion(Api api) {
     var refusal = new ApiVersionsResponseData().setErrorCode(Errors.UNSUPPORTED_VERSION.code());

@@ -32,9 +32,16 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   private final RateLimitedLog warnings;
   private final String remoteHost;
   private final Sender sender;
+  private final FirstByte firstByte;
   private boolean asked;
 
-  AdminConnection(AdminGate gate, RateLimitedLog warnings, String remoteHost, Sender sender) {
+  AdminConnection(
+      AdminGate gate,
+      RateLimitedLog warnings,
+      String remoteHost,
+      Sender sender,
+      FirstByte firstByte) {
+    this.firstByte = firstByte;
     this.sender = sender;
     this.gate = gate;
     this.warnings = warnings;
@@ -63,9 +70,18 @@ final class AdminConnection extends SimpleChannelInboundHandler<FullHttpRequest>
       response.headers().set(HttpHeaderNames.ALLOW, route.method);
       send(context, response);
     } else {
-      var _ =
-          gate.ask(caller, remoteHost, sender, route, ByteBufUtil.getBytes(request.content()))
-              .thenAcceptAsync(answer -> send(context, response(answer)), context.executor());
+      byte[] body = ByteBufUtil.getBytes(request.content());
+      Runnable ask =
+          () -> {
+            var _ =
+                gate.ask(caller, remoteHost, sender, route, body)
+                    .thenAcceptAsync(answer -> send(context, response(answer)), context.executor());
+          };
+      if (route.isChange()) {
+        firstByte.probe(context, ask);
+      } else {
+        ask.run();
+      }
     }
   }
 

@@ -58,9 +58,14 @@ public final class AdminListener {
     encryption.accepted(channel);
     var socket = (Socket) ((UnixChannel) channel).fd();
     long arrivedAfterMs = stalls.polledAtMs();
-    Sender sender = () -> ClientSocket.isEstablished(socket) && !stalls.anySince(arrivedAfterMs);
-    var connection =
-        new AdminConnection(gate, warnings, channel.remoteAddress().getHostString(), sender);
+    var firstByte = new FirstByte(socket);
+    Sender sender =
+        () ->
+            ClientSocket.isEstablished(socket)
+                && !stalls.anySince(arrivedAfterMs)
+                && !firstByte.wentUnanswered();
+    String host = channel.remoteAddress().getHostString();
+    var connection = new AdminConnection(gate, warnings, host, sender, firstByte);
     var wholeRequests =
         new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true) {
           @Override
@@ -68,6 +73,6 @@ public final class AdminListener {
             connection.refuseOversized(context);
           }
         };
-    channel.pipeline().addLast(new HttpServerCodec(), wholeRequests, connection);
+    channel.pipeline().addLast(firstByte, new HttpServerCodec(), wholeRequests, connection);
   }
 }
