@@ -14,4 +14,4 @@ given another's position, and one that starts from the earliest offset would ski
 store the end when it first says "no offset", but it is not told whether the group starts at the end. An older answer to
 ListOffsets would be wrong for everyone else of that name.
 
-**Test.** `KnownClientFailuresTest.aMemberWithNoCommitsIsNotMadeToRejoin`, which is expected to fail.
+**Test.** `KnownClientFailuresTest.aMemberThatCommitsNothingIsNotMadeToRejoin`, which is expected to fail.

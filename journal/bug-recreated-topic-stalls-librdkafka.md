@@ -1,24 +1,32 @@
-# A running librdkafka consumer stops, or skips, when its topic is created anew
+# A running librdkafka consumer stopped, or skipped, when its topic was created anew
 
-**Found by** a model tester (the changes to groups). **It is open.**
+**Found by** a model tester (the changes to groups).
 
-**How it showed.** After three moves, a topic was deleted and created again under librdkafka 2.14 groups. They read none
-of its later records, and got no error. In some partitions they first read on from their old position, and so skipped
-the records before it. The last release skipped likewise, but did not stop. Restarting the consumer should mend the stop,
-as the epoch is only in its memory.
+**How it showed.** After three moves, a topic was deleted and created again under librdkafka 2.14. Its consumers read none
+of the later records, and got no error. In some partitions they first read on from their old position.
 
 **Cause.** librdkafka keeps a partition's leader epoch when the topic's id changes, and ignores Metadata with a lower one.
-So it never validates its position, and repeats a fetch that
-[is now refused](bug-recreated-topic-silently-skipped.md). By its source it does the same on Kafka, where epochs rise less
-often. The skip comes from a follower, which for 2 s takes a later epoch for a change that it has yet to hear of.
+So it never validated its position, and repeated a fetch that [is refused](bug-recreated-topic-silently-skipped.md). The skip
+came from a follower, which for 2 s served a later epoch as a change that it had yet to hear of.
 
-**What failed.** A leader hint with epoch -1 makes librdkafka forget its epoch, and a second hint makes it validate. With
-both, and no records from followers, every later record arrived. But it logged a reset to the beginning and then fetched
-from its old position, so the stop became a silent skip, which is worse. It seems to ignore a reset to the position at
-which it last started.
+**Fix.** No node gives records to a fetch whose epoch it has not reached. librdkafka gets a leader hint with no epoch, which
+erases its own, and then one with the true epoch, which makes it validate (`EpochErasures`). If its position is of an epoch
+that the partition never had, it is told that this ends where the log starts. Any node whose route the barrier confirms may say so.
 
-**What may work.** `OFFSET_OUT_OF_RANGE` together with the first hint. Only a leader that has passed a barrier may say
-that, or a consumer that is merely ahead of a deposed leader would lose its place.
+| Consumers of eight that skipped or stalled | Epochs raised | Epochs at 0 |
+|---|---|---|
+| Kafka 4.4, raised by restarts | 7 | 2 |
+| Before, raised by moves | 8 | |
+| Now | 0 | 4 |
 
-**Tests**, both expected to fail: `LibrariesTest.librdkafkaHasAWayOnFromTheEpochOfADeletedTopic` and
-`aFollowerDoesNotReadOnFromAPositionInADeletedTopic`.
+**What failed.** Answering "no end", as to Java. librdkafka logs a reset, but ignores one to the position at which it last
+started. `OFFSET_OUT_OF_RANGE` with the first hint was rejected: a member also has the old epoch for a partition that it is given later,
+with a sound commit, and would lose its place.
+
+**What is as on Kafka.** With equal epochs nothing tells the topics apart, so a consumer skips if the new topic passes its position
+before it looks. That is the right column, and a race but for the paused consumer. By their sources, librdkafka up to 2.6 ignores the
+first hint, and kafka-go answers "out of range" by waiting for its offset.
+
+**Cost.** Such a consumer pauses for about a second, and reads the new topic from its start whatever its `auto.offset.reset`, unless that is `error`.
+
+**Tests.** `LibrariesTest.librdkafkaHasAWayOnFromTheEpochOfADeletedTopic`, and the two after it.

@@ -51,6 +51,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.MessageUtil;
 
 /** Two one-node clusters, {@code old} and {@code fresh}, that share their logs in memory. */
 final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
@@ -235,6 +237,12 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
   /** Hands the partition to the fresh node. */
   void move(String topic, int index) {
     reroute(topic, index, route -> route.setLeader(2).setLeg(legOn(2)).setLeaderEpoch(5));
+  }
+
+  /** Sets what the old node gets back for each group request that it forwards. */
+  void answerGroupsWith(ApiMessage response, int version) {
+    var bytes = MessageUtil.toByteBufferAccessor(response, (short) version).buffer();
+    run(() -> old.groupReply = Reply.newBuilder().setGroup(ByteString.copyFrom(bytes)).build());
   }
 
   /** Hands every group shard to the fresh node. */

@@ -10,8 +10,6 @@ import static dev.baton.kafka.Samples.produce;
 import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.baton.core.proto.Reply;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -26,7 +24,6 @@ import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResp
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.MessageUtil;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -36,9 +33,13 @@ class KnownClientFailuresTest extends OnFakeRealm {
   @ExpectedToFail(
       value = "only a refusal moves it, and its rejoin starts at the end again",
       withExceptions = AssertionError.class)
-  void aMemberWithNoCommitsIsNotMadeToRejoin() throws IOException {
+  void aMemberThatCommitsNothingIsNotMadeToRejoin() throws IOException {
     client.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+    realm.answerGroupsWith(new HeartbeatResponseData(), 4);
+    realm.run(() -> realm.old.vacating = true);
     realm.moveGroups();
+    client.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
+    realm.skipMs(100_000);
 
     var beat = client.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
 
@@ -103,11 +104,7 @@ class KnownClientFailuresTest extends OnFakeRealm {
         new OffsetCommitResponseTopic()
             .setName(TOPIC)
             .setPartitions(List.of(new OffsetCommitResponsePartition()));
-    var bytes =
-        MessageUtil.toByteBufferAccessor(
-            new OffsetCommitResponseData().setTopics(List.of(stored)), (short) 8);
-    var reply = Reply.newBuilder().setGroup(ByteString.copyFrom(bytes.buffer())).build();
-    realm.run(() -> realm.old.groupReply = reply);
+    realm.answerGroupsWith(new OffsetCommitResponseData().setTopics(List.of(stored)), 8);
     var topic =
         new OffsetCommitRequestTopic()
             .setName(TOPIC)

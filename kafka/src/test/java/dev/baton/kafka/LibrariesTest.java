@@ -19,11 +19,19 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.LeaderIdAndEpoch;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -36,7 +44,6 @@ import org.apache.kafka.common.utils.internals.Crc32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What single libraries need, spelled out in their requests. */
 class LibrariesTest extends OnFakeRealm {
@@ -61,28 +68,33 @@ class LibrariesTest extends OnFakeRealm {
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
-  @Test
-  @ExpectedToFail("It ignores Metadata with a lower epoch, and repeats the refused fetch for good")
-  void librdkafkaHasAWayOnFromTheEpochOfADeletedTopic() throws IOException {
-    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
-    var topics = client.call(metadata(TOPIC), 13, MetadataResponseData.class).topics();
-    var request = fetch(5);
-    var topic = request.topics().getFirst().setTopicId(topics.find(TOPIC).topicId());
-    topic.partitions().getFirst().setCurrentLeaderEpoch(9);
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void librdkafkaHasAWayOnFromTheEpochOfADeletedTopic(int leader) throws IOException {
+    write(client, 0, batch(1));
+    write(client, 0, batch(1));
+    realm.reroute(TOPIC, 0, route -> route.setLeaderEpoch(2).setLeader(leader));
+    try (var consumer = new RawClient(realm.old)) {
+      consumer.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+      realm.skipMs(2_100);
 
-    var answer = partitions(client.call(request, 16, FetchResponseData.class)).getFirst();
-
-    assertThat(answer)
-        .as("a reset, or a hint that makes it forget its epoch")
-        .matches(
-            it ->
-                it.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
-                    || (it.currentLeader().leaderId() >= 0
-                        && it.currentLeader().leaderEpoch() < 0));
+      assertThat(hintFor(consumer, 9)).as("it forgets its epoch").isEqualTo(hint(1, -1));
+      assertThat(hintFor(consumer, 0)).as("it validates").isEqualTo(hint(leader, 2));
+    }
   }
 
   @Test
-  @ExpectedToFail("For 2 s a follower takes the epoch for a change that it has yet to hear of")
+  void librdkafkaSeeksToTheStartOfARecreatedTopic() throws IOException {
+    write(client, 0, batch(1));
+    try (var consumer = new RawClient(realm.old)) {
+      consumer.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+
+      assertThat(validate(consumer, 0, 9))
+          .isEqualTo(new EpochEndOffset().setLeaderEpoch(0).setEndOffset(0));
+    }
+  }
+
+  @Test
   void aFollowerDoesNotReadOnFromAPositionInADeletedTopic() throws IOException {
     write(client, 0, batch(1));
     write(client, 0, batch(1));
@@ -155,6 +167,30 @@ class LibrariesTest extends OnFakeRealm {
       assertThat(response.throttleTimeMs()).isZero();
       assertThat(endOffset(0)).isEqualTo(code == 0 ? 1 : 0);
     }
+  }
+
+  @Test
+  void aSaramaMemberIsSentOnByItsCommitAndNotByItsHeartbeat() throws IOException {
+    client.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+    realm.run(() -> realm.old.vacating = true);
+    realm.moveGroups();
+    realm.answerGroupsWith(new HeartbeatResponseData(), 4);
+    for (int beat = 0; beat < 3; beat++) {
+      assertThat(client.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class))
+          .isEqualTo(new HeartbeatResponseData());
+      realm.skipMs(10_000);
+    }
+    var stored =
+        new OffsetCommitResponseTopic()
+            .setName(TOPIC)
+            .setPartitions(List.of(new OffsetCommitResponsePartition()));
+    realm.answerGroupsWith(new OffsetCommitResponseData().setTopics(List.of(stored)), 8);
+    var commit = new OffsetCommitRequestData().setGenerationIdOrMemberEpoch(1);
+
+    var answer = client.call(commit, 8, OffsetCommitResponseData.class);
+
+    assertThat(answer.topics().getFirst().partitions().getFirst().errorCode())
+        .isEqualTo(Errors.NOT_COORDINATOR.code());
   }
 
   @Test
@@ -314,6 +350,20 @@ class LibrariesTest extends OnFakeRealm {
 
   private static ApiVersionsRequestData expecting(String cluster, int node) {
     return hello("apache-kafka-java").setClusterId(cluster).setNodeId(node);
+  }
+
+  private static LeaderIdAndEpoch hintFor(RawClient consumer, int epoch) throws IOException {
+    var topics = consumer.call(metadata(TOPIC), 13, MetadataResponseData.class).topics();
+    var request = fetch(1);
+    var topic = request.topics().getFirst().setTopicId(topics.find(TOPIC).topicId());
+    topic.partitions().getFirst().setCurrentLeaderEpoch(epoch);
+    var answer = partitions(consumer.call(request, 16, FetchResponseData.class)).getFirst();
+    assertThat(answer.records().sizeInBytes()).isZero();
+    return answer.currentLeader();
+  }
+
+  private static LeaderIdAndEpoch hint(int leader, int epoch) {
+    return new LeaderIdAndEpoch().setLeaderId(leader).setLeaderEpoch(epoch);
   }
 
   private static EpochEndOffset validate(RawClient consumer, int partition) throws IOException {

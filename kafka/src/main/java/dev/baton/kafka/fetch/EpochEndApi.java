@@ -4,6 +4,7 @@ import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
@@ -27,7 +28,8 @@ import org.apache.kafka.common.protocol.Errors;
  * the consumer would seem to have read past it, and would rewind.
  *
  * <p>A partition's epoch only rises, so one that it has never had is of a deleted topic of the same
- * name. That has no end, and the consumer resets its position.
+ * name. That has no end, and the consumer resets its position. librdkafka would not, so it is told
+ * that the epoch ends where this log starts, and seeks there.
  */
 public final class EpochEndApi {
   private final Mirror broker;
@@ -77,14 +79,20 @@ public final class EpochEndApi {
             // A consumer that has read records which were then lost waits in the gap.
             long end = Math.max(reply.getOffset(), reply.getNextOffset());
             answer.setLeaderEpoch(epoch).setEndOffset(endFor(exchange.client(), end));
-          } else if (route == null
-              || !route.getOpen()
-              || route.getLeader() != broker.self().getId()) {
-            // Only at the leader does the barrier prove that the route's epoch is the latest.
+          } else if (route == null || !isLatest(route, reply)) {
             answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+          } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
+            answer.setLeaderEpoch(route.getLeaderEpoch()).setEndOffset(reply.getStartOffset());
           }
           gather.partDone();
         });
+  }
+
+  /** Earlier releases do not say which route their barrier has confirmed. */
+  private boolean isLatest(Route route, Reply barrier) {
+    return barrier.hasRouteVersion()
+        ? route.getVersion() >= barrier.getRouteVersion()
+        : route.getOpen() && route.getLeader() == broker.self().getId();
   }
 
   /**

@@ -166,6 +166,7 @@ public final class FetchApi {
     private final List<LongPoll> polls = new ArrayList<>(1);
     private final Consumer<LongPoll> whenAnswered = polls::remove;
     private final ReadTurn turn = new ReadTurn(broker);
+    private final EpochErasures erasures = new EpochErasures();
     private @Nullable FetchSession kept;
 
     void fetch(Exchange exchange, FetchMessage request, Map<Cursor.Key, Errors> refused) {
@@ -230,7 +231,7 @@ public final class FetchApi {
       if (session.size() > 0) {
         exchange.client().profile().served(broker.scheduler().nowMs());
       }
-      var poll = new LongPoll(context, exchange, request, session, turn, whenAnswered);
+      var poll = new LongPoll(context, exchange, request, session, turn, erasures, whenAnswered);
       polls.add(poll);
       return poll;
     }

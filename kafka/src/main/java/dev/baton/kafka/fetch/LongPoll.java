@@ -16,6 +16,7 @@ import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;
 import java.util.List;
@@ -57,6 +58,7 @@ final class LongPoll {
   private final FetchSession session;
   private final Consumer<LongPoll> whenAnswered;
   private final ReadTurn turn;
+  private final EpochErasures erasures;
   private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
   private final int maxWaitMs;
@@ -103,11 +105,13 @@ final class LongPoll {
       FetchMessage request,
       FetchSession session,
       ReadTurn turn,
+      EpochErasures erasures,
       Consumer<LongPoll> whenAnswered) {
     this.broker = context.broker();
     this.context = context;
     this.redirects = context.redirects();
     this.turn = turn;
+    this.erasures = erasures;
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
@@ -306,11 +310,16 @@ final class LongPoll {
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return;
     }
-    if (redirects.isLedHere(route)
-        && route.getOpen()
-        && cursor.leaderEpoch > route.getLeaderEpoch()) {
-      // Its position may be in a deleted topic of this name. A refresh makes it validate that.
-      refuse(cursor, Errors.UNKNOWN_LEADER_EPOCH, null);
+    if (cursor.leaderEpoch > route.getLeaderEpoch()) {
+      meetLaterEpoch(cursor, partition, route);
+      return;
+    }
+    if (erasures.take(partition)) {
+      Redirect leader = redirects.of(route);
+      refuse(
+          cursor,
+          Errors.NOT_LEADER_OR_FOLLOWER,
+          leader == null ? redirects.here(route.getLeaderEpoch()) : leader);
       return;
     }
     if (!redirects.isLedHere(route) && shed(cursor, partition, route, endOffset >= 0)) {
@@ -347,9 +356,28 @@ final class LongPoll {
     return cursor.tail;
   }
 
+  /**
+   * Either this node has yet to hear of a change, or the consumer's position is in a deleted topic
+   * of this name. So it gets no records. A refresh makes it validate its position.
+   */
+  private void meetLaterEpoch(Cursor cursor, PartitionId partition, Route route) {
+    boolean ledHere = redirects.isLedHere(route);
+    if (ledHere && !route.getOpen()) {
+      holdOrRefuse(cursor, partition);
+    } else if (!ledHere && redirects.isWorthServing(partition, route)) {
+      noteEnd(cursor);
+      session.revisit(cursor, RETRY_MS);
+    } else if (exchange.client().profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)) {
+      erasures.add(partition);
+      refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirects.here(-1));
+    } else {
+      refuse(cursor, ledHere ? Errors.UNKNOWN_LEADER_EPOCH : Errors.NOT_LEADER_OR_FOLLOWER, null);
+    }
+  }
+
   /** Sends the consumer to the leader when its turn comes, or at once if we cannot serve it. */
   private boolean shed(Cursor cursor, PartitionId partition, Route route, boolean hasReplica) {
-    Redirect redirect = cursor.leaderEpoch > route.getLeaderEpoch() ? null : redirects.of(route);
+    Redirect redirect = redirects.of(route);
     // kafka-python delivers a record twice if both the old and the new leader answer with it.
     if (exchange.version() < FIRST_FOLLOWER_VERSION) {
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, redirect);

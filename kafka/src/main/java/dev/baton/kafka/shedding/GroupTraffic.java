@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -28,6 +29,8 @@ import org.apache.kafka.common.requests.RequestHeader;
  * commit that it has sent since the heartbeat. The client times its heartbeats, and may send each
  * one just before a commit. So its heartbeats are forwarded, and its connection is closed just
  * after a commit's answer instead, which also makes it look its coordinator up.
+ *
+ * <p>Sarama's heartbeats are forwarded too, and the answer to its next commit sends it on.
  */
 public final class GroupTraffic {
   /** An application that is busy leaves the socket to a thread that looks every 100 ms. */
@@ -42,6 +45,9 @@ public final class GroupTraffic {
 
   /** Less than a leaving node waits for any client. */
   private static final long BUSY_NODE_MS = 60_000;
+
+  /** With a heartbeat after it, this fits into the 25 s that a stopping node drains for. */
+  private static final long DRAINING_MS = 10_000;
 
   /** For how long a client that does not read may keep others' large answers waiting. */
   private static final long UNREAD_MS = 10_000;
@@ -66,7 +72,7 @@ public final class GroupTraffic {
     ClientProfile profile = client.profile();
     long nowMs = scheduler.nowMs();
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
-    long sparedMs = sparedMs(profile, nowMs);
+    long sparedMs = followsByCommits(profile) ? commitAwaitedMs() : sparedMs(profile, nowMs);
     AnswerRoom room = AnswerRooms.small();
     GroupClient sender = client.groupClient();
     RequestHeader header = exchange.header().toKafka();
@@ -85,6 +91,11 @@ public final class GroupTraffic {
             return;
           }
           ApiMessage response = answer.response();
+          if (request instanceof OffsetCommitRequestData commit
+              && followsByCommits(profile)
+              && GroupApi.isServedElsewhere(broker, commit.groupId())) {
+            sendOn((OffsetCommitResponseData) response);
+          }
           exchange.answer(Operations.allowAll(request, response));
           if (answer.mustReconnect()) {
             client.closeAfterAnswers();
@@ -156,6 +167,26 @@ public final class GroupTraffic {
     return profile.commits().leavesRoomFor(NOTICE_MS)
         ? BUSY_NODE_MS
         : CoordinatorLocator.SHED_PATIENCE_MS;
+  }
+
+  private static boolean followsByCommits(ClientProfile profile) {
+    return profile.isClassicMember() && profile.has(Trait.FOLLOWS_BY_COMMITS);
+  }
+
+  /** A member that commits nothing must rejoin in the end, but only if this node is to go. */
+  private long commitAwaitedMs() {
+    if (broker.isDraining()) {
+      return DRAINING_MS;
+    }
+    return broker.isVacating() ? BUSY_NODE_MS : Long.MAX_VALUE;
+  }
+
+  /** The commit has been stored, in case the client does not repeat it. */
+  private static void sendOn(OffsetCommitResponseData response) {
+    response.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(partition -> partition.errorCode() == Errors.NONE.code())
+        .forEach(partition -> partition.setErrorCode(Errors.NOT_COORDINATOR.code()));
   }
 
   private static boolean hasFragileCommits(ClientProfile profile) {

@@ -56,6 +56,11 @@ public final class Redirects {
     return leader == null ? null : new Redirect(leader, route.getLeaderEpoch());
   }
 
+  /** A hint that changes only the epoch that the client knows. With -1, it forgets that. */
+  public Redirect here(int leaderEpoch) {
+    return new Redirect(Endpoint.of(broker.self()), leaderEpoch);
+  }
+
   public boolean isProducerDue(PartitionId partition, Client client) {
     return leaderAgeMs(partition) >= turnMs(client, PRODUCER_SPREAD_MS);
   }

@@ -2,9 +2,11 @@ package dev.baton.kafka.wire;
 
 import static dev.baton.kafka.wire.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.FOLLOWS_BY_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FRAGILE_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.HANGS_IN_LOGIN;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_COORDINATOR;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_EPOCH_OF_DELETED_TOPIC;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.KEEPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.LEAVES_GAPS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
@@ -44,6 +46,7 @@ public enum ClientLibrary {
       NUMBERS_RECORDS_ONCE,
       REFRESHES_ON_CLOSE,
       REWINDS_TO_EPOCH_END,
+      KEEPS_EPOCH_OF_DELETED_TOPIC,
       KEEPS_COORDINATOR,
       LEAVES_GAPS,
       PIPELINES_COMMITS,
@@ -61,8 +64,9 @@ public enum ClientLibrary {
   FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE, RETRIES_LOOKUPS),
   SARAMA(
       Redirection.REFUSE,
-      "it rejoins its group",
+      "a member that commits nothing rejoins its group",
       RETRIES_LOOKUPS,
+      FOLLOWS_BY_COMMITS,
       OVERLOOKS_CLOSE,
       SKIPS_SEQUENCES),
 
@@ -71,12 +75,14 @@ public enum ClientLibrary {
       Redirection.REFUSE_IN_LULL,
       "it follows only in a lull, and a close can reorder its sends: restart it before retire",
       RETRIES_LOOKUPS,
+      FOLLOWS_BY_COMMITS,
       OVERLOOKS_CLOSE),
 
   /** Any retry can leave its sequence numbers wrong for good. */
   OLD_IDEMPOTENT_SARAMA(
       Redirection.NONE,
       "it never follows, and a retry can fail all its later sends: restart it before retire",
+      FOLLOWS_BY_COMMITS,
       OVERLOOKS_CLOSE,
       SKIPS_SEQUENCES),
   KAFKA_GO(
@@ -134,6 +140,12 @@ public enum ClientLibrary {
     /** Told that its position is past an epoch's end, it goes on from that end, with no reset. */
     REWINDS_TO_EPOCH_END,
 
+    /**
+     * It ignores a recreated topic's lower epochs. Told that its own has no end, it logs a reset,
+     * but stays where it is if it once started from the offset to which it resets.
+     */
+    KEEPS_EPOCH_OF_DELETED_TOPIC,
+
     /** It takes a refused ListOffsets to the new leader, and not to the application. */
     RETRIES_LOOKUPS,
 
@@ -166,6 +178,12 @@ public enum ClientLibrary {
 
     /** A classic member whose heartbeat is refused fails the commits that it has sent since. */
     FRAGILE_COMMITS,
+
+    /**
+     * A refused heartbeat makes it rejoin, and so skip on partitions where it has no commit. A
+     * refused commit only makes it look its coordinator up, and its heartbeats go there too.
+     */
+    FOLLOWS_BY_COMMITS,
 
     /** After a refresh, its consumer turns to new leaders while a fetch to the old one hangs. */
     FETCHES_PAST_SILENT_BROKER,
@@ -253,6 +271,7 @@ public enum ClientLibrary {
       case METADATA -> version == 7;
       case FETCH -> version == 10;
       case JOIN_GROUP -> version == 3;
+      case HEARTBEAT -> version == 2;
       default -> false;
     };
   }

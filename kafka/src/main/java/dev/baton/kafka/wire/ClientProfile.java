@@ -25,6 +25,10 @@ public final class ClientProfile {
           ApiKeys.METADATA,
           ApiKeys.INIT_PRODUCER_ID);
 
+  /** Old Sarama's traits that do another library no harm. */
+  private static final Set<ClientLibrary.Trait> SAFE_TO_SUSPECT =
+      Set.of(ClientLibrary.Trait.OVERLOOKS_CLOSE, ClientLibrary.Trait.FOLLOWS_BY_COMMITS);
+
   private static final Pattern JAVA_4_OR_LATER = Pattern.compile("([4-9]|\\d\\d+)\\.");
 
   private static final Pattern SARAMA_46_TO_49 = Pattern.compile("v1\\.4[6-9]\\.");
@@ -191,7 +195,7 @@ public final class ClientProfile {
   public boolean has(ClientLibrary.Trait trait) {
     // Too weak a sign to decide how a producer is sent on.
     boolean suspected = mayBeOldSarama && library == ClientLibrary.UNKNOWN && produceVersion < 0;
-    return library.has(trait) || (suspected && trait == ClientLibrary.Trait.OVERLOOKS_CLOSE);
+    return library.has(trait) || (suspected && SAFE_TO_SUSPECT.contains(trait));
   }
 
   /** As given in ApiVersions, cut short and printable. So are the version and the client id. */
