@@ -236,7 +236,7 @@ final class RosterTest extends RealmFixture {
     var consumers = IntStream.range(0, 50).mapToObj(it -> new Consumer("m" + it)).toList();
     consumers.forEach(member -> member.metadata = metadata);
     // Room for the joins, with two protocols each, and for Kafka's record, with one.
-    shard.heapLimitBytes = consumers.size() * metadata.length * 7L / 2;
+    shard.heapLimitBytes = 7L * consumers.size() * metadata.length / 2;
     for (int round = 0; round < 2; round++) {
       consumers.forEach(Consumer::join);
       consumers.forEach(member -> client.await(member.waiting));
