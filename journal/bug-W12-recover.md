@@ -14,6 +14,10 @@ lose messages.
 so that tail could move behind the gap, at the risk of a duplicate. But a round that is cut short would leave those
 records in the store, where the next takes them for committed, and keeps both.
 
+**Of the same kind**, by reading. What was only in the lost journals cannot be worked out from a store. A store does not
+know where DeleteRecords had put the start, so records may come back. A batch with scheduled messages is stored without its
+producer, so if only a store has it, its retry is stored again.
+
 The offsets and the scheduled messages are listed as at risk, and `LossesAreListed` checks the offsets.
 
 **Test.** `RecoveryStoriesTest.noOffsetThatWasReadHoldsAnotherRecord`, expected to fail.

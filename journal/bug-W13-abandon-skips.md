@@ -9,9 +9,12 @@ records skipped the first 100 new ones.
 
 **Cost.** Lag looks huge until a group has crossed the gap. Two optional fields in the order, which earlier builds ignore.
 
-**What is left.** Below level 4 a log has no gaps, and 0.1.0 must be able to read it, so offsets are still used again.
-And no node can tell a cluster that is cut off from one that is gone. Only a lease could stop the other side, and that
-would stop a healthy cluster in every cut.
+Below level 4 it first raises the level, as `recover` does, and its list says so. Earlier builds then no longer start, and
+an upgrade that is under way must be cancelled.
 
-**Test.** `AbandonStoriesTest.aConsumerThatHadReadLostRecordsMissesNoNewOne`, and `LossesAreListed` in every seed that
+**What is left.** A node of 0.1.0 cannot read a log with gaps. While one survives, offsets are still used again.
+[A cluster that is only cut off](bug-abandon-of-a-cut-off-cluster.md) has its own page.
+
+**Test.** `AbandonStoriesTest.aConsumerThatHadReadLostRecordsMissesNoNewOne`,
+`theLevelIsRaisedForAGapIfEverySurvivorSupportsIt`, and `LossesAreListed` in every seed that
 abandons a cluster.

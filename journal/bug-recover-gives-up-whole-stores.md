@@ -10,7 +10,7 @@ forgotten where a partition had moved, it was left out, as its first cluster had
 waited for that cluster's nodes, if the retirement was the catalog's last entry.
 
 **Cost.** One read of those records. Commits and pending scheduled messages were in the journals, so they are listed as
-lost, and records that had been deleted lately may be back. If any log is left, it is still the best copy, and records
-beyond it stay set aside and are listed as at risk.
+lost, and records that had been deleted lately may be back. If any log is left, it is still the best copy, and
+[records beyond it](bug-recover-ignores-set-aside-stores.md) are added.
 
 **Test.** `RecoveryStoriesTest.storesThatOutliveEveryJournalAreKept`.

@@ -10,6 +10,7 @@ began at leg 1, term 1 and index 0, so the old disk's log matched it.
 one gets a first leg above 1,000, and `RecoveredState.first` derives a leapt index, epoch and gap from that.
 
 **Cost.** Such partitions start at a multiple of 10^12. Earlier builds would derive another state, so such a topic does
-not grow while builds are mixed. Below feature level 4 there are no gaps, and nothing changes.
+not grow while builds are mixed. Below feature level 4 there are no gaps, so it does not grow there either
+(`AbandonStoriesTest.belowLevel4ATopicDoesNotGrowOnceTheCatalogMayHaveForgottenItsPartitions`).
 
 **Test.** `RecoveryStoriesTest.aPartitionThatIsAddedAgainPassesTheOneThatTheCatalogHasForgotten`.

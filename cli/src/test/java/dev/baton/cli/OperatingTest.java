@@ -226,8 +226,8 @@ class OperatingTest {
     List<String> rounds =
         node.on(
             AdminRoute.ABANDON,
-            new Answer(200, new Losses("new", false, List.of())),
-            new Answer(200, new Losses("new", true, List.of())));
+            new Answer(200, new Losses("new", false, false, List.of())),
+            new Answer(200, new Losses("new", true, false, List.of())));
     try (var cutOff = new ScriptedNode()) {
       node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, cutOff));
       cutOff.on(AdminRoute.STATUS, newClusterAsSeenBy(8, cutOff));
@@ -241,8 +241,8 @@ class OperatingTest {
   void aSurvivorAtALostNodesAddressDoesNotPassForIt() {
     node.on(
         AdminRoute.ABANDON,
-        new Answer(200, new Losses("new", false, List.of())),
-        new Answer(200, new Losses("new", true, List.of())));
+        new Answer(200, new Losses("new", false, false, List.of())),
+        new Answer(200, new Losses("new", true, false, List.of())));
     node.on(AdminRoute.STATUS, newClusterAsSeenBy(7, node));
 
     assertThat(run("abandon", "new", "--accept-loss").exitCode()).isZero();

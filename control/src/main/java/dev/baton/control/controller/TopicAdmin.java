@@ -84,8 +84,12 @@ public final class TopicAdmin implements Broker.Topics {
 
   @Override
   public void grow(Topic topic, int partitions, Consumer<Reply> done) {
-    boolean allowsGaps = catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
-    long number = allowsGaps ? Leaps.firstLeg(topic, catalog.content()) : 1;
+    long number = Leaps.firstLeg(topic, catalog.content());
+    if (number > 1 && catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES) {
+      done.accept(
+          Replies.refused("a topic from before a recovery can grow only from feature level 4"));
+      return;
+    }
     if (number > 1 && hasMixedBuilds()) {
       done.accept(
           Replies.of(

@@ -161,7 +161,8 @@ public final class Inquiries {
         }
       }
       case SALVAGE -> salvager.salvage(partition, inquiry.getSalvage(), done);
-      case RECOVER -> salvager.recover(partition, inquiry.getRecover(), done);
+      case RECOVER -> salvager.recover(partition, inquiry.getRecover(), this::ask, done);
+      case STRAYS_FROM -> salvager.readStrays(partition, inquiry.getStraysFrom(), done);
       case DIGEST -> salvager.digest(partition, inquiry.getDigest(), done);
       case KIND_NOT_SET -> done.accept(Finding.newBuilder());
     }

@@ -32,6 +32,7 @@ import dev.baton.core.proto.Holdings;
 import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Leg;
+import dev.baton.core.proto.MaintenanceChange;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.Reply;
@@ -70,6 +71,9 @@ final class Abandonment {
   private final List<Losses.Loss> losses = new ArrayList<>();
 
   private final Inquiry.Round round;
+
+  /** Gaps need feature level 4. Data partitions wait for it, unless a node's build rules it out. */
+  private boolean leavesGaps;
 
   /** The round ends with its orders, as the next one would void them. */
   private final Gather orders = new Gather();
@@ -137,8 +141,13 @@ final class Abandonment {
 
   private void giveUp(Inventory inventory, Consumer<Losses> done, Consumer<Reply> failed) {
     List<Survey.Item> items = Survey.of(catalog.content(), inventory.routes());
+    boolean retired = catalog.content().isRetired(lost);
+    Move move = catalog.content().move();
+    boolean keepsMove = !retired && wouldEnd(move, heirs, items);
+    leavesGaps = hasLevel() || supportsGaps(keepsMove);
+    boolean awaitsLevel = leavesGaps && !hasLevel();
     List<Integer> earlier = inventory.nodesThatLeaveNoGaps();
-    if (allowsGaps()
+    if (leavesGaps
         && !earlier.isEmpty()
         && items.stream().anyMatch(it -> needsGap(it, inventory))) {
       failed.accept(
@@ -146,25 +155,35 @@ final class Abandonment {
               "nodes " + earlier + " would use lost offsets again: start them with this build"));
       return;
     }
+    boolean raisesLevel = false;
     for (Survey.Item item : items) {
+      int noted = losses.size();
+      boolean waits = awaitsLevel && item.id().isData();
       List<Copy> held = bestFirst(item, inventory);
       Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
       boolean stranded = lostRoute.isPresent();
       if (!item.route().getDeleted() && stranded) {
         List<Copy> copies = held.stream().filter(Abandonment::holdsAnything).toList();
-        salvage(item, lostRoute.get(), copies, inventory.departedAt(item.id()));
+        salvage(item, lostRoute.get(), copies, inventory.departedAt(item.id()), acts && !waits);
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
-        if (allowsGaps()) {
-          writeOff(item, held, stranded);
+        if (leavesGaps) {
+          writeOff(item, held, stranded, acts && !waits);
         } else {
           closeGaps(item, held, stranded);
         }
       }
+      raisesLevel |= waits && losses.size() > noted;
     }
-    boolean retired = catalog.content().isRetired(lost);
-    Move move = catalog.content().move();
-    boolean keepsMove = !retired && wouldEnd(move, heirs, items);
+    if (acts && raisesLevel) {
+      if (retired && catalog.content().maintenance().isUpgrading()) {
+        failed.accept(
+            Replies.refused("the feature level must be raised: run 'baton upgrade cancel' first"));
+        return;
+      }
+      var raise = MaintenanceChange.newBuilder().setRaiseLevel(FeatureLevel.FENCES);
+      catalog.change(CatalogChange.newBuilder().setMaintenance(raise), _ -> {});
+    }
     if (keepsMove && losses.isEmpty() && !canRetireAsItIs(items)) {
       failed.accept(
           Replies.refused(
@@ -191,7 +210,8 @@ final class Abandonment {
     if (acts && losses.isEmpty()) {
       unrecorded.ifPresent(change -> catalog.change(change, _ -> {}));
     }
-    var found = new Losses(lost, retired && losses.isEmpty() && unrecorded.isEmpty(), losses);
+    var found =
+        new Losses(lost, retired && losses.isEmpty() && unrecorded.isEmpty(), raisesLevel, losses);
     orders.then(() -> done.accept(found));
   }
 
@@ -250,18 +270,26 @@ final class Abandonment {
     return !copy.hasLast() || copy.getLast().getIndex() > 0;
   }
 
-  private boolean allowsGaps() {
+  private boolean hasLevel() {
     return catalog.content().maintenance().featureLevel() >= FeatureLevel.FENCES;
   }
 
-  private void salvage(Survey.Item item, Route route, List<Copy> copies, long departedAt) {
+  /** The lost nodes count too, if their cluster can retire only after its losses. */
+  private boolean supportsGaps(boolean retiresLast) {
+    return Stream.concat(heirs.stream(), retiresLast ? Stream.of(lost) : Stream.empty())
+        .flatMap(cluster -> host.directory().nodesOf(cluster).stream())
+        .allMatch(node -> node.getMaxFeatureLevel() >= FeatureLevel.FENCES);
+  }
+
+  private void salvage(
+      Survey.Item item, Route route, List<Copy> copies, long departedAt, boolean now) {
     Inquiry.Salvage.Builder order =
         Inquiry.Salvage.newBuilder()
             .setRound(round)
             .setLost(route)
             .setIndex(-1)
             .setHighestLeg(Leaps.highestLeg(route, catalog.content()))
-            .setLeavesGap(allowsGaps());
+            .setLeavesGap(leavesGaps);
     int chosen;
     if (copies.isEmpty()) {
       List<Integer> nodes = nodesOf(heirs.getFirst()).toList();
@@ -283,7 +311,7 @@ final class Abandonment {
               + chosen
               + (item.id().isData() ? offsets(order, best) : ""));
     }
-    if (acts) {
+    if (now) {
       List<Integer> holders = copies.stream().map(Copy::getNode).toList();
       order.setNext(legFrom(chosen, holders, item));
       var others = new TreeSet<>(holders);
@@ -338,7 +366,7 @@ final class Abandonment {
   }
 
   /** A leg that lives has its own writes, though copies described at different moments may not. */
-  private void writeOff(Survey.Item item, List<Copy> copies, boolean stranded) {
+  private void writeOff(Survey.Item item, List<Copy> copies, boolean stranded, boolean now) {
     Copy best = copies.getFirst();
     Map<Long, Long> movedEnds =
         best.getSpansList().stream()
@@ -357,7 +385,7 @@ final class Abandonment {
     if (gone.stream().anyMatch(LostRecords::isScheduled)) {
       note(item, Kind.HISTORY, "loses some of its pending scheduled messages");
     }
-    if (acts && !stranded) {
+    if (now && !stranded) {
       new WriteOffs(calls, inquiries).send(gone, orders.part(_ -> {}));
     }
   }

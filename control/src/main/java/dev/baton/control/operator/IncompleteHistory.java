@@ -39,7 +39,11 @@ record IncompleteHistory(Survey.Item item, List<LostRecords> records, boolean ce
         .map(
             records ->
                 new IncompleteHistory(
-                    item, records, leader.isPresent() && routesBefore.contains(route)));
+                    item,
+                    records,
+                    leader.isPresent()
+                        && routesBefore.contains(route)
+                        && !inventory.awaitsStrays(route)));
   }
 
   RecoveryPlan.Partition describe(boolean recovered) {

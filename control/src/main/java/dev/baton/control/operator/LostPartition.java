@@ -23,14 +23,16 @@ import dev.baton.core.state.CatalogContent;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A partition that cannot go on by itself, though every node is up.
  *
  * @param best the best copy, or else one without entries on a node that can start it empty
+ * @param strayNode one whose records have outlived its journal and go further, or zero
  * @param leg the number of the leg in which it will go on
  */
-record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long leg) {
+record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> holders, long leg) {
   static Optional<LostPartition> of(
       Survey.Item item, Inventory inventory, NodeDirectory directory, CatalogContent catalog) {
     Route route = item.route();
@@ -54,11 +56,18 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
       int node = directory.nodesOf(route.getLeg().getCluster()).getFirst().getId();
       best = Copy.newBuilder().setNode(node).setRoute(route).build();
     }
+    long end = best.getCommittedOffset();
+    Optional<Integer> strayNode =
+        inventory.bestStray(route).filter(it -> it.getCommittedOffset() > end).map(Copy::getNode);
     return Optional.of(
         new LostPartition(
             item,
             best,
-            inventory.copies(item.id()).stream().map(Copy::getNode).toList(),
+            strayNode.orElse(0),
+            Stream.concat(
+                    inventory.copies(item.id()).stream().map(Copy::getNode), strayNode.stream())
+                .distinct()
+                .toList(),
             Math.max(floor, Leaps.highestLeg(route, catalog)) + Leaps.LEG));
   }
 
@@ -67,7 +76,7 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
   }
 
   LostPartition into(long fencedLeg) {
-    return new LostPartition(item, best, holders, fencedLeg);
+    return new LostPartition(item, best, strayNode, holders, fencedLeg);
   }
 
   /**
@@ -88,6 +97,7 @@ record LostPartition(Survey.Item item, Copy best, List<Integer> holders, long le
         Inquiry.Recover.newBuilder()
             .setLost(item.route())
             .setCopy(best)
+            .setStrayNode(strayNode)
             .setNext(Placer.firstLeg(seats, directory::incarnation).toBuilder().setNumber(leg));
     // Every node shadows control and the catalog, whatever their routes say.
     boolean shared = id().isControl() || id().equals(PartitionId.CATALOG);

@@ -80,6 +80,18 @@ public final class Inventory {
         .max(Comparator.comparingLong(Copy::getCommittedOffset));
   }
 
+  /** Whether a node that the route names has strays, and has yet to learn which of them count. */
+  public boolean awaitsStrays(Route route) {
+    List<Integer> informed =
+        copies(Routes.partition(route)).stream()
+            .filter(it -> it.getRoute().getLeg().getNumber() >= route.getLeg().getNumber())
+            .map(Copy::getNode)
+            .toList();
+    return holdings.entrySet().stream()
+        .filter(it -> it.getValue().containsStrayEnds(route.getPartition()))
+        .anyMatch(it -> Routes.names(route, it.getKey()) && !informed.contains(it.getKey()));
+  }
+
   public List<Copy> copies(PartitionId partition) {
     return copies.getOrDefault(partition, List.of());
   }

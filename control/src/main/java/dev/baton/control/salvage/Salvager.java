@@ -14,6 +14,7 @@ import dev.baton.core.proto.Snapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class Salvager {
   /** Rounds that kept displacing each other would never end, so the lowest node's has priority. */
   private static final long PRIORITY_MS = 5_000;
+
+  /** Puts a question to a node, which finds nothing if it is down. */
+  public interface Asker {
+    void ask(int node, PartitionId partition, Inquiry.Builder inquiry, Consumer<Finding> done);
+  }
 
   private final Host host;
   private final Replicas replicas;
@@ -109,35 +115,36 @@ public final class Salvager {
                         : Finding.newBuilder()));
   }
 
+  public void readStrays(PartitionId partition, long offset, Consumer<Finding.Builder> done) {
+    strays.read(
+        partition,
+        offset,
+        batches ->
+            done.accept(
+                Finding.newBuilder()
+                    .setStrays(Finding.Strays.newBuilder().addAllBatches(batches))));
+  }
+
   /** Goes on from this node's copy, unless that has changed since the copies were compared. */
   public void recover(
-      PartitionId partition, Inquiry.Recover order, Consumer<Finding.Builder> done) {
+      PartitionId partition, Inquiry.Recover order, Asker asker, Consumer<Finding.Builder> done) {
     Replica replica = replicas.get(partition);
+    BiConsumer<SurvivingLog, StoreSurvey.Beyond> goOn =
+        (log, stored) ->
+            adopt(
+                partition, order, () -> RecoveredState.of(log, stored, order, host.store()), done);
     if (replica == null || order.getCopy().getLast().getIndex() == 0) {
       var blank =
           new SurvivingLog(RecoveredState.blank(order.getCopy().getRoute()).build(), List.of());
-      strays.survey(
-          partition,
-          blank,
-          stored ->
-              adopt(
-                  partition,
-                  order,
-                  () -> RecoveredState.of(blank, stored, order, host.store()),
-                  done));
+      strays.survey(partition, blank, goOn);
       return;
     }
-    new StoreSurvey(
-            host,
-            host.store(),
-            SurvivingLog.of(replica).withoutOverruled(order.getLost()),
-            (log, stored) ->
-                adopt(
-                    partition,
-                    order,
-                    () -> RecoveredState.of(log, stored, order, host.store()),
-                    done))
-        .run();
+    SurvivingLog log = SurvivingLog.of(replica).withoutOverruled(order.getLost());
+    if (order.getStrayNode() == 0) {
+      new StoreSurvey(host, host.store(), log, goOn).run();
+    } else {
+      strays.surveyWith(order.getStrayNode(), asker, partition, log, goOn);
+    }
   }
 
   private void adopt(

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Reads what a survivor's store holds beyond its committed state.
@@ -53,6 +54,11 @@ final class StoreSurvey {
     static final Beyond NOTHING = new Beyond(List.of(), Collections.emptySortedMap());
   }
 
+  /** More committed records, from elsewhere. It gives none at their end. */
+  interface Sequel {
+    void read(long offset, Consumer<List<Batch>> done);
+  }
+
   /** A batch that the tail would store, and the number of entries before the one that does. */
   private record Pending(long endOffset, long digest, int entriesBefore) {}
 
@@ -71,6 +77,7 @@ final class StoreSurvey {
   private final List<Chunk> stored = new ArrayList<>();
 
   private final NavigableMap<Long, Records> sequences = new TreeMap<>();
+  private Sequel sequel = (_, done) -> done.accept(List.of());
   private long tailEnd;
   private int soundEntries;
 
@@ -83,6 +90,12 @@ final class StoreSurvey {
     this.store = store;
     this.log = log;
     this.done = done;
+  }
+
+  /** Goes on where the store's records end. */
+  void runWith(Sequel more) {
+    sequel = more;
+    run();
   }
 
   void run() {
@@ -114,6 +127,10 @@ final class StoreSurvey {
 
   private void read(PartitionId key, long offset) {
     long from = store.firstHeld(key, offset);
+    if (from == Long.MAX_VALUE && key.equals(key.owner())) {
+      readSequel(key, offset);
+      return;
+    }
     if (from == Long.MAX_VALUE) {
       readNextHistory();
       return;
@@ -127,6 +144,19 @@ final class StoreSurvey {
           // What has turned out to be damaged is no longer held.
           long next = batches.isEmpty() ? from : end(batches.getLast());
           host.scheduler().soon(() -> read(key, next));
+        });
+  }
+
+  private void readSequel(PartitionId key, long offset) {
+    sequel.read(
+        offset,
+        batches -> {
+          batches.forEach(batch -> note(key, batch));
+          if (batches.isEmpty()) {
+            readNextHistory();
+          } else {
+            host.scheduler().soon(() -> readSequel(key, end(batches.getLast())));
+          }
         });
   }
 

@@ -5,27 +5,36 @@ import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.RecordStore;
+import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.Inquiry;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The records that have outlived this node's journal. Only committed batches reach a store, so if
- * no log of a partition is left, a recovery goes on from them. It only describes them: the members
- * then take back what matches.
+ * The records that have outlived this node's journal. Only committed batches reach a store, so a
+ * recovery keeps those that lie beyond the best log. It only describes them: the members then take
+ * back what matches.
  */
 final class Strays {
+  private static final int READ_BYTES = 1 << 20;
+
+  private record Outcome(SurvivingLog asked, SurvivingLog sound, StoreSurvey.Beyond beyond) {}
+
   private final Host host;
   private final Replicas replicas;
   private final DataFolder folder;
   private final Set<PartitionId> reading = new HashSet<>();
 
   /** Reading a large store outlasts the round that asked, so a later one finds the result here. */
-  private final Map<PartitionId, StoreSurvey.Beyond> read = new HashMap<>();
+  private final Map<PartitionId, Outcome> read = new HashMap<>();
 
   Strays(Host host, Replicas replicas, DataFolder folder) {
     this.host = host;
@@ -45,25 +54,83 @@ final class Strays {
     return ends;
   }
 
-  /** Describes the store that goes furthest. It does not answer while an earlier call reads. */
-  void survey(PartitionId partition, SurvivingLog blank, Consumer<StoreSurvey.Beyond> done) {
-    StoreSurvey.Beyond known = read.get(partition);
-    if (known != null) {
-      done.accept(known);
-    } else if (reading.add(partition)) {
-      RecordStore best =
-          stores().max(Comparator.comparingLong(it -> end(it, partition))).orElseThrow();
-      new StoreSurvey(
-              host,
-              best,
-              blank,
-              (_, found) -> {
-                reading.remove(partition);
-                read.put(partition, found);
-                done.accept(found);
-              })
-          .run();
+  /** Describes the store that goes furthest, for a partition of which no log is left. */
+  void survey(
+      PartitionId partition,
+      SurvivingLog blank,
+      BiConsumer<SurvivingLog, StoreSurvey.Beyond> done) {
+    surveyOnce(partition, furthest(partition), blank, done).ifPresent(StoreSurvey::run);
+  }
+
+  /** Describes what lies beyond a log in this node's store, and then among another's strays. */
+  void surveyWith(
+      int node,
+      Salvager.Asker asker,
+      PartitionId partition,
+      SurvivingLog log,
+      BiConsumer<SurvivingLog, StoreSurvey.Beyond> done) {
+    StoreSurvey.Sequel sequel =
+        (offset, next) ->
+            asker.ask(
+                node,
+                partition,
+                Inquiry.newBuilder().setStraysFrom(offset),
+                finding -> {
+                  if (finding.hasStrays()) {
+                    next.accept(finding.getStrays().getBatchesList());
+                  } else {
+                    reading.remove(partition);
+                  }
+                });
+    surveyOnce(partition, host.store(), log, done).ifPresent(it -> it.runWith(sequel));
+  }
+
+  /** Gives the next batches of the store that goes furthest, or none at its end. */
+  void read(PartitionId partition, long offset, Consumer<List<Batch>> done) {
+    RecordStore store = furthest(partition);
+    long from = store.firstHeld(partition, offset);
+    if (from == Long.MAX_VALUE) {
+      done.accept(List.of());
+      return;
     }
+    store.read(
+        partition,
+        from,
+        READ_BYTES,
+        batches -> {
+          if (batches.isEmpty()) {
+            // What has turned out to be damaged is no longer held.
+            host.scheduler().soon(() -> read(partition, from, done));
+          } else {
+            done.accept(batches);
+          }
+        });
+  }
+
+  /** There is none to run if its outcome is known, or while an earlier one reads. */
+  private Optional<StoreSurvey> surveyOnce(
+      PartitionId partition,
+      RecordStore store,
+      SurvivingLog log,
+      BiConsumer<SurvivingLog, StoreSurvey.Beyond> done) {
+    Outcome known = read.get(partition);
+    if (known != null && known.asked().equals(log)) {
+      done.accept(known.sound(), known.beyond());
+      return Optional.empty();
+    }
+    BiConsumer<SurvivingLog, StoreSurvey.Beyond> keep =
+        (sound, found) -> {
+          reading.remove(partition);
+          read.put(partition, new Outcome(log, sound, found));
+          done.accept(sound, found);
+        };
+    return reading.add(partition)
+        ? Optional.of(new StoreSurvey(host, store, log, keep))
+        : Optional.empty();
+  }
+
+  private RecordStore furthest(PartitionId partition) {
+    return stores().max(Comparator.comparingLong(it -> end(it, partition))).orElseThrow();
   }
 
   void forget(PartitionId partition) {

@@ -6,8 +6,10 @@ import java.util.List;
  * What is left to give up, in order to do without a cluster.
  *
  * @param abandoned true once nothing is, and the realm has retired the cluster
+ * @param raisesFeatureLevel whether the gaps that it leaves need a higher level than the realm has
  */
-public record Losses(String cluster, boolean abandoned, List<Loss> partitions) {
+public record Losses(
+    String cluster, boolean abandoned, boolean raisesFeatureLevel, List<Loss> partitions) {
   public enum Kind {
     /** No surviving node has a copy, so the partition starts again, empty. */
     EVERYTHING,

@@ -7,6 +7,7 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.api.Broker;
 import dev.baton.core.api.Inspection;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
@@ -35,6 +36,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A whole cluster is lost in mid-move, and an operator carries on without it. */
@@ -272,6 +275,41 @@ class AbandonStoriesTest extends Stories {
     scenario.startMove(OLD, NEW);
     scenario.runFor(5_000);
     demandThatNoNewRecordIsSkipped();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLevelIsRaisedForAGapIfEverySurvivorSupportsIt(boolean lostNodesDoToo) {
+    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
+    for (Machine machine : lostNodesDoToo ? realm.machines() : realm.cluster(OLD)) {
+      machine.kill();
+      machine.install("v2", FeatureLevel.LATEST);
+    }
+    scenario.recover();
+    scenario.write(partition, 10);
+    wires.drop((_, _, message) -> message.hasHistoryHeld());
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(5_000);
+
+    demandThatNoNewRecordIsSkipped();
+
+    assertThat(leader().process().status().featureLevel()).isEqualTo(FeatureLevel.FENCES);
+  }
+
+  @Test
+  void belowLevel4ATopicDoesNotGrowOnceTheCatalogMayHaveForgottenItsPartitions() {
+    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    loseAndAbandon(OLD, NEW);
+    Broker broker = leader().process().broker();
+    var replies = new ArrayList<Reply>();
+
+    leader()
+        .process()
+        .run(() -> broker.topics().grow(broker.catalog().topic("orders"), 2, replies::add));
+    scenario.runFor(1_000);
+
+    assertThat(replies).singleElement().matches(it -> it.getReason().contains("feature level 4"));
   }
 
   @Test

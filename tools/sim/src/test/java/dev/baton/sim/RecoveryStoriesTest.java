@@ -458,11 +458,16 @@ class RecoveryStoriesTest extends Stories {
     demandThatAnOldDiskFallsInLine(others.getFirst());
   }
 
-  @Test
-  void storesThatOutliveTheirJournalsDoNotSplitTheLogAndAreKept() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesThatOutliveTheirJournalsDoNotSplitTheLogAndAreKept(boolean overTheSurvivorsTail) {
     begin(3, 0);
     write(2);
-    List<Machine> others = overrule(leader());
+    List<Machine> others = scenario.followers(partition);
+    depose(overTheSurvivorsTail ? this::cutOffWithATail : this::isolate);
+    write(6);
+    scenario.runFor(1_000);
+    List<Batch> written = clients.readFrom(partition, 0);
     for (Machine machine : others) {
       machine.process().run(() -> machine.process().store().flush(() -> {}));
     }
@@ -478,10 +483,8 @@ class RecoveryStoriesTest extends Stories {
     scenario.recoverLostDisks();
 
     awaitRelease();
+    assertThat(clients.readFrom(partition, 0)).startsWith(written.toArray(Batch[]::new));
     demandThatAllIsWhole();
-    scenario.runFor(5_000);
-    assertThat(others)
-        .allMatch(it -> it.drive().contents().folder("segments-aside-1").list().size() > 1);
   }
 
   @Test

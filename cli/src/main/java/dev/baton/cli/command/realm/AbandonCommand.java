@@ -57,7 +57,7 @@ public final class AbandonCommand extends RealmCommand {
       losses = admin.obtain(client -> client.abandon(new AbandonRequest(cluster, true)));
       var news = losses.partitions().stream().filter(shown::add).toList();
       if (!news.isEmpty()) {
-        output.commentary().println(text(new Losses(cluster, false, news)));
+        output.commentary().println(text(new Losses(cluster, false, false, news)));
       }
     }
     output.commentary().println("Cluster " + cluster + " is abandoned. Never start it again.");
@@ -102,6 +102,10 @@ public final class AbandonCommand extends RealmCommand {
       String kind = loss.kind().name().toLowerCase(Locale.ROOT).replace('_', ' ');
       table.add(loss.partition(), kind, loss.detail());
     }
-    return losses.partitions().isEmpty() ? "Nothing is left to lose." : table.toString();
+    String level =
+        losses.raisesFeatureLevel()
+            ? "\nThis raises the feature level, so older builds no longer start."
+            : "";
+    return losses.partitions().isEmpty() ? "Nothing is left to lose." : table + level;
   }
 }
