@@ -13,3 +13,7 @@ the catalog had been lost too, and the blank node had yet to start anything.
 have covered a node that has not heard the route. It costs nothing.
 
 Test: `AbandonStoriesTest.theEmptyReplicaOfABlankSurvivorIsNoCopy`.
+
+**The same mistake in `Stranding`**, found by reading. A seal had named survivors that were then emptied. Their blank
+replicas passed for copies that could open that leg, so `abandon` listed nothing and the partition stayed down. They no
+longer count there either: `AbandonStoriesTest.norDoesItPassForTheSealThatOnlyTheLostClusterHas`.

@@ -163,7 +163,7 @@ final class Abandonment {
       Optional<Route> lostRoute = Stranding.lostRoute(lost, item.route(), held);
       boolean stranded = lostRoute.isPresent();
       if (!item.route().getDeleted() && stranded) {
-        List<Copy> copies = held.stream().filter(Abandonment::holdsAnything).toList();
+        List<Copy> copies = held.stream().filter(Stranding::holdsAnything).toList();
         salvage(item, lostRoute.get(), copies, inventory.departedAt(item.id()), acts && !waits);
       }
       if (!held.isEmpty() && (stranded || Routes.hasHistoryOn(item.route(), lost))) {
@@ -263,11 +263,6 @@ final class Abandonment {
     return item.id().isData()
         && !item.route().getDeleted()
         && Stranding.lostRoute(lost, item.route(), bestFirst(item, inventory)).isPresent();
-  }
-
-  /** A survivor with a new journal has started its first legs again, empty. */
-  private static boolean holdsAnything(Copy copy) {
-    return !copy.hasLast() || copy.getLast().getIndex() > 0;
   }
 
   private boolean hasLevel() {

@@ -30,9 +30,15 @@ public final class Stranding {
       return Optional.empty();
     }
     // Survivors have heard of a seal that names them. Unless one has it, that leg can never open.
-    return copies.isEmpty()
+    List<Copy> real = copies.stream().filter(Stranding::holdsAnything).toList();
+    return real.isEmpty()
         ? Optional.of(unknownLegAfter(latest, lost))
-        : Optional.of(copies.getFirst().getRoute()).filter(route -> isOn(lost, route));
+        : Optional.of(real.getFirst().getRoute()).filter(route -> isOn(lost, route));
+  }
+
+  /** A survivor with a new journal has started its first legs again, empty. */
+  public static boolean holdsAnything(Copy copy) {
+    return !copy.hasLast() || copy.getLast().getIndex() > 0;
   }
 
   private static boolean isOn(String cluster, Route route) {

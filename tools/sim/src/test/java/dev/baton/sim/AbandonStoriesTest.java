@@ -437,6 +437,45 @@ class AbandonStoriesTest extends Stories {
     assertThat(writeUnchecked("new", 1)).isGreaterThan(used);
   }
 
+  @Test
+  void norDoesItPassForTheSealThatOnlyTheLostClusterHas() {
+    start(5, 3);
+    scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    long used = writeUnchecked("lost", 5);
+    for (var ends : List.of(List.of(OLD, NEW), List.of(NEW, OLD))) {
+      var request = new MoveRequest(ends.getFirst(), ends.getLast(), List.of("orders"), 0, 0);
+      awaitRelease();
+      if (isOn(NEW)) {
+        drop(appending(Entry::hasOpen));
+      }
+      scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+      scenario.runUntil("the seal", () -> isOn(ends.getLast()));
+      scenario.runFor(1_000);
+    }
+    List<Machine> blank = members();
+    realm.retired(NEW);
+    drop(PeerMessage::hasAppend);
+    for (Machine machine : blank) {
+      machine.wipe();
+      machine.start();
+      scenario.runFor(2_000);
+    }
+    realm.heal();
+
+    scenario.runFor(4_000);
+    var rounds = new ArrayList<Losses>();
+    Machine asked =
+        realm.cluster(OLD).stream().filter(not(blank::contains)).findAny().orElseThrow();
+    for (int round = 0; round < 20; round++) {
+      abandonOnce(asked, NEW, rounds::add);
+      scenario.runFor(200);
+    }
+    List<Losses.Loss> losses = rounds.getFirst().partitions();
+
+    assertThat(losses).map(Losses.Loss::kind).containsExactly(Losses.Kind.EVERYTHING);
+    assertThat(writeUnchecked("new", 1)).isGreaterThan(used);
+  }
+
   private void hold() {
     var held = new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of());
     scenario.order("start move", (operator, done) -> operator.startMove(held, done));
