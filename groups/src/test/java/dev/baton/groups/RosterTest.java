@@ -235,8 +235,8 @@ final class RosterTest extends RealmFixture {
     byte[] metadata = subscription(1_000);
     var consumers = IntStream.range(0, 50).mapToObj(it -> new Consumer("m" + it)).toList();
     consumers.forEach(member -> member.metadata = metadata);
-    // Room for the joins, with two protocols each, and for Kafka's record, with one.
-    shard.heapLimitBytes = 7L * consumers.size() * metadata.length / 2;
+    // Room for the first joins, with two protocols each, but not for Kafka's record as well.
+    shard.heapLimitBytes = 5L * consumers.size() * metadata.length / 2;
     for (int round = 0; round < 2; round++) {
       consumers.forEach(Consumer::join);
       consumers.forEach(member -> client.await(member.waiting));

@@ -121,7 +121,7 @@ public final class KafkaShard {
     tasks = new LoopTasks(broker.scheduler(), this::runTask);
     budget = new ShardBudget(shard, tasks);
     regexes = new RegexResolver(broker, tasks, budget, this::group);
-    rosters = new Rosters(log, this::group);
+    rosters = new Rosters(log, budget, this::group);
     groups = build(shard.index(), broker.scheduler(), tasks, regexes);
     members = managerOf(groups);
     image =

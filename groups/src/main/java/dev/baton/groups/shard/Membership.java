@@ -85,7 +85,7 @@ public final class Membership {
         sequencer.requireSentInThisTerm(pending);
       }
     }
-    kafka.budget().requireForChange(ShardBudget.bytesOf(request));
+    kafka.budget().requireForChange(ShardBudget.bytesOf(request.protocols()));
     if (kafka.asksMembersFirst(request)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
     }
@@ -93,13 +93,14 @@ public final class Membership {
       kafka.rebalanceIfAllRejoin(request);
     }
     var response = new CompletableFuture<JoinGroupResponseData>();
+    long earlierBytes = ShardBudget.bytesOf(kafka.group(request.groupId()), request.memberId());
     kafka.join(pending.context(), request, response);
     if (!response.isDone() || response.join().errorCode() == Errors.NONE.code()) {
       String member =
           request.memberId().isEmpty()
               ? Long.toString(pending.origin().getConnection())
               : request.memberId();
-      kafka.budget().onJoined(request, member);
+      kafka.budget().onJoined(request, member, earlierBytes);
     }
     park(
         pending,

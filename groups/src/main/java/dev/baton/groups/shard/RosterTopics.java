@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The long lists of topics in one group's roster. A consumer's metadata for each of its protocols
@@ -22,14 +21,16 @@ final class RosterTopics {
   private static final int MIN_BYTES = 256;
 
   private final String group;
+  private final ShardBudget budget;
 
   /** By their hashes. */
   private final Map<Long, ByteString> lists = new HashMap<>(0);
 
   /** The lists that each logged member names, if any. */
-  private final Map<String, Set<Long>> named = new HashMap<>(0);
+  private final Map<String, List<Long>> named = new HashMap<>(0);
 
-  RosterTopics(String group) {
+  RosterTopics(String group, ShardBudget budget) {
+    this.budget = budget;
     this.group = group;
   }
 
@@ -41,18 +42,29 @@ final class RosterTopics {
     return lists.isEmpty();
   }
 
-  /** Notes a member as it is loaded or logged. */
+  /** Notes a member that is logged, or was loaded. Its lists must be known. */
   void note(String id, RosterMember member) {
-    named.remove(id);
-    for (var protocol : member.getProtocolsList()) {
-      if (protocol.hasTopics()) {
-        named.computeIfAbsent(id, _ -> new HashSet<>()).add(protocol.getTopics());
-      }
+    forget(id);
+    List<Long> hashes =
+        member.getProtocolsList().stream()
+            .filter(RosterMember.Protocol::hasTopics)
+            .map(RosterMember.Protocol::getTopics)
+            .toList();
+    if (!hashes.isEmpty()) {
+      named.put(id, hashes);
+      budget.addCopies(bytesOf(hashes));
     }
   }
 
   void forget(String id) {
-    named.remove(id);
+    List<Long> hashes = named.remove(id);
+    if (hashes != null) {
+      budget.addCopies(-bytesOf(hashes));
+    }
+  }
+
+  private long bytesOf(List<Long> hashes) {
+    return hashes.stream().mapToLong(it -> lists.getOrDefault(it, ByteString.EMPTY).size()).sum();
   }
 
   /** Adds a pair for a list that is new, which must be logged before the protocol. */
@@ -81,7 +93,7 @@ final class RosterTopics {
   /** Adds the removal of each list that no member names. */
   void dropUnnamed(List<KeyedWrite.Pair> pairs) {
     var unnamed = new HashSet<>(lists.keySet());
-    named.values().forEach(unnamed::removeAll);
+    named.values().forEach(hashes -> hashes.forEach(unnamed::remove));
     for (long hash : unnamed) {
       lists.remove(hash);
       pairs.add(pairOf(hash).build());

@@ -66,12 +66,13 @@ final class Rosters {
 
     final RosterTopics topics;
 
-    Roster(String group) {
-      topics = new RosterTopics(group);
+    Roster(String group, ShardBudget budget) {
+      topics = new RosterTopics(group, budget);
     }
   }
 
   private final ShardLog log;
+  private final ShardBudget budget;
   private final Function<String, @Nullable Group> groups;
   private final NavigableMap<String, Roster> rosters = new TreeMap<>();
 
@@ -81,8 +82,9 @@ final class Rosters {
   /** Until the groups have loaded. */
   private final Map<String, Map<String, RosterMember>> loaded = new HashMap<>();
 
-  Rosters(ShardLog log, Function<String, @Nullable Group> groups) {
+  Rosters(ShardLog log, ShardBudget budget, Function<String, @Nullable Group> groups) {
     this.log = log;
+    this.budget = budget;
     this.groups = groups;
   }
 
@@ -96,7 +98,6 @@ final class Rosters {
           ShardLog.parse(RosterKey.parser(), key.substring(ShardLog.ROSTER_MEMBER_PREFIX.size()));
       of(name.getGroup()).members.put(name.getMember(), new JoinGroupRequestProtocolCollection());
       RosterMember member = ShardLog.parse(RosterMember.parser(), value);
-      of(name.getGroup()).topics.note(name.getMember(), member);
       loaded
           .computeIfAbsent(name.getGroup(), _ -> new LinkedHashMap<>())
           .put(name.getMember(), member);
@@ -128,6 +129,7 @@ final class Rosters {
     rosters.forEach(
         (name, roster) -> {
           roster.loadedIn = roster.recordGeneration;
+          loaded.getOrDefault(name, Map.of()).forEach(roster.topics::note);
           RosterHead head = roster.head;
           boolean holds =
               head != null
@@ -300,7 +302,7 @@ final class Rosters {
   }
 
   private Roster of(String group) {
-    return rosters.computeIfAbsent(group, Roster::new);
+    return rosters.computeIfAbsent(group, _ -> new Roster(group, budget));
   }
 
   /** The record that Kafka would log if the rebalance ended now, with the old assignments. */

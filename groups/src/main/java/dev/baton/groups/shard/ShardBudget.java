@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocolCollection;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.SchemaException;
@@ -51,6 +52,7 @@ public final class ShardBudget {
 
   private long joinBytes;
   private long objectBytes;
+  private long copiedBytes;
 
   ShardBudget(GroupShard shard, LoopTasks tasks) {
     this.shard = shard;
@@ -59,6 +61,18 @@ public final class ShardBudget {
 
   /** What the coordinator holds beside the shard's state. */
   public long coordinatorBytes() {
+    return ownBytes() + copiedBytes;
+  }
+
+  /** Each member has its own copy of the topics that its roster holds once. */
+  void addCopies(long bytes) {
+    copiedBytes += bytes;
+  }
+
+  /**
+   * What counts towards the shard's share too. The node's limit on coordinators bounds the rest.
+   */
+  private long ownBytes() {
     return joinBytes
         + objectBytes
         + (long) tasks.size() * BYTES_PER_TIMER
@@ -81,17 +95,26 @@ public final class ShardBudget {
     require(count <= 0 || (usedBytes() + bytes) / 2 < shard.heapLimitBytes());
   }
 
-  static long bytesOf(JoinGroupRequestData join) {
+  static long bytesOf(JoinGroupRequestProtocolCollection protocols) {
     long bytes = 0;
-    for (var protocol : join.protocols()) {
+    for (var protocol : protocols) {
       bytes += BYTES_PER_NAME + protocol.name().length() + protocol.metadata().length;
     }
     return bytes;
   }
 
-  void onJoined(JoinGroupRequestData join, String member) {
+  /** What the member's last join brought, if the group has it. */
+  static long bytesOf(@Nullable Group group, String member) {
+    return group instanceof ClassicGroup classic && classic.hasMember(member)
+        ? bytesOf(classic.member(member).supportedProtocols())
+        : 0;
+  }
+
+  /** A join takes the place of the member's last, which had {@code earlierBytes}. */
+  void onJoined(JoinGroupRequestData join, String member, long earlierBytes) {
     var own = joins.computeIfAbsent(join.groupId(), _ -> new HashMap<>());
-    joinBytes += replace(own, member, bytesOf(join));
+    long growth = own.getOrDefault(member, 0L) + bytesOf(join.protocols()) - earlierBytes;
+    joinBytes += replace(own, member, Math.max(growth, 0));
     // The group will keep each topic once, and members mostly name the same ones.
     for (var protocol : join.protocols()) {
       List<String> topics = topicsOf(protocol.metadata());
@@ -168,7 +191,7 @@ public final class ShardBudget {
   }
 
   private long usedBytes() {
-    return shard.heapBytes() + coordinatorBytes();
+    return shard.heapBytes() + ownBytes();
   }
 
   private void require(boolean hasRoom) {
