@@ -107,6 +107,10 @@ final class Connection {
     return new Connection(node, Kind.PIPELINES, 1);
   }
 
+  static Connection ofSarama(FakeNode node) {
+    return new Connection(node, Kind.KEEPS_ORDER, 1);
+  }
+
   /** One that opens in the same millisecond as the last. */
   static Connection atOnce(FakeNode node) {
     return new Connection(node, Kind.AWAITS_ANSWERS, 0);

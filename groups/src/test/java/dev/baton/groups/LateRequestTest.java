@@ -358,6 +358,20 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
+  void oneWhoseLibraryKeepsItsCommitsInOrderSeeksBackAtOnce() {
+    var abandoned = Connection.ofSarama(realm.one);
+    Member member = abandoned.join();
+    abandoned.commit(member, 50);
+    shard.handOff(realm.two);
+    var next = Connection.ofSarama(realm.two);
+    next.commit(member, 500);
+
+    assertThat(next.commit(member, 100)).isEqualTo(Errors.NONE);
+    assertThat(abandoned.commit(member, 60)).isNotEqualTo(Errors.NONE);
+    assertThat(next.committed()).isEqualTo(100);
+  }
+
+  @Test
   void aCommitThatWasDoubtedDoesNotPassItsClientsNextOne() {
     realm.clock.advance(1);
     shard.handOff(realm.one);

@@ -108,7 +108,7 @@ public final class Committer {
     if (moved) {
       since = since.orLater(openingOf(origin, local, nowMs));
     }
-    commit.setForbidRewind(nowMs < guardedUntilMs);
+    commit.setForbidRewind(nowMs < guardedUntilMs && !origin.getKeepsOrder());
     if (commit.getForbidRewind() && sameSender && commit.getOffset() < offset) {
       // A partition compares only the commits of one epoch.
       commit.setCommitter(identity).setGeneration(generation);

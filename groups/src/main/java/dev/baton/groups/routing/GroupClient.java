@@ -15,7 +15,10 @@ public final class GroupClient {
     /** Kafka's own, which pipelines them too. */
     JAVA,
     PIPELINES,
-    AWAITS_ANSWERS
+    AWAITS_ANSWERS,
+
+    /** It awaits answers too, and is known never to send an old commit after a newer one. */
+    KEEPS_ORDER
   }
 
   private final Kind kind;
@@ -39,6 +42,7 @@ public final class GroupClient {
             .setClientHost(host)
             .setUser(user)
             .setJava(kind == Kind.JAVA)
+            .setKeepsOrder(kind == Kind.KEEPS_ORDER)
             // Java repeats a refused reset or deletion by itself.
             .setCanConfirm(kind != Kind.JAVA)
             .setOpenedAtMs(opened.ms())
@@ -85,7 +89,9 @@ public final class GroupClient {
     var own = origin.toBuilder().setNode(broker.self().getId());
     Token after = locator.tokenAt(shard, own.getOpenedAtMs());
     own.setAfterEpoch(after.getShardEpoch()).setAfterCounter(after.getCounter());
-    var queue = new RequestQueue(broker, locator, shard, own.build(), kind != Kind.AWAITS_ANSWERS);
+    var queue =
+        new RequestQueue(
+            broker, locator, shard, own.build(), kind == Kind.JAVA || kind == Kind.PIPELINES);
     queues.add(queue);
     return queue;
   }

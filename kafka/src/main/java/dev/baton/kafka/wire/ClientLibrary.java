@@ -218,10 +218,13 @@ public enum ClientLibrary {
   }
 
   GroupClient.Kind groupKind() {
-    if (this == JAVA) {
-      return GroupClient.Kind.JAVA;
-    }
-    return has(PIPELINES_COMMITS) ? GroupClient.Kind.PIPELINES : GroupClient.Kind.AWAITS_ANSWERS;
+    return switch (this) {
+      case JAVA -> GroupClient.Kind.JAVA;
+      case KAFKAJS, SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, KAFKA_GO ->
+          GroupClient.Kind.KEEPS_ORDER;
+      default ->
+          has(PIPELINES_COMMITS) ? GroupClient.Kind.PIPELINES : GroupClient.Kind.AWAITS_ANSWERS;
+    };
   }
 
   public Redirection redirection() {
