@@ -12,11 +12,11 @@ Until then it is named as dependent. The second for its refresh counts from ther
 
 **What was tried.** Waiting for Metadata from the same name does not work: the client may ask any node.
 
-**Cost.** A client that does not watch its sockets holds `retire` for 90 s.
+**Cost.** A client that does not watch its sockets holds `retire` for 90 s. Java before 4.0 never goes back to its bootstrap list, so it
+holds `retire` until its connection is closed as idle, after 10 minutes. That is twice the default `max.poll.interval.ms`.
 
-**What remains.** After those 90 s `retire` goes on, and the client needs the signpost. The finder's consumer sleeps until
-the old nodes are off, so its script still shows that: `retire` now waits 88 s, where it waited 1 s. Nothing can be told
-to a client that reads nothing, so the promise that no connected client needs the nodes and the bound of 90 s cannot both
-hold for it. `KnownClientFailuresTest.noNodeLeavesAClientBehindThatHasNotHeardOfTheNewCluster` is expected to fail.
+**What remains.** After that `retire` goes on, and the client needs the signpost, which a retired node is until it is stopped. The finder's
+consumer sleeps until the old nodes are off, so no wait is long enough for it. Nothing can be told to a client that reads nothing.
+`KnownClientFailuresTest.noNodeLeavesAClientBehindThatHasNotHeardOfTheNewCluster` is expected to fail.
 
-**Test.** `DismissalTest.waitsForAnUntoldClientToNoticeItsDismissal`.
+**Tests.** `DismissalTest.waitsForAnUntoldClientToNoticeItsDismissal`, and the one after it.

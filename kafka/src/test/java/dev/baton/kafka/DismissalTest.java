@@ -242,6 +242,24 @@ class DismissalTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
+  @CsvSource({"2.8.2, 1", "4.4.0, 0"})
+  void waitsPastItsPatienceForAnUntoldJavaThatNeverBootstrapsAgain(String version, int awaited)
+      throws Exception {
+    var hello = hello("apache-kafka-java").setClientSoftwareVersion(version);
+    client.call(hello, 3, ApiVersionsResponseData.class);
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    vacate();
+    realm.skipMs(20_000);
+    assertThat(client.isClosedByBroker()).isTrue();
+
+    realm.skipMs(400_000);
+
+    assertThat(stats().getDependentClients()).isEqualTo(awaited);
+    realm.skipMs(200_000);
+    awaitNoDependents();
+  }
+
+  @ParameterizedTest
   @CsvSource({"app, 0", "kafka-python-producer-1, 1"})
   void waitsPastItsPatienceOnlyForAPlainProducerThatIsKnownToFollow(String id, int awaited)
       throws Exception {

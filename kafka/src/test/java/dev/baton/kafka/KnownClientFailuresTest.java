@@ -66,15 +66,17 @@ class KnownClientFailuresTest extends OnFakeRealm {
 
   @Test
   @ExpectedToFail(
-      value = "nothing can be told to a client that does not read, and it may hold retire for 90 s",
+      value =
+          "nothing can be told to a client that does not read, and it is closed as idle in the end",
       withExceptions = AssertionError.class)
   void noNodeLeavesAClientBehindThatHasNotHeardOfTheNewCluster() throws IOException {
+    client.call(hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
     client.call(Samples.metadata(TOPIC), 13, MetadataResponseData.class);
     realm.move(TOPIC, 0);
     realm.move(TOPIC, 1);
     realm.run(() -> realm.old.vacating = true);
     realm.stats(realm.old);
-    realm.skipMs(100_000);
+    realm.skipMs(700_000);
 
     assertThat(realm.stats(realm.old).getDependentClients()).isOne();
   }

@@ -11,6 +11,7 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.shedding.SheddingPolicy.Action;
 import dev.baton.kafka.shedding.SheddingPolicy.Snapshot;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
 import dev.baton.kafka.wire.Limits;
 import java.util.Collections;
@@ -216,9 +217,12 @@ public final class Shedder implements AutoCloseable {
         : SheddingPolicy.whileLeading(Snapshot.of(client, nowMs));
   }
 
+  /** One that would be lost is awaited until it notices, or is closed as idle. */
   private boolean isAwaited(Client client, long nowMs) {
-    return SheddingPolicy.dependsOnNode(client.profile(), nowMs)
-        && SheddingPolicy.isWorthWaitingFor(client.profile(), nowMs, nowMs - lastLedAtMs);
+    ClientProfile profile = client.profile();
+    return SheddingPolicy.dependsOnNode(profile, nowMs)
+        && (SheddingPolicy.isWorthWaitingFor(profile, nowMs, nowMs - lastLedAtMs)
+            || (profile.neverBootstrapsAgain() && untold.contains(client)));
   }
 
   private static String explain(Client client) {

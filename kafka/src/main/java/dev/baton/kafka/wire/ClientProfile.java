@@ -250,6 +250,11 @@ public final class ClientProfile {
     return isJava4OrLater();
   }
 
+  /** Whether, by default, it is lost for good once the brokers that it knows are gone. */
+  public boolean neverBootstrapsAgain() {
+    return library == ClientLibrary.JAVA && !isJava4OrLater();
+  }
+
   /** Whether its admin calls go to a partition's former leader until that one refuses them. */
   public boolean remembersLeaders() {
     return isJava4OrLater();
