@@ -1,20 +1,26 @@
-# With logins on, a cluster that is cut from the catalog stops after 30 s
+# With logins on, a cluster that was cut from the catalog stopped after 30 s
 
-**Found by** a model's reading of the manual, which gives it as the price of the lease. **It is open.**
+**Found by** a model's reading of the manual, which gave it as the price of the lease.
 
-**Cause.** A revocation holds everywhere within the lease, whatever the faults. Take two runs in which the clusters are
-cut apart. In one, the catalog's side acknowledges a revocation, and in the other nothing happens. The other cluster sees
-the same in both, and must stop in the first. So it must stop in the second, unless no revocation can be acknowledged
+**Cause.** Only a quorum of the catalog could renew a lease. Take two runs in which the clusters are cut apart. In one,
+the catalog's side acknowledges a revocation, and in the other nothing happens. The other cluster sees the same in both,
+and must stop in the first. So it must stop in the second, unless no revocation can be acknowledged during a cut.
+
+**Fix.** That is now the rule. Before a revocation is acknowledged, every cluster's control partition stores a version
+of the catalog that includes it (`AccessFences`). A node that has missed a renewal reads that fence through its own
+cluster's quorum, and renews if its copy has reached it. It also asks a peer for what its copy lacks, as nobody feeds it
 during a cut.
 
-**What was considered.** That last way is sound: a change of access is acknowledged only once most nodes of every cluster
-hold it, and a node renews its lease by asking most of its own cluster. It was not built, for two reasons.
+**Cost.**
 
-- Nodes of earlier releases acknowledge without waiting, so it needs a new feature level.
-- A leaked password could not be revoked while either cluster was down or cut off, and would work on the far side for as
-  long as the cut lasted. Today it ends within 30 s.
+- It needs feature level 5. Looking at the nodes' builds would not do: during a cut the catalog's side could go back to
+  a build that acknowledges at once.
+- While a cluster is down or cut off, no change of users and no revocation is acknowledged. It binds the catalog's side,
+  and the far side honours the old right until the cut ends, where it used to stop within 30 s.
+- A cluster that is abandoned while it is only cut off no longer stops by itself.
+- A cluster that a move has emptied can be retired during a cut, and is then told of no revocation. So it still needs
+  the catalog.
 
-A cluster that still has some way to the catalog's leader [now uses it](bug-one-link-lapses-leader.md).
-`kafka.sasl.lease.ms` sets the trade for the rest.
-
-**Test.** `CatalogStoriesTest.aClusterThatIsCutFromTheCatalogKeepsItsLease`, which is expected to fail.
+**Test.** `LeaseStoriesTest`, of which three stories failed before, and
+`RevocationTest.aNodeThatCannotReachTheCatalogRenewsItsLeaseInItsOwnCluster`. The simulator's `RevocationsHold` checks
+both kinds of renewal.

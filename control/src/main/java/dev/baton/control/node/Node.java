@@ -26,6 +26,7 @@ import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.Maintenance;
 import dev.baton.core.api.MetricsSource;
 import dev.baton.core.api.Operator;
+import dev.baton.core.call.AccessFences;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.call.HedgedCommits;
@@ -217,6 +218,7 @@ public final class Node {
             unsequenced,
             new HedgedCommits(host, calls),
             catalog,
+            new AccessFences(host, replicas, calls, shared, catalog),
             new TopicAdmin(host, catalog),
             reader,
             staleRoutes,

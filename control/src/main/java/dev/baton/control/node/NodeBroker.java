@@ -8,6 +8,7 @@ import dev.baton.core.api.Broker;
 import dev.baton.core.api.DiskUsage;
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.api.Sender;
+import dev.baton.core.call.AccessFences;
 import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.call.HedgedCommits;
@@ -18,6 +19,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ReadMemory;
+import dev.baton.core.model.Replies;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.StaleRoutes;
 import dev.baton.core.port.Scheduler;
@@ -45,6 +47,7 @@ record NodeBroker(
     UnsequencedWrites unsequenced,
     HedgedCommits hedgedCommits,
     CatalogCopy catalog,
+    AccessFences fences,
     Broker.Topics topics,
     Reader reader,
     StaleRoutes staleRoutes,
@@ -163,7 +166,27 @@ record NodeBroker(
 
   @Override
   public void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done) {
-    catalog.onBehalfOf(sender).change(CatalogChange.newBuilder().setAccess(change), done);
+    catalog
+        .onBehalfOf(sender)
+        .change(
+            CatalogChange.newBuilder().setAccess(change),
+            Replies.then(_ -> fences.bind(change, done), done));
+  }
+
+  /** An emptied cluster can be retired while it is cut off, and its fence then rises no more. */
+  @Override
+  public void confirmRevocations(Consumer<Reply> done) {
+    if (isVacating() && routes().stream().noneMatch(this::isKeptInThisCluster)) {
+      catalog.confirm(done);
+    } else {
+      fences.confirm(done);
+    }
+  }
+
+  private boolean isKeptInThisCluster(Route route) {
+    return route.getLeg().getCluster().equals(host.cluster())
+        && !route.getDeleted()
+        && !Routes.partition(route).isControl();
   }
 
   @Override

@@ -74,11 +74,22 @@ public interface Broker extends RealmView {
   /** The answer takes many short turns of the loop. */
   void diskUsage(Consumer<DiskUsage> done);
 
-  /** Changes users or ACLs. It is answered once this node's own catalog shows the change. */
+  /**
+   * Changes users or ACLs. It is answered once this node's own catalog shows the change, and no
+   * node can confirm a copy that lacks what it revokes.
+   */
   void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done);
 
   default void changeAccess(AccessChange change, Consumer<Reply> done) {
     changeAccess(change, Sender.SELF, done);
+  }
+
+  /**
+   * Confirms, through this node's own cluster alone, that its catalog shows every revocation that
+   * was acknowledged before the call. It may lack any other change.
+   */
+  default void confirmRevocations(Consumer<Reply> done) {
+    topics().confirm(done);
   }
 
   /** Every {@link #node}. */

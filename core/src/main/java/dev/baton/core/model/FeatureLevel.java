@@ -15,7 +15,10 @@ public final class FeatureLevel {
   /** All that the release after 0.1.0 adds to replicated state. See docs/formats.md. */
   public static final int FENCES = 4;
 
-  public static final int LATEST = FENCES;
+  /** A revocation waits for every cluster, so that each can renew its nodes' leases by itself. */
+  public static final int CLUSTER_LEASES = 5;
+
+  public static final int LATEST = CLUSTER_LEASES;
 
   private FeatureLevel() {}
 

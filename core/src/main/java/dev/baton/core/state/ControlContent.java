@@ -19,6 +19,7 @@ public final class ControlContent implements Content {
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
   private final Floors floors;
   private long nextProducerBlock;
+  private long accessFence;
 
   ControlContent(ControlState state) {
     realmId = state.getRealmId();
@@ -26,6 +27,7 @@ public final class ControlContent implements Content {
     state.getNodesList().forEach(node -> nodes.put(node.getId(), node));
     floors = new Floors(state);
     nextProducerBlock = state.getNextProducerBlock();
+    accessFence = state.getAccessFence();
   }
 
   public long realmId() {
@@ -49,6 +51,11 @@ public final class ControlContent implements Content {
     return floors;
   }
 
+  /** A copy of the catalog below this version may lack an acknowledged revocation. */
+  public long accessFence() {
+    return accessFence;
+  }
+
   Reply apply(ControlChange change) {
     return switch (change.getChangeCase()) {
       case REGISTER -> {
@@ -64,6 +71,10 @@ public final class ControlContent implements Content {
         floors.bar(change.getBarTopic());
         yield Replies.OK;
       }
+      case RAISE_ACCESS_FENCE -> {
+        accessFence = Math.max(accessFence, change.getRaiseAccessFence());
+        yield Replies.OK;
+      }
       case CHANGE_NOT_SET -> throw new IllegalStateException("a control change of an unknown kind");
     };
   }
@@ -75,6 +86,7 @@ public final class ControlContent implements Content {
             .setRealmId(realmId)
             .setClusterNumber(clusterNumber)
             .addAllNodes(nodes.values())
+            .setAccessFence(accessFence)
             .setNextProducerBlock(nextProducerBlock);
     floors.writeTo(state);
     snapshot.setControl(state);

@@ -33,7 +33,7 @@ public final class AccessGate implements AutoCloseable {
     this.broker = broker;
     this.clients = clients;
     this.metadataCache = metadataCache;
-    this.lease = new Lease(broker.scheduler(), clients, leaseMs);
+    this.lease = new Lease(broker, clients, leaseMs);
   }
 
   public void start() {

@@ -1,16 +1,20 @@
 package dev.baton.kafka.access;
 
+import dev.baton.core.model.Replies;
 import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Reply;
+import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Clients;
 
 /**
  * Bounds how old this node's users and ACLs can be.
  *
- * <p>The lease runs from the moment at which a successful quorum read of the catalog was asked for.
- * That read has seen every change acknowledged before then. So once a change is older than the
- * lease is long, a node either has it or holds no lease. Only the node's own monotonic clock is
- * involved, and it runs on while the process is stopped.
+ * <p>The lease runs from the moment at which a successful quorum read was asked for: of the
+ * catalog, or failing that in the node's own cluster. Either has seen every revocation acknowledged
+ * before then. So once a revocation is older than the lease is long, a node either has it or holds
+ * no lease. Only the node's own monotonic clock is involved, and it runs on while the process is
+ * stopped.
  */
 public final class Lease implements AutoCloseable {
   private static final int RENEWALS_PER_LEASE = 10;
@@ -18,14 +22,16 @@ public final class Lease implements AutoCloseable {
   /** A login is worth a fresh catalog, but not a whole failover of the catalog's leader. */
   private static final long PATIENCE_MS = 250;
 
+  private final Mirror broker;
   private final Scheduler scheduler;
   private final Clients clients;
   private final long lengthMs;
   private volatile long endMs = ClientProfile.NEVER;
   private Scheduler.Timer renewal = () -> {};
 
-  Lease(Scheduler scheduler, Clients clients, long lengthMs) {
-    this.scheduler = scheduler;
+  Lease(Mirror broker, Clients clients, long lengthMs) {
+    this.broker = broker;
+    this.scheduler = broker.scheduler();
     this.clients = clients;
     this.lengthMs = lengthMs;
   }
@@ -57,6 +63,13 @@ public final class Lease implements AutoCloseable {
 
   void keepRenewing() {
     renewal = scheduler.after(lengthMs / RENEWALS_PER_LEASE, this::keepRenewing);
+    long nowMs = scheduler.nowMs();
+    boolean missedRenewal = endMs < nowMs + lengthMs - 2 * lengthMs / RENEWALS_PER_LEASE;
+    if (missedRenewal) {
+      broker.<Reply>ask(
+          (core, answer) -> core.confirmRevocations(answer),
+          Replies.then(_ -> extendFrom(nowMs), _ -> {}));
+    }
     renew(() -> {});
   }
 
@@ -65,12 +78,16 @@ public final class Lease implements AutoCloseable {
     renewal.cancel();
   }
 
+  private void extendFrom(long askedAtMs) {
+    endMs = Math.max(endMs, askedAtMs + lengthMs);
+  }
+
   private void renew(Runnable afterwards) {
     long askedAtMs = scheduler.nowMs();
     clients.confirmCatalog(
         confirmed -> {
           if (confirmed) {
-            endMs = Math.max(endMs, askedAtMs + lengthMs);
+            extendFrom(askedAtMs);
           }
           afterwards.run();
         });

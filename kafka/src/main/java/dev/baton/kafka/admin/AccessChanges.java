@@ -97,7 +97,12 @@ record AccessChanges(Mirror broker, boolean enforced) {
     return switch (reply.getStatus()) {
       case REFUSED -> new ApiError(Errors.POLICY_VIOLATION, reply.getReason());
       case NO_LEADER -> new ApiError(Errors.NOT_CONTROLLER, reply.getReason());
-      default -> new ApiError(Errors.REQUEST_TIMED_OUT, "The change may or may not have been made");
+      default ->
+          new ApiError(
+              Errors.REQUEST_TIMED_OUT,
+              reply.getReason().isEmpty()
+                  ? "The change may or may not have been made"
+                  : reply.getReason());
     };
   }
 }

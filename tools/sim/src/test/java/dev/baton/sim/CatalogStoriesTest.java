@@ -1,6 +1,5 @@
 package dev.baton.sim;
 
-import static dev.baton.sim.world.Layout.NEW;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the catalog takes effect once, and never after a later one. */
 class CatalogStoriesTest extends Stories {
@@ -197,18 +195,6 @@ class CatalogStoriesTest extends Stories {
     cut.kill();
     cut.start();
     scenario.runUntil("it serves again", () -> cut.process().isServing());
-  }
-
-  @Test
-  @ExpectedToFail("only the cluster that has the catalog can renew a lease of users and ACLs")
-  void aClusterThatIsCutFromTheCatalogKeepsItsLease() {
-    start(3, 3);
-    wires.cut(realm.cluster(NEW), realm.allBut(realm.cluster(NEW)));
-    scenario.runFor(10_000);
-
-    Reply renewal = ask(realm.cluster(NEW).getFirst(), CatalogStoriesTest::confirm);
-
-    assertThat(renewal.getStatus()).isEqualTo(Status.OK);
   }
 
   private Pair pair(Subject subject, String name, Sender sender, Machine witness) {

@@ -46,7 +46,15 @@ final class AccessAdmin {
     int acknowledged = check.acknowledgedSoFar();
     through.<Reply>ask(
         "renew the lease",
-        (server, done) -> server.broker().topics().confirm(done),
+        (server, done) -> {
+          server
+              .broker()
+              .confirmRevocations(
+                  Replies.then(
+                      _ -> check.confirmed(acknowledged, server.broker().catalog().access()),
+                      _ -> {}));
+          server.broker().topics().confirm(done);
+        },
         reply -> {
           if (Replies.isOk(reply)) {
             check.confirmed(acknowledged, through.server().broker().catalog().access());

@@ -1,0 +1,129 @@
+package dev.baton.core.call;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.Gather;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.model.Requests;
+import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.ControlChange;
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.FactsRequest;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Lets a cluster that is cut from the catalog confirm its users and ACLs by itself.
+ *
+ * <p>Before a revocation is acknowledged, every cluster's control partition stores a version of the
+ * catalog that includes it: the <em>access fence</em>. So a copy of the catalog that has reached
+ * its cluster's fence, as read through a quorum, shows every acknowledged revocation. Those from
+ * below {@link FeatureLevel#CLUSTER_LEASES} lie before the raise, which the copy must show too.
+ */
+public record AccessFences(
+    Host host, Replicas replicas, Calls calls, SharedState shared, CatalogCopy catalog) {
+  private static final long RETRY_MS = 250;
+  private static final long PATIENCE_MS = 5_000;
+
+  /** To be called once this node's copy shows the change. A repeat must wait as the first did. */
+  public void bind(AccessChange change, Consumer<Reply> done) {
+    if (!isInForce() || onlyGrants(change)) {
+      done.accept(Replies.OK);
+      return;
+    }
+    var raise = ControlChange.newBuilder().setRaiseAccessFence(catalog.version());
+    raise(
+        catalog.content().maintenance().activeNodes().stream()
+            .map(NodeInfo::getCluster)
+            .distinct()
+            .toList(),
+        Requests.write(
+            Entry.newBuilder()
+                .setFeatureLevel(FeatureLevel.CLUSTER_LEASES)
+                .setControlChange(raise)),
+        host.scheduler().nowMs() + PATIENCE_MS,
+        done);
+  }
+
+  /** After {@code OK}, this node's copy shows all revocations acknowledged before the call. */
+  public void confirm(Consumer<Reply> done) {
+    learnFromAPeer();
+    shared.call(
+        PartitionId.control(host.cluster()),
+        Requests.BARRIER,
+        Replies.then(
+            _ -> done.accept(hasReachedFence() ? Replies.OK : Replies.of(Status.NOT_YET)), done));
+  }
+
+  private boolean isInForce() {
+    return catalog.content().maintenance().featureLevel() >= FeatureLevel.CLUSTER_LEASES;
+  }
+
+  private boolean hasReachedFence() {
+    return isInForce()
+        && catalog.content().isEnlisted(host.directory().selfInfo())
+        && catalog.version() >= requireNonNull(replicas.control()).accessFence();
+  }
+
+  private static boolean onlyGrants(AccessChange change) {
+    return change.equals(AccessChange.newBuilder().addAllAddAcls(change.getAddAclsList()).build())
+        && change.getAddAclsList().stream().noneMatch(Acl::getDeny);
+  }
+
+  private void raise(List<String> clusters, Request raise, long deadlineMs, Consumer<Reply> done) {
+    var raises = new Gather();
+    var untold = new ArrayList<String>();
+    for (String cluster : clusters) {
+      calls.call(
+          PartitionId.control(cluster),
+          raise,
+          raises.part(Replies.then(_ -> {}, _ -> untold.add(cluster))));
+    }
+    raises.then(
+        () -> {
+          if (untold.isEmpty()) {
+            done.accept(Replies.OK);
+          } else if (host.scheduler().nowMs() < deadlineMs) {
+            host.scheduler().after(RETRY_MS, () -> raise(untold, raise, deadlineMs, done));
+          } else {
+            done.accept(
+                Replies.of(
+                    Status.OUTCOME_UNKNOWN,
+                    "the change is stored, but does not bind cluster %s until that is within reach"
+                        .formatted(untold.getFirst())));
+          }
+        });
+  }
+
+  /** Nobody feeds a copy during a cut, and one that was down before it may be behind the fence. */
+  private void learnFromAPeer() {
+    List<Member> peers =
+        host.directory().nodesOf(host.cluster()).stream()
+            .filter(node -> node.getId() != host.node())
+            .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node.getId())))
+            .toList();
+    var copy = replicas.state(PartitionId.CATALOG);
+    if (copy != null && !peers.isEmpty()) {
+      host.peers()
+          .send(
+              peers.get(host.random().nextInt(peers.size())),
+              PeerMessage.newBuilder()
+                  .setPartition(PartitionId.CATALOG.packed())
+                  .setFactsRequest(FactsRequest.newBuilder().setAfterIndex(copy.index()))
+                  .build());
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Broker;
+import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.AccessChange;
+import dev.baton.core.proto.Acl;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A cluster renews its leases without the catalog, but never without a revocation. */
+class LeaseStoriesTest extends Stories {
+  private static final Acl GRANT =
+      Acl.newBuilder().setPrincipal("User:ann").setHost("*").setName("orders").build();
+  private static final Acl DENIAL = GRANT.toBuilder().setDeny(true).build();
+
+  @Test
+  void aClusterThatIsCutFromTheCatalogKeepsItsLease() {
+    start(3, 3);
+    assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
+
+    cutTheClustersApart();
+
+    assertThat(realm.machines()).allMatch(this::renews);
+  }
+
+  @Test
+  void aRevocationIsAcknowledgedOnlyOnceItBindsEveryCluster() {
+    start(3, 3);
+    Wires.Mend cut = cutTheClustersApart();
+
+    assertThat(add(GRANT).getStatus()).isEqualTo(Status.OK);
+    for (int tries = 0; tries < 2; tries++) {
+      Reply reply = add(DENIAL);
+      assertThat(reply.getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
+      assertThat(reply.getReason()).contains("does not bind cluster " + NEW);
+    }
+    assertThat(realm.cluster(OLD)).allMatch(LeaseStoriesTest::denies);
+
+    cut.mend();
+    assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aNodeThatMissedARevocationRenewsOnlyOnceItsClusterHasToldIt() {
+    start(3, 3);
+    scenario.runFor(1_000);
+    Machine absent = realm.cluster(NEW).getLast();
+    absent.kill();
+    assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
+    scenario.runFor(1_000);
+    cutTheClustersApart();
+    Wires.Mend silence =
+        wires.drop(
+            (_, to, message) ->
+                to == absent.id() && message.getPartition() == PartitionId.CATALOG.packed());
+    absent.start();
+    scenario.runUntil("it serves", () -> absent.process().isServing());
+
+    assertThat(renews(absent)).isFalse();
+
+    silence.mend();
+    scenario.runUntil("it renews", () -> renews(absent));
+    assertThat(denies(absent)).isTrue();
+  }
+
+  @Test
+  void aClusterThatCouldBeRetiredMeanwhileRenewsNothing() {
+    start(3, 3);
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(30_000);
+
+    cutTheClustersApart();
+
+    assertThat(realm.cluster(OLD)).noneMatch(this::renews);
+  }
+
+  /** A build of that level acknowledges a revocation at once, and any node may go back to one. */
+  @Test
+  void belowLevel5OnlyTheCatalogRenewsALease() {
+    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.FENCES));
+
+    cutTheClustersApart();
+
+    assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
+    assertThat(realm.cluster(NEW)).noneMatch(this::renews);
+  }
+
+  private Wires.Mend cutTheClustersApart() {
+    Wires.Mend cut = wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    scenario.runFor(10_000);
+    return cut;
+  }
+
+  private Reply add(Acl acl) {
+    var change = AccessChange.newBuilder().addAddAcls(acl).build();
+    return ask(realm.cluster(OLD).getFirst(), (broker, done) -> broker.changeAccess(change, done));
+  }
+
+  private boolean renews(Machine machine) {
+    return Replies.isOk(ask(machine, Broker::confirmRevocations));
+  }
+
+  private static boolean denies(Machine machine) {
+    return requireNonNull(machine.process()).broker().catalog().access().acls().contains(DENIAL);
+  }
+
+  private Reply ask(Machine via, BiConsumer<Broker, Consumer<Reply>> call) {
+    List<Reply> replies = new ArrayList<>();
+    Incarnation node = requireNonNull(via.process());
+    node.run(() -> call.accept(node.broker(), replies::add));
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+}
