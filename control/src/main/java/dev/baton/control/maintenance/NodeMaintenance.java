@@ -1,6 +1,8 @@
 package dev.baton.control.maintenance;
 
 import dev.baton.control.controller.Drainer;
+import dev.baton.control.controller.MoveScope;
+import dev.baton.control.controller.Survey;
 import dev.baton.control.controller.UpgradeWatch;
 import dev.baton.control.inquiry.Census;
 import dev.baton.control.inquiry.Inquiries;
@@ -9,15 +11,20 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.api.UpgradeStatus;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
+import dev.baton.core.port.Slices;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.MaintenanceChange;
+import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.CatalogContent;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -91,9 +98,7 @@ public final class NodeMaintenance implements Maintenance {
             remove(nodes, done);
           } else {
             Reply begun = Replies.of(Status.NOT_YET, "nodes " + nodes + " have begun to leave");
-            write(
-                assign(nodes, Duty.LEAVING),
-                reply -> done.accept(Replies.isOk(reply) ? begun : reply));
+            beginToLeave(nodes, reply -> done.accept(Replies.isOk(reply) ? begun : reply));
           }
         });
   }
@@ -152,6 +157,34 @@ public final class NodeMaintenance implements Maintenance {
           } else {
             done.run();
           }
+        });
+  }
+
+  /** The catalog does not know where topics are. The version shuts out a new topic or move. */
+  private void beginToLeave(List<Integer> nodes, Consumer<Reply> done) {
+    MaintenanceChange.Builder change = assign(nodes, Duty.LEAVING);
+    CatalogContent content = catalog.content();
+    if (content.maintenance().featureLevel() < FeatureLevel.CLUSTER_LEASES) {
+      write(change, done);
+      return;
+    }
+    long version = content.version();
+    var scope = new MoveScope(content.move());
+    var widest = new TreeMap<String, Integer>();
+    content.clusters().forEach(cluster -> widest.put(cluster.getName(), 0));
+    Slices.run(
+        host.scheduler(),
+        Survey.lazily(content, host.routes()),
+        item -> {
+          int replicas = item.topic().getReplicas();
+          widest.merge(item.route().getLeg().getCluster(), replicas, Math::max);
+          if (scope.isToTake(item) && scope.move().getState() != Move.State.CANCELLED) {
+            widest.merge(scope.move().getTo(), replicas, Math::max);
+          }
+        },
+        () -> {
+          change.setCheckedVersion(version).getAssignBuilder().putAllWidestTopics(widest);
+          write(change, done);
         });
   }
 

@@ -101,7 +101,7 @@ public final class MaintenanceTable {
       return Replies.of(Status.NOT_YET, "the catalog changed during the check");
     }
     return switch (change.getChangeCase()) {
-      case ASSIGN -> assign(change.getAssign().getNodesList(), change.getAssign().getDuty());
+      case ASSIGN -> assign(change.getAssign());
       case RAISE_LEVEL -> raiseLevel(change.getRaiseLevel());
       case SET_UPGRADE -> setUpgrade(change.getSetUpgrade());
       case CHANGE_NOT_SET ->
@@ -117,7 +117,9 @@ public final class MaintenanceTable {
         .build();
   }
 
-  private Reply assign(List<Integer> nodes, Duty duty) {
+  private Reply assign(MaintenanceChange.Assign assign) {
+    List<Integer> nodes = assign.getNodesList();
+    Duty duty = assign.getDuty();
     for (int id : nodes) {
       Optional<NodeInfo> node = catalog.nodes().stream().filter(it -> it.getId() == id).findAny();
       if (node.isEmpty() || catalog.isRetired(node.get().getCluster())) {
@@ -130,10 +132,12 @@ public final class MaintenanceTable {
       if (duty == Duty.IN_SERVICE && duty(id) == Duty.REMOVED) {
         return Replies.refused("node " + id + " was decommissioned: add a node with a new id");
       }
-      if (duty == Duty.LEAVING && !isLeaving(id) && staying(cluster, nodes) < nodesNeeded()) {
+      if (duty == Duty.LEAVING
+          && !isLeaving(id)
+          && staying(cluster, nodes) < nodesNeeded(cluster, assign)) {
         return Replies.refused(
             "cluster %s would have %d nodes left, and its partitions need %d: add a node first"
-                .formatted(cluster, staying(cluster, nodes), nodesNeeded()));
+                .formatted(cluster, staying(cluster, nodes), nodesNeeded(cluster, assign)));
       }
     }
     for (int id : nodes) {
@@ -157,7 +161,10 @@ public final class MaintenanceTable {
         .count();
   }
 
-  private int nodesNeeded() {
+  private int nodesNeeded(String cluster, MaintenanceChange.Assign assign) {
+    if (assign.containsWidestTopics(cluster)) {
+      return Math.max(MIN_NODES, assign.getWidestTopicsOrThrow(cluster));
+    }
     return catalog.topics().all().stream().map(Topic::getReplicas).reduce(MIN_NODES, Math::max);
   }
 

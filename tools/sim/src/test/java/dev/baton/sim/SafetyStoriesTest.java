@@ -24,7 +24,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a command calls safe is so, whichever node is asked. */
 class SafetyStoriesTest extends MaintenanceStories {
@@ -269,7 +268,6 @@ class SafetyStoriesTest extends MaintenanceStories {
   }
 
   @Test
-  @ExpectedToFail("the catalog's fold counts the topics of every cluster, and must stay as it is")
   void aTopicOnAnotherClusterDoesNotBarADecommission() {
     start(4, 4);
     var admin = new TopicAdmin(scenario.clients());
@@ -278,6 +276,20 @@ class SafetyStoriesTest extends MaintenanceStories {
     Machine unused = realm.cluster(NEW).getLast();
 
     assertThat(order((core, done) -> core.decommission(ids(unused), done)).getReason()).isEmpty();
+  }
+
+  @Test
+  void aTopicThatAMoveIsToBringBarsADecommission() {
+    start(4, 4);
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist(
+        "create", (via, next) -> admin.create(via, "wide", 1, 4, next), Replies::isOk);
+    var slowly = new MoveRequest(OLD, NEW, List.of(), 1, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(slowly, done));
+    Machine needed = realm.cluster(NEW).getLast();
+
+    assertThat(order((core, done) -> core.decommission(ids(needed), done)).getReason())
+        .contains("its partitions need 4");
   }
 
   @Test
