@@ -44,7 +44,8 @@ final class Moves {
     propose(request, failed, (current, next) -> check(current, next, request.accept(), done));
   }
 
-  void start(MoveRequest request, Consumer<Reply> done) {
+  void start(MoveRequest request, Consumer<Reply> answer) {
+    Consumer<Reply> done = unlessOvertaken(answer, () -> start(request, answer));
     propose(request, done, (current, next) -> begin(current, next, request.accept(), done));
   }
 
@@ -52,12 +53,14 @@ final class Moves {
     proposeBack(accept, failed, (current, next) -> check(current, next, accept, done));
   }
 
-  void back(List<Risk> accept, Consumer<Reply> done) {
+  void back(List<Risk> accept, Consumer<Reply> answer) {
+    Consumer<Reply> done = unlessOvertaken(answer, () -> back(accept, answer));
     proposeBack(accept, done, (current, next) -> begin(current, next, accept, done));
   }
 
   /** A standby may be the copy that a weak partition is about to need. */
-  void release(List<Risk> accept, Consumer<Reply> done) {
+  void release(List<Risk> accept, Consumer<Reply> answer) {
+    Consumer<Reply> done = unlessOvertaken(answer, () -> release(accept, answer));
     withMove(
         done,
         current -> {
@@ -86,7 +89,8 @@ final class Moves {
             .formatted(problem.partition(), problem.cause()));
   }
 
-  void limit(MoveLimits limits, Consumer<Reply> done) {
+  void limit(MoveLimits limits, Consumer<Reply> answer) {
+    Consumer<Reply> done = unlessOvertaken(answer, () -> limit(limits, answer));
     withMove(
         done,
         current -> {
@@ -104,7 +108,8 @@ final class Moves {
         });
   }
 
-  void setState(Move.State state, Consumer<Reply> done) {
+  void setState(Move.State state, Consumer<Reply> answer) {
+    Consumer<Reply> done = unlessOvertaken(answer, () -> setState(state, answer));
     withMove(
         done,
         current -> {
@@ -345,7 +350,21 @@ final class Moves {
         CatalogChange.SetMove.newBuilder()
             .setReplacesId(current.getId())
             .setMove(next.setNonce(host.random().nextLong()));
-    catalog.change(CatalogChange.newBuilder().setSetMove(change), done);
+    catalog.changeWhile(
+        () -> catalog.content().move().equals(current),
+        CatalogChange.newBuilder().setSetMove(change),
+        done);
+  }
+
+  /** A command writes the whole move, so it starts again if another has changed any part of it. */
+  private static Consumer<Reply> unlessOvertaken(Consumer<Reply> done, Runnable again) {
+    return reply -> {
+      if (reply.getOvertaken()) {
+        again.run();
+      } else {
+        done.accept(reply);
+      }
+    };
   }
 
   private void withMove(Consumer<Reply> done, Consumer<Move> action) {

@@ -10,11 +10,13 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;
 import dev.baton.core.state.ControlContent;
 import dev.baton.core.state.PartitionState;
 import java.util.Collection;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,11 @@ public final class CatalogCopy implements Catalog {
 
   /** Each time that a change is overtaken, another of the same subject has been made. */
   private static final int MAX_TRIES = 1_000;
+
+  private static final Reply OVERTAKEN =
+      Replies.of(Status.NOT_YET, "another change of the same thing came first").toBuilder()
+          .setOvertaken(true)
+          .build();
 
   private final Replicas replicas;
   private final SharedState shared;
@@ -60,9 +67,19 @@ public final class CatalogCopy implements Catalog {
    * change of the same subject that was asked for after its sender had given up.
    */
   public void change(CatalogChange.Builder change, Consumer<Reply> done) {
+    changeWhile(() -> true, change, done);
+  }
+
+  /**
+   * For a change that was worked out from this copy. Once its basis no longer stands it is not sent
+   * again, and the reply says that it was overtaken.
+   */
+  public void changeWhile(
+      BooleanSupplier basisStands, CatalogChange.Builder change, Consumer<Reply> done) {
     CatalogChange.Configure configure = change.getConfigureTopic();
     send(
         change.setId(shared.newChangeId()),
+        basisStands,
         MAX_TRIES,
         MinInSyncRaise.isAskedBy(configure)
             ? Replies.then(_ -> bind(configure.getTopic(), done), done)
@@ -79,14 +96,22 @@ public final class CatalogCopy implements Catalog {
   }
 
   /** The version is read before the sender is found waiting, so all that follows is above it. */
-  private void send(CatalogChange.Builder change, int triesLeft, Consumer<Reply> done) {
+  private void send(
+      CatalogChange.Builder change,
+      BooleanSupplier basisStands,
+      int triesLeft,
+      Consumer<Reply> done) {
+    if (!basisStands.getAsBoolean()) {
+      done.accept(OVERTAKEN);
+      return;
+    }
     shared.call(
         PartitionId.CATALOG,
         Requests.write(Entry.newBuilder().setCatalogChange(change.setSeenVersion(version()))),
         sender,
         reply -> {
           if (reply.getOvertaken() && triesLeft > 1) {
-            send(change, triesLeft - 1, done);
+            send(change, basisStands, triesLeft - 1, done);
           } else {
             done.accept(reply);
           }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Operator;
 import dev.baton.core.api.Operator.MoveLimits;
 import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.world.Incarnation;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +34,22 @@ class RepeatedMoveStoriesTest extends OperatorStories {
 
     assertThat(status().terms().copyBytesPerSecond()).isEqualTo(20_000);
     assertThat(status().terms().handoffsPerSecond()).isEqualTo(2);
+  }
+
+  @Test
+  void commandsThatComeAtOnceKeepEachOthersLimits() {
+    start(3, 3);
+    start(new MoveRequest(OLD, NEW, List.of(), 1, 0));
+    var replies = new ArrayList<Reply>();
+
+    orderAt(1, operator -> operator.limitMove(new MoveLimits(2, 0, 0), replies::add));
+    orderAt(2, operator -> operator.limitMove(new MoveLimits(0, 20_000, 0), replies::add));
+    orderAt(3, operator -> operator.pauseMove(replies::add));
+    scenario.runUntil("all are answered", () -> replies.size() == 3);
+
+    assertThat(replies).allMatch(Replies::isOk);
+    assertThat(status().terms().handoffsPerSecond()).isEqualTo(2);
+    assertThat(status().terms().copyBytesPerSecond()).isEqualTo(20_000);
   }
 
   @ParameterizedTest
@@ -65,6 +83,11 @@ class RepeatedMoveStoriesTest extends OperatorStories {
 
     Topic last = List.copyOf(server.broker().catalog().topics()).getLast();
     assertThat(last.getFirstLegs(0).getCluster()).isEqualTo(NEW);
+  }
+
+  private void orderAt(int node, Consumer<Operator> command) {
+    Incarnation server = realm.machine(node).process();
+    server.run(() -> command.accept(server.operator()));
   }
 
   private void keepCreating(
