@@ -1,7 +1,10 @@
 package dev.baton.control.controller;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeState;
+import java.util.stream.IntStream;
 
 /** How many handoffs a move may start, and when. */
 public final class MovePace {
@@ -22,9 +25,9 @@ public final class MovePace {
   private static final double DOUBLING_MS = 3_000;
 
   /**
-   * A move yields to live traffic: it slows down while writes on any node wait more than twice as
-   * long as they did at its start. That mark stays within these bounds, as a realm may be idle or
-   * swamped then, and within half of the operator's limit.
+   * A move yields to live traffic: it slows down while writes wait more than twice as long as they
+   * did at its start. That mark stays within these bounds, as a realm may be idle or swamped then,
+   * and within half of the operator's limit.
    */
   private static final double MIN_EASY_WAIT_MS = 150;
 
@@ -58,7 +61,25 @@ public final class MovePace {
     return seconds;
   }
 
-  /** {@code waitMs} is the longest that writes have lately waited on any node. */
+  /**
+   * The longest recent wait of writes on any target, or on most sources. A move relieves a source
+   * that is congested alone, so only the operator's limit makes it yield to one.
+   */
+  static int waitToYieldTo(NodeDirectory directory, Move move) {
+    if (move.getMaxWaitMs() > 0) {
+      return HealthGate.worstWait(directory, move).ms();
+    }
+    int[] sources = waitsOn(directory, move.getFrom()).sorted().toArray();
+    return Math.max(
+        waitsOn(directory, move.getTo()).max().orElse(0),
+        sources.length == 0 ? 0 : sources[sources.length / 2]);
+  }
+
+  private static IntStream waitsOn(NodeDirectory directory, String cluster) {
+    return directory.nodeStatesOf(cluster).mapToInt(NodeState::getWriteWaitMs);
+  }
+
+  /** {@code waitMs} is the {@link #waitToYieldTo}. */
   void refill(Move move, int targetNodes, long nowMs, int waitMs) {
     if (pacedMoveId != move.getFirstId()) {
       pacedMoveId = move.getFirstId();

@@ -106,7 +106,7 @@ final class Mover {
     MoveScope scope = left.scope;
     left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
     int nodes = host.directory().nodesOf(host.cluster()).size();
-    int waitMs = HealthGate.worstWait(host.directory(), scope.move()).ms();
+    int waitMs = MovePace.waitToYieldTo(host.directory(), scope.move());
     pace.refill(scope.move(), nodes, host.scheduler().nowMs(), waitMs);
     int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
     while (!left.waiting.isEmpty() && pace.allows() && left.shadowing.size() < maxShadowing) {

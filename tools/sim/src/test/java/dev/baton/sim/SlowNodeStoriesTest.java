@@ -409,6 +409,20 @@ class SlowNodeStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void oneCongestedSourceDoesNotSlowTheWholeMove() {
+    startBusy(5, 3, 120);
+    Machine congested = realm.cluster(OLD).getLast();
+    var request = new MoveRequest(OLD, NEW, List.of(), 20, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(500);
+
+    keepBehind(realm.allBut(List.of(congested)), congested);
+    scenario.runFor(14_000);
+
+    assertThat(realm.cluster(OLD)).allMatch(source -> leads(source) == 0);
+  }
+
+  @Test
   void aNodeThatComesBackLeadsItsShareOfEachTopic() {
     start(3, 0, 6);
     for (int topic = 0; topic < 12; topic++) {
