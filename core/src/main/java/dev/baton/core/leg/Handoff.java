@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A leader that stays cut from a member or a planned node makes way for a member that reaches
  * them all. Otherwise one broken link would hold up the plan, the release and the last replica.
+ * Where no member does, it names the planned minority that it cannot reach with no incarnation, as
+ * a first leg names a node that is down. The next leader renews the leg with them.
  *
  * <p>The next members run laps. Each lap ends when all of them have stored what had committed at
  * its start. A short lap shows that little is left to travel with the seal. A slow minority is not
@@ -66,15 +69,19 @@ final class Handoff {
       List<Integer> successors = replica.election().successors();
       wanted = successors.isEmpty() ? null : renewalLedBy(successors.getFirst());
     }
-    if (wanted == null
-        && route.hasPlanned()
-        && !route.getCopyFirst()
-        && !Routes.wouldSeat(route, node -> directory.duties().of(node) != Duty.IN_SERVICE)
-        && !directory.slowNodes().wouldLead(route.getPlanned())) {
+    boolean planIsDue =
+        route.hasPlanned()
+            && !route.getCopyFirst()
+            && !Routes.wouldSeat(route, node -> directory.duties().of(node) != Duty.IN_SERVICE)
+            && !directory.slowNodes().wouldLead(route.getPlanned());
+    if (wanted == null && planIsDue) {
       wanted = legOn(route.getPlanned());
     }
     if (wanted == null) {
       wanted = renewalRoundACut(route);
+    }
+    if (wanted == null && planIsDue && othersHaveTold) {
+      wanted = planAcrossACut(route.getPlanned());
     }
     if (wanted == null && hasRestartedMember(route.getLeg())) {
       wanted = renewalLedBy(host.node());
@@ -116,8 +123,11 @@ final class Handoff {
   private @Nullable Leg renewalRoundACut(Route route) {
     NodeDirectory directory = host.directory();
     List<Integer> named =
-        Stream.concat(
-                Routes.nodes(route.getLeg()).stream(), route.getPlanned().getNodesList().stream())
+        Stream.of(
+                Routes.nodes(route.getLeg()),
+                route.getPlanned().getNodesList(),
+                soleKeeperOfCatalog())
+            .flatMap(List::stream)
             .toList();
     List<Integer> missing = named.stream().filter(node -> !directory.isUp(node)).toList();
     if (!missing.equals(unreached)) {
@@ -143,6 +153,29 @@ final class Handoff {
         .findFirst()
         .map(this::renewalLedBy)
         .orElse(null);
+  }
+
+  /** No other member can take a controller's plans to a cluster of one node. */
+  private List<Integer> soleKeeperOfCatalog() {
+    Route catalog = host.routes().get(PartitionId.CATALOG);
+    return replica.id().isControl() && catalog != null && catalog.getLeg().getMembersCount() == 1
+        ? List.of(catalog.getLeader())
+        : List.of();
+  }
+
+  /** If the planned leader is out of reach another stands in, and the plan then waits for it. */
+  private @Nullable Leg planAcrossACut(Seats planned) {
+    NodeDirectory directory = host.directory();
+    List<Integer> reached = planned.getNodesList().stream().filter(directory::isUp).toList();
+    if (reached.isEmpty()) {
+      return null;
+    }
+    var nodes = new LinkedHashSet<>(planned.getNodesList());
+    nodes.addFirst(reached.getFirst());
+    return legOn(
+        planned.toBuilder().clearNodes().addAllNodes(nodes).build(),
+        node ->
+            !directory.isUp(node) && reached.stream().allMatch(it -> directory.reaches(it, node)));
   }
 
   /** The balancer of a released build ignores cuts, and would return the lead again and again. */
@@ -228,12 +261,19 @@ final class Handoff {
    * may be absent, and then keeps its old incarnation.
    */
   private @Nullable Leg legOn(Seats seats) {
+    return legOn(seats, _ -> false);
+  }
+
+  private @Nullable Leg legOn(Seats seats, IntPredicate mayBeBlank) {
     Leg current = replica.route().getLeg();
     var leg = Leg.newBuilder().setNumber(current.getNumber() + 1).setCluster(seats.getCluster());
     for (int node : seats.getNodesList()) {
       Member member = replica.participant(node);
       if (member == null && leg.getMembersCount() > 0) {
         member = Routes.member(current, node);
+      }
+      if (member == null && mayBeBlank.test(node)) {
+        member = Member.newBuilder().setNode(node).build();
       }
       if (member == null) {
         return null;

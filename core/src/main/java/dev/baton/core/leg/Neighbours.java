@@ -38,6 +38,10 @@ final class Neighbours {
         replica -> {
           Route route = replica.route();
           leaders.add(route.getLeader());
+          if (route.getLeg().getMembersCount() == 1) {
+            // It has no fellow member to say that it runs.
+            neighbours.add(route.getLeader());
+          }
           if (Routes.names(route, host.node())) {
             route.getLeg().getMembersList().forEach(member -> neighbours.add(member.getNode()));
             neighbours.addAll(route.getPlanned().getNodesList());

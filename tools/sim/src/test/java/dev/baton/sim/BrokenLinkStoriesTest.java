@@ -5,6 +5,7 @@ import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.MoveStatus;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link stays down. That is a minority's fault, so everything goes on meanwhile. */
 class BrokenLinkStoriesTest extends OperatorStories {
@@ -117,15 +120,51 @@ class BrokenLinkStoriesTest extends OperatorStories {
     assertThat(status.problems()).anyMatch(it -> it.cause().contains("has no link with"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aMoveGoesOnFromAClusterOfOneNodeThatIsCutFromANodeOfItsTarget(int place) {
+    start(1, 3, 6);
+    scenario.write(partition, 3);
+    scenario.runFor(2_000);
+    cut(leader(), realm.cluster(NEW).get(place));
+    scenario.runFor(2_000);
+
+    scenario.startMove(OLD, NEW);
+
+    new Recovery(scenario).demandThatTheMoveEnds();
+    demandWork("after");
+    scenario.recover();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aMoveGoesOnThoughEverySourceIsCutFromAnotherTarget(int shift) {
+    start(3, 3, 6);
+    scenario.write(partition, 3);
+    for (int i = 0; i < 3; i++) {
+      cut(realm.cluster(OLD).get(i), realm.cluster(NEW).get((i + shift) % 3));
+    }
+    scenario.runFor(2_000);
+
+    scenario.startMove(OLD, NEW);
+
+    new Recovery(scenario).demandThatTheMoveEnds();
+    demandWork("after");
+    scenario.recover();
+  }
+
+  @Test
+  @ExpectedToFail("each planned node must tell the leader itself that it has the history")
+  void aMoveThatCopiesFirstGoesOnToo() {
+    copyFirstAcrossACut();
+
+    assertThat(isOn(NEW)).isTrue();
+  }
+
   @Test
   void aMoveThatHasNoWayRoundNamesTheLink() {
-    start(1, 3);
-    scenario.runFor(2_000);
+    Machine far = copyFirstAcrossACut();
     Machine controller = scenario.leader(PartitionId.control(NEW));
-    Machine far = realm.allBut(List.of(controller)).getLast();
-    cut(leader(), far);
-    scenario.startMove(OLD, NEW);
-    scenario.runFor(20_000);
 
     var seen = new ArrayList<Optional<MoveStatus>>();
     controller.process().run(() -> controller.process().operator().moveStatus(seen::add));
@@ -133,6 +172,17 @@ class BrokenLinkStoriesTest extends OperatorStories {
     assertThat(seen.getFirst().orElseThrow().stuck())
         .map(MoveStatus.Stuck::cause)
         .containsOnly("its leader, node 1, has no link with nodes [" + far.id() + "]");
+  }
+
+  /** Gives the target that the only source does not reach. */
+  private Machine copyFirstAcrossACut() {
+    start(1, 3);
+    scenario.runFor(2_000);
+    Machine far = realm.allBut(List.of(scenario.leader(PartitionId.control(NEW)))).getLast();
+    cut(leader(), far);
+    start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, true, false, List.of()));
+    scenario.runFor(20_000);
+    return far;
   }
 
   private void cut(Machine one, Machine other) {
