@@ -39,7 +39,6 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Users and ACLs, as Kafka's admin client manages them. */
 class AccessAdminTest extends OnSecuredRealm {
@@ -105,7 +104,6 @@ class AccessAdminTest extends OnSecuredRealm {
   }
 
   @Test
-  @ExpectedToFail("only the newer credential says that the older one's password was replaced")
   void aReplacedPasswordStaysOutOfPlainWhenItsSuccessorIsDeleted() throws Exception {
     root.alterUserScramCredentials(List.of(upsertion("ann", 4096))).all().get();
 
@@ -113,7 +111,20 @@ class AccessAdminTest extends OnSecuredRealm {
         .all()
         .get();
 
-    assertThat(takesPlain(PASSWORD)).isFalse();
+    assertThat(List.of(takesPlain(PASSWORD), takesPlain("his own"))).containsOnly(false);
+  }
+
+  @Test
+  void aPasswordThatWasSetForEachMechanismOutlivesTheDeletionOfOne() throws Exception {
+    var same =
+        new UserScramCredentialUpsertion("ann", new ScramCredentialInfo(SHA_512, 4096), PASSWORD);
+    root.alterUserScramCredentials(List.of(same)).all().get();
+
+    root.alterUserScramCredentials(List.of(new UserScramCredentialDeletion("ann", SHA_512)))
+        .all()
+        .get();
+
+    assertThat(takesPlain(PASSWORD)).isTrue();
   }
 
   @Test

@@ -216,7 +216,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public void changeAccess(AccessChange change, Sender sender, Consumer<Reply> done) {
     lastAccessChange = change;
-    Reply reply = realm.access.apply(change);
+    Reply reply = realm.access.apply(realm.access.keepingSuccessors(change));
     realm.tellOfChange();
     done.accept(reply);
   }

@@ -42,7 +42,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads that together want more than the node's room for them take turns, and all end well. */
 class ReadRoomTest extends OnFakeRealm {
@@ -189,7 +188,6 @@ class ReadRoomTest extends OnFakeRealm {
   }
 
   @Test
-  @ExpectedToFail("the last request overdraws the room by up to 32 MiB, too much for a small heap")
   void produceRequestsKeepToTheirRoom() throws Exception {
     List<Runnable> held = new ArrayList<>();
     realm.run(() -> realm.old.heldReplies = held);

@@ -1,19 +1,21 @@
 package dev.baton.cli.endtoend;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SmallHeapIT {
   private static final String TOPIC = "scans";
@@ -22,11 +24,27 @@ class SmallHeapIT {
   @RegisterExtension final TestRealm realm = new TestRealm();
 
   @Test
-  @ExpectedToFail(
-      value = "each budget admits one batch of any size, and each stage holds a copy of it",
-      withExceptions = AssertionError.class)
   void theLargestBatchesAreStoredOrRefusedAndEndNoNode() throws Exception {
-    realm.up("main", 1, "--heap", "64m");
+    sendLargestBatches("64m");
+
+    realm.assertUnharmed();
+  }
+
+  @Test
+  void aBatchThatIsTooLargeForTheHeapIsRefusedWithItsCause() throws Exception {
+    List<Future<RecordMetadata>> sent = sendLargestBatches("256m");
+
+    assertThat(sent)
+        .allSatisfy(
+            it ->
+                assertThatThrownBy(it::get)
+                    .hasCauseInstanceOf(RecordTooLargeException.class)
+                    .hasMessageContaining("heap is too small"));
+    realm.assertUnharmed();
+  }
+
+  private List<Future<RecordMetadata>> sendLargestBatches(String heap) throws Exception {
+    realm.up("main", 1, "--heap", heap);
     String servers = realm.bootstrap("main");
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
       var topic = new NewTopic(TOPIC, PARTITIONS, (short) 1);
@@ -44,12 +62,9 @@ class SmallHeapIT {
             "delivery.timeout.ms", 10_000);
     var bytes = new ByteArraySerializer();
     try (var producer = new KafkaProducer<>(config, bytes, bytes)) {
-      for (int partition = 0; partition < PARTITIONS; partition++) {
-        var _ = producer.send(new ProducerRecord<>(TOPIC, partition, null, new byte[16_000_000]));
-      }
+      return IntStream.range(0, PARTITIONS)
+          .mapToObj(i -> producer.send(new ProducerRecord<>(TOPIC, i, null, new byte[16_000_000])))
+          .toList();
     }
-
-    Path log = Path.of(realm.nodes().getFirst().data()).resolveSibling("node.log");
-    assertThat(Files.readString(log)).doesNotContain("OutOfMemoryError");
   }
 }

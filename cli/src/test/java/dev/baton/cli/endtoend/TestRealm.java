@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 final class TestRealm implements BeforeEachCallback, AfterEachCallback {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int LOG_LINES = 30;
+  private static final int FLOOD_LINES = 3_000;
+  private static final Pattern HARM = Pattern.compile("^\\S+ ERROR |OutOf\\w*MemoryError");
 
   private final int basePort = TestPorts.nextBlock();
   private Path dir;
@@ -98,6 +101,21 @@ final class TestRealm implements BeforeEachCallback, AfterEachCallback {
           RealmStatus status = status();
           return status.unavailable() == 0 && status.degraded() == 0 && status.moving() == 0;
         });
+  }
+
+  /** Ends running nodes as a crash would. */
+  void kill(Object... ids) throws IOException, InterruptedException {
+    local("stop", join(List.of("--kill"), ids));
+  }
+
+  /** Every node runs, and its log has no error and no flood. */
+  void assertUnharmed() throws IOException, InterruptedException {
+    for (NodeListing node : nodes()) {
+      List<String> log = Files.readAllLines(Path.of(node.data()).resolveSibling("node.log"));
+      assertThat(log.stream().filter(HARM.asPredicate())).as("node %d", node.id()).isEmpty();
+      assertThat(log.size()).as("lines that node %d has logged", node.id()).isLessThan(FLOOD_LINES);
+      assertThat(node.pid()).as("the process of node %d", node.id()).isNotNull();
+    }
   }
 
   private static Object[] join(List<?> first, Object... rest) {

@@ -100,7 +100,7 @@ public final class Calls {
   public Calls(Host host) {
     this.host = host;
     dead = new DeadPartitions(host.scheduler());
-    maxHeldBytes = Math.max(host.heapBytes() / 8, 64 << 20);
+    maxHeldBytes = Math.max(host.heapBytes() / 8, 8 << 20);
     host.routes()
         .onChange(
             route -> {

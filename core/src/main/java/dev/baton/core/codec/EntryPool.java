@@ -1,5 +1,7 @@
 package dev.baton.core.codec;
 
+import static dev.baton.core.codec.BufferSizes.LARGEST_BITS;
+import static dev.baton.core.codec.BufferSizes.SMALLEST_BITS;
 import static dev.baton.core.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -14,21 +16,16 @@ import org.jspecify.annotations.Nullable;
  * its buffer's place and its size. So a log has no object for an entry, and keeping or freeing one
  * touches none of its memory.
  *
- * <p>Buffers come in powers of two. The one given back last is taken first, while it is still in
- * the processor's cache.
+ * <p>Buffers come in a few {@link BufferSizes sizes}. The one given back last is taken first, while
+ * it is still in the processor's cache.
  */
 public final class EntryPool {
-  private static final long MAX_SPARE_BYTES = 16 << 20;
-  private static final int SMALLEST_BITS = 8;
-
-  /** A larger buffer has just its entry's size, and is not used again. */
-  private static final int LARGEST_BITS = 22;
-
   // A handle is a place, the bits of its buffer's size or else zero, and the entry's size.
   private static final int PLACE_SHIFT = 37;
   private static final int BITS_SHIFT = 32;
   private static final int BITS_MASK = 31;
 
+  private final long maxSpareBytes;
   private final ProtoWriter writer = new ProtoWriter(0);
   private final EncodedEntry view = new EncodedEntry(new RecordsView());
 
@@ -40,7 +37,8 @@ public final class EntryPool {
   private long bytesInUse;
   private long spareBytes;
 
-  public EntryPool() {
+  public EntryPool(long maxSpareBytes) {
+    this.maxSpareBytes = maxSpareBytes;
     Arrays.setAll(spare, _ -> new IntArrayList());
   }
 
@@ -95,10 +93,10 @@ public final class EntryPool {
       bytesInUse -= buffer(handle).length;
       buffers[place] = null;
     } else {
-      bytesInUse -= 1L << bits;
-      spareBytes += 1L << bits;
+      bytesInUse -= BufferSizes.capacity(bits);
+      spareBytes += BufferSizes.capacity(bits);
     }
-    while (spareBytes > MAX_SPARE_BYTES) {
+    while (spareBytes > maxSpareBytes) {
       dropSpare();
     }
   }
@@ -110,11 +108,9 @@ public final class EntryPool {
 
   /** Gives a handle that lacks its size. */
   private long take(int bytes) {
-    int bits =
-        Math.max(
-            SMALLEST_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bytes - 1, 0)));
+    int bits = BufferSizes.bitsFor(bytes);
     boolean reusable = bits <= LARGEST_BITS;
-    int capacity = reusable ? 1 << bits : bytes;
+    int capacity = reusable ? BufferSizes.capacity(bits) : bytes;
     int place;
     if (reusable && !spare[bits].isEmpty()) {
       place = spare[bits].popInt();
@@ -148,7 +144,7 @@ public final class EntryPool {
     int place = spare[fullest].popInt();
     buffers[place] = null;
     spare[0].pushInt(place);
-    spareBytes -= 1L << fullest;
+    spareBytes -= BufferSizes.capacity(fullest);
   }
 
   private byte[] buffer(long handle) {

@@ -1,5 +1,7 @@
 package dev.baton.core.codec;
 
+import static dev.baton.core.codec.BufferSizes.LARGEST_BITS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,10 +12,7 @@ import java.util.List;
  * processor's cache. One that is never given back is merely collected. It belongs to one thread.
  */
 public final class WriterPool {
-  private static final int SMALLEST_BITS = 8;
-  private static final int LARGEST_BITS = 22;
-
-  /** At each index, those that hold at least {@code 1 << index} bytes. */
+  /** At each index, those that hold at least the {@link BufferSizes size} with so many bits. */
   private final List<Deque<ProtoWriter>> spare = new ArrayList<>();
 
   private long roomBytes;
@@ -27,15 +26,13 @@ public final class WriterPool {
 
   /** An empty buffer that holds at least so many bytes without growing. */
   public ProtoWriter take(int bytes) {
-    int bits =
-        Math.max(
-            SMALLEST_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bytes - 1, 0)));
+    int bits = BufferSizes.bitsFor(bytes);
     if (bits > LARGEST_BITS) {
       return new ProtoWriter(bytes);
     }
     ProtoWriter writer = spare.get(bits).pollLast();
     if (writer == null) {
-      return new ProtoWriter(1 << bits);
+      return new ProtoWriter(BufferSizes.capacity(bits));
     }
     roomBytes += writer.array().length;
     writer.clear();
@@ -44,10 +41,10 @@ public final class WriterPool {
 
   public void giveBack(ProtoWriter writer) {
     int capacity = writer.array().length;
-    int bits = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(capacity);
-    if (bits <= LARGEST_BITS) {
+    int bits = BufferSizes.bitsFor(capacity + 1) - 1;
+    if (capacity < 2 << LARGEST_BITS && bits >= BufferSizes.SMALLEST_BITS) {
       roomBytes -= capacity;
-      spare.get(bits).addLast(writer);
+      spare.get(Math.min(bits, LARGEST_BITS)).addLast(writer);
     }
     while (roomBytes < 0) {
       roomBytes += fullest().removeFirst().array().length;

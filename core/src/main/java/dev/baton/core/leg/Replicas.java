@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.api.Broker;
 import dev.baton.core.codec.AckMessage;
 import dev.baton.core.codec.AppendMessage;
+import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
@@ -50,7 +51,7 @@ public final class Replicas {
   private final Map<PartitionId, Adoption> adopting = new HashMap<>();
   private final Set<PartitionId> lingering = new HashSet<>();
   private final PartitionMap<Watchers> watchers = new PartitionMap<>();
-  private final EntryPool pool = new EntryPool();
+  private final EntryPool pool;
   private final AppendMessage outgoing = new AppendMessage();
   private final Flusher flusher;
   private final LinkRoom linkRoom;
@@ -59,6 +60,8 @@ public final class Replicas {
   public Replicas(Host host, RelaySettings relaySettings, ReplicaListener listener) {
     this.host = host;
     this.relaySettings = relaySettings;
+    host.directory().fitHeap(host.heapBytes());
+    this.pool = new EntryPool(BufferSizes.spareBytes(host.heapBytes()));
     this.control = PartitionId.control(host.cluster());
     this.listener = listener;
     this.neighbours = new Neighbours(host, this);

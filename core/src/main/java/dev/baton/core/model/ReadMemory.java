@@ -32,7 +32,8 @@ public class ReadMemory {
     long cost = (long) capacityFor(payloadBytes) + OVERHEAD_BYTES;
     long missing = usedBytes + cost - allowedBytes;
     if (missing > 0 && !extend(missing)) {
-      refusedCost = cost;
+      // A read that has batches needs no more room, and a search that it serves may find nothing.
+      refusedCost = usedBytes == 0 ? cost : 0;
       return null;
     }
     usedBytes += cost;
@@ -56,7 +57,7 @@ public class ReadMemory {
     return copies;
   }
 
-  /** What the batch that did not fit would have taken, or zero. */
+  /** What the first batch would have taken, if it did not fit. Otherwise zero. */
   public final long refusedCost() {
     return refusedCost;
   }

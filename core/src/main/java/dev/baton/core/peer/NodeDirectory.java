@@ -1,6 +1,8 @@
 package dev.baton.core.peer;
 
+import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.WriterPool;
+import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.port.Observer;
 import dev.baton.core.port.Scheduler;
@@ -30,7 +32,6 @@ public final class NodeDirectory {
   /** By then all the neighbours of a node that has failed say so, and not just this one. */
   public static final long CUT_AFTER_MS = 1_500;
 
-  private static final long MAX_SPARE_OUTBOX_BYTES = 16 << 20;
   private static final Comparator<NodeInfo> BY_ID = Comparator.comparingInt(NodeInfo::getId);
 
   /** A starved node first gets rid of its clients, and leaves it to its peers to depose it. */
@@ -46,7 +47,7 @@ public final class NodeDirectory {
   private final Starvation starvation;
   private final Throttle neverOn = new Throttle();
   private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>(16, 0.65f, false);
-  private final WriterPool outboxBuffers = new WriterPool(MAX_SPARE_OUTBOX_BYTES);
+  private WriterPool outboxBuffers = new WriterPool(0);
   private final Set<String> retiredClusters = new HashSet<>();
   private final Set<Integer> enlisted = new HashSet<>();
   private NodeState nodeState = NodeState.getDefaultInstance();
@@ -83,6 +84,12 @@ public final class NodeDirectory {
   /** This node's own state, which every envelope carries. */
   public NodeState nodeState() {
     return nodeState;
+  }
+
+  /** Sizes what later links keep, and tells peers what this node can carry. */
+  public void fitHeap(long heapBytes) {
+    outboxBuffers = new WriterPool(BufferSizes.spareBytes(heapBytes));
+    setNodeState(nodeState.toBuilder().setLargestBatch(BatchLimit.of(heapBytes)));
   }
 
   public void setNodeState(NodeState.Builder changed) {

@@ -26,7 +26,7 @@ final class Outbox {
 
   private static final int LIVE_WINDOW_BYTES = 16 << 20;
   private static final int BULK_WINDOW_BYTES = 2 << 20;
-  private static final int MAX_FIRST_BUFFER_BYTES = 2 << 20;
+  private static final int MAX_FIRST_BUFFER_BYTES = 3 << 19;
 
   private record Sent(long sequence, int liveBytes, int bulkBytes) {}
 
@@ -148,7 +148,7 @@ final class Outbox {
     if (live.isEmpty() || live.getLast().size() >= MAX_ENVELOPE_BYTES) {
       closedLiveBytes = waitingLiveBytes();
       // The window counts what buffers hold, so those that queue must have little to spare.
-      int most = live.isEmpty() ? MAX_FIRST_BUFFER_BYTES : 2 * MAX_ENVELOPE_BYTES;
+      int most = live.isEmpty() ? MAX_FIRST_BUFFER_BYTES : MAX_ENVELOPE_BYTES * 3 / 2;
       live.addLast(buffers.take(Math.min(usualLiveBytes + usualLiveBytes / 2, most)));
     }
     return live.getLast();

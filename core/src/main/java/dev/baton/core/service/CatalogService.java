@@ -76,16 +76,33 @@ final class CatalogService implements Service {
               "the realm's topics, users and ACLs may take %d MiB at most"
                   .formatted(maxBytes >> 20)));
     } else {
-      propose(request, catalog.recent().altered(change), effect, growth, done);
+      List<Integer> subjects = catalog.recent().altered(change);
+      Request amended =
+          change.hasAccess() && !isContested(subjects, effect)
+              ? keepingSuccessors(catalog, request)
+              : request;
+      propose(amended, subjects, effect, growth, done);
     }
   }
 
   private boolean isOvertaken(RecentChanges recent, CatalogChange change, UUID effect) {
     List<Integer> subjects = recent.undone(change);
     return recent.mayHaveChanged(subjects, effect, change.getSeenVersion())
-        || subjects.stream()
-            .flatMap(it -> proposed.getOrDefault(it, Map.of()).keySet().stream())
-            .anyMatch(other -> !other.equals(effect));
+        || isContested(subjects, effect);
+  }
+
+  /** Whether a proposal with another effect on one of the subjects has yet to commit. */
+  private boolean isContested(List<Integer> subjects, UUID effect) {
+    return subjects.stream()
+        .flatMap(it -> proposed.getOrDefault(it, Map.of()).keySet().stream())
+        .anyMatch(other -> !other.equals(effect));
+  }
+
+  private static Request keepingSuccessors(CatalogContent catalog, Request request) {
+    Request.Builder amended = request.toBuilder();
+    CatalogChange.Builder change = amended.getWriteBuilder().getCatalogChangeBuilder();
+    change.setAccess(catalog.access().keepingSuccessors(change.getAccess()));
+    return amended.build();
   }
 
   private void propose(

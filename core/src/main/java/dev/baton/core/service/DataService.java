@@ -6,6 +6,7 @@ import dev.baton.core.codec.Stamp;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -16,6 +17,7 @@ import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
@@ -34,6 +36,7 @@ final class DataService implements Service {
 
   private static final Reply CANNOT_KEEP_UP =
       Replies.of(Status.OVERLOADED, "the partition's members cannot keep up");
+  private static final Reply NOT_STORED = Replies.refused("the batch is not stored");
 
   private final Host host;
   private final Replica replica;
@@ -95,7 +98,7 @@ final class DataService implements Service {
     } else if (request.hasBarrier()) {
       term.barrier(reply -> done.accept(Replies.isOk(reply) ? withBounds(reply) : reply));
     } else if (request.hasFindRetry()) {
-      findRetry(request.getFindRetry(), term.lastIndex(), done);
+      findRetry(request.getFindRetry(), term.lastIndex(), NOT_STORED, done);
     } else if (request.hasReadCommit()) {
       readCommit(request.getReadCommit(), done);
     } else {
@@ -113,7 +116,13 @@ final class DataService implements Service {
     if (acknowledgeRetry(records, done)) {
       return;
     }
-    if (writes.isQueueFull()) {
+    long largest =
+        records.getSerializedSize() > BatchLimit.MIN_BYTES
+            ? Shares.leastOfAll(host, replica.route(), NodeState::getLargestBatch)
+            : Long.MAX_VALUE;
+    if (records.getSerializedSize() > largest) {
+      refuseAsTooLarge(records, largest, done);
+    } else if (writes.isQueueFull()) {
       done.accept(CANNOT_KEEP_UP);
     } else {
       writes.whenRoomFor(
@@ -123,14 +132,24 @@ final class DataService implements Service {
     }
   }
 
+  /** The refusal is final, and members with larger heaps may have taken the batch before. */
+  private void refuseAsTooLarge(Records records, long largest, Consumer<Reply> done) {
+    Reply refusal = Replies.refused(BatchLimit.refusal(records.getSerializedSize(), largest));
+    findRetry(
+        records.toBuilder().clearPayload().clearScheduled().build(),
+        term.lastIndex(),
+        refusal.toBuilder().setTooLarge(true).build(),
+        done);
+  }
+
   /** The batch may be among the entries that have yet to commit, up to that index. */
-  private void findRetry(Records records, long lastIndex, Consumer<Reply> done) {
+  private void findRetry(Records records, long lastIndex, Reply ifAbsent, Consumer<Reply> done) {
     Consumer<Reply> look =
         confirmed -> {
           if (confirmed.getIndex() < lastIndex) {
-            findRetry(records, lastIndex, done);
+            findRetry(records, lastIndex, ifAbsent, done);
           } else if (!acknowledgeRetry(records, done)) {
-            done.accept(Replies.refused("the batch is not stored"));
+            done.accept(ifAbsent);
           }
         };
     term.barrier(Replies.then(look, done));

@@ -1,6 +1,7 @@
 package dev.baton.core.service;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
@@ -21,6 +22,13 @@ final class Shares {
       least = Math.min(least, on(host, route.getPlanned().getNodes(i), share));
     }
     return least;
+  }
+
+  /** As {@link #least}, and on those that only still follow its log. */
+  static long leastOfAll(Host host, Route route, ToLongFunction<NodeState> share) {
+    return Routes.otherHolders(route).stream()
+        .mapToLong(node -> on(host, node, share))
+        .reduce(least(host, route, share), Math::min);
   }
 
   static long leastOfMembers(Host host, Leg leg, ToLongFunction<NodeState> share) {

@@ -18,8 +18,6 @@ final class WriteBudget {
   /** So that a quiet partition never waits behind the busy ones. */
   private static final int SMALL_BYTES = 8 << 10;
 
-  private static final long MIN_QUEUE_BYTES = 64 << 20;
-
   private record Waiter(long bytes, Runnable start, Runnable abandoned) {}
 
   private final Host host;
@@ -99,7 +97,7 @@ final class WriteBudget {
 
     /** Each port admits only so much, but any number of nodes may forward theirs to this one. */
     boolean isQueueFull() {
-      return waitingBytes > Math.max(2 * limitBytes, MIN_QUEUE_BYTES);
+      return waitingBytes > 2 * limitBytes;
     }
 
     long bytesHeld() {

@@ -92,6 +92,32 @@ public final class AccessTable implements Access {
     return Replies.OK;
   }
 
+  /**
+   * Amends a change so that a credential does not lose the mark that its password was replaced when
+   * the newer one is deleted. The credential is set again, so no other change may come in between.
+   */
+  public AccessChange keepingSuccessors(AccessChange change) {
+    AccessChange.Builder amended = change.toBuilder();
+    for (AccessChange.UserChange.Builder asked : amended.getUsersBuilderList()) {
+      User user = users.get(asked.getName());
+      if (user == null || asked.getSetCredentialsCount() > 0) {
+        continue;
+      }
+      List<Integer> removed = asked.getRemoveMechanismsList();
+      for (Credential newer : user.getCredentialsList()) {
+        for (Credential older : user.getCredentialsList()) {
+          if (newer.getNewerThan().equals(older.getStoredKey())
+              && removed.contains(newer.getMechanism())
+              && !removed.contains(older.getMechanism())) {
+            asked.addSetCredentials(
+                older.toBuilder().setSuccessor(newer.toBuilder().clearSuccessor()));
+          }
+        }
+      }
+    }
+    return amended.build();
+  }
+
   long bytes() {
     return bytes;
   }

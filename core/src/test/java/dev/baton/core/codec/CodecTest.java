@@ -37,7 +37,7 @@ class CodecTest {
   @Property(tries = 500)
   void anEntryKeepsItsContentsWhileThePoolIsReused(@ForAll long seed) {
     var random = new Random(seed);
-    var pool = new EntryPool();
+    var pool = new EntryPool(1 << 20);
     var expected = new ArrayList<Entry>();
     var held = new ArrayList<Long>();
     for (int step = 0; step < 20; step++) {
@@ -85,7 +85,7 @@ class CodecTest {
       stamped.setElapsedMs(stamp.elapsedMs());
     }
 
-    var pool = new EntryPool();
+    var pool = new EntryPool(1 << 20);
     EncodedEntry entry = pool.read(pool.encode(3, 7, sent, stamp));
 
     assertThat(entry.parse())

@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Batch;
+import dev.baton.core.proto.HistoryReply;
 import dev.baton.core.proto.HistoryRequest;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,24 @@ class HistoryPeersTest {
             .toList();
     assertThat(answered).hasSize(REQUESTS + 1);
     assertThat(answered.indexOf((long) REQUESTS)).isLessThan(REQUESTS / 4);
+  }
+
+  /** As when the batch with the highest timestamp in a chunk has been deleted. */
+  @Test
+  void aSearchThatFindsNothingIsAnsweredThoughItsLastReadRanOutOfRoom() {
+    var searches = new AtomicInteger();
+    peers.onSearch(
+        (_, _, memory, done) -> {
+          assertThat(searches.incrementAndGet()).as("searches").isLessThan(10);
+          assertThat(memory.take(100)).isNotNull();
+          assertThat(memory.take(BATCH_BYTES)).isNull();
+          done.accept(HistoryReply.newBuilder());
+        });
+
+    peers.onRequest(asker.host.self(), KEY, HistoryRequest.newBuilder().setTimestamp(1).build());
+    realm.settle();
+
+    assertThat(asker.received).filteredOn(PeerMessage::hasHistoryReply).hasSize(1);
   }
 
   private void ask(long id, boolean urgent) {

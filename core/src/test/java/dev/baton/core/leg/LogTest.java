@@ -18,12 +18,12 @@ import org.junit.jupiter.api.Test;
 class LogTest {
   private static final long SMALLEST_BUFFER = 256;
 
-  private final EntryPool pool = new EntryPool();
+  private final EntryPool pool = new EntryPool(1 << 20);
   private final Log log = new Log(pool, 0, Ballot.NONE);
 
   @Property
   void agreesWithAPlainListWhateverIsDoneToIt(@ForAll Random random) {
-    var shared = new EntryPool();
+    var shared = new EntryPool(1 << 20);
     var subject = new Log(shared, 0, Ballot.NONE);
     var all = new ArrayList<Entry>();
     int base = 0;

@@ -103,7 +103,7 @@ class CommitTableTest {
   @Property
   void keepsEachGroupsLastCommitWhole(@ForAll long seed) {
     var random = new Random(seed);
-    var pool = new EntryPool();
+    var pool = new EntryPool(1 << 20);
     var subject = new CommitTable(List.of(), List.of());
     var expected = new LinkedHashMap<String, Commit>();
     for (int counter = 1; counter < 40; counter++) {

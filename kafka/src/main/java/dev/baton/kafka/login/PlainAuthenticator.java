@@ -7,6 +7,7 @@ import dev.baton.core.proto.Credential;
 import dev.baton.core.proto.User;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import javax.security.sasl.SaslException;
 
 /** PLAIN (RFC 4616), checked against a SCRAM credential so that no password is ever stored. */
@@ -27,7 +28,8 @@ final class PlainAuthenticator implements Authenticator {
   /**
    * Kafka's tools set the password of one mechanism at a time, so this takes the one set last.
    * Releases before this one did not note which that is. It is then one that the node offers, and
-   * failing that both must match, since either may be the password that was replaced.
+   * failing that both must match, since either may be the password that was replaced. If the one
+   * set last has been deleted, the other counts only if it has the same password.
    */
   @Override
   public List<Credential> credentialsOf(User user) {
@@ -36,7 +38,9 @@ final class PlainAuthenticator implements Authenticator {
         narrow(
             all,
             it -> all.stream().noneMatch(other -> other.getNewerThan().equals(it.getStoredKey())));
-    return narrow(latest, it -> offered.contains(Credentials.mechanismName(it)));
+    return narrow(latest, it -> offered.contains(Credentials.mechanismName(it))).stream()
+        .flatMap(it -> it.hasSuccessor() ? Stream.of(it, it.getSuccessor()) : Stream.of(it))
+        .toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.baton.kafka.mirror;
 
+import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.model.ReadMemory;
@@ -136,7 +137,7 @@ public final class ReadRoom {
 
     @Override
     protected int capacityFor(int payloadBytes) {
-      return isPooled(payloadBytes) ? 2 * Integer.highestOneBit(payloadBytes - 1) : payloadBytes;
+      return isPooled(payloadBytes) ? BufferSizes.capacityFor(payloadBytes) : payloadBytes;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.baton.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.ProducerRanges;
 import dev.baton.core.model.Replies;
@@ -25,6 +26,7 @@ import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.Limits;
 import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
@@ -88,7 +90,8 @@ public final class ProduceApi {
   }
 
   private static boolean isTooLarge(PartitionWrite write, Topic topic) {
-    return requireNonNull(write.sent).size() > TopicSetting.MAX_MESSAGE_BYTES.of(topic);
+    return requireNonNull(write.sent).size()
+        > Math.min(TopicSetting.MAX_MESSAGE_BYTES.of(topic), Limits.BATCH_BYTES);
   }
 
   /** Only facts get a code that makes a client give up, or change its epoch. */
@@ -204,10 +207,12 @@ public final class ProduceApi {
      * batches. So the limit must be the present one, and must not have let the batch in before.
      */
     private void refuseUnlessStored(PartitionWrite write, Topic topic, PartitionId partition) {
+      int bytes = requireNonNull(write.sent).size();
+      long allowed = TopicSetting.MAX_MESSAGE_BYTES.of(topic);
       String cause =
-          "The batch has %d bytes, and max.message.bytes is %d"
-              .formatted(
-                  requireNonNull(write.sent).size(), TopicSetting.MAX_MESSAGE_BYTES.of(topic));
+          bytes > allowed
+              ? "The batch has %d bytes, and max.message.bytes is %d".formatted(bytes, allowed)
+              : BatchLimit.refusal(bytes, Limits.BATCH_BYTES);
       // A producer that gives the batch up will not fill the gap behind it.
       if (!exchange.isCatalogConfirmed() || !leavesGaps(write.records())) {
         exchange.client().refusedBatches().onRefused(partition, write.records());
@@ -336,6 +341,11 @@ public final class ProduceApi {
         refused.onStored(partition, write.records());
         write.baseOffset = reply.getOffset();
         write.logStartOffset = reply.getStartOffset();
+      } else if (reply.getTooLarge()) {
+        if (!leavesGaps(write.records())) {
+          refused.onRefused(partition, write.records());
+        }
+        write.fail(Errors.MESSAGE_TOO_LARGE, reply.getReason());
       } else {
         refused.onRefused(partition, write.records());
         if (reply.getStatus() == Status.SEQUENCE_GAP) {

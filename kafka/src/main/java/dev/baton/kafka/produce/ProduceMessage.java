@@ -1,5 +1,6 @@
 package dev.baton.kafka.produce;
 
+import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.kafka.wire.Api;
@@ -24,7 +25,8 @@ public final class ProduceMessage implements Api.MaybeSentOnce, Response {
   /** All but the strings of a partition that is alone in its topic, or of the response itself. */
   private static final int MAX_FIXED_BYTES = 80;
 
-  private static final long MAX_SPARE_BYTES_ON_A_LOOP = 8 << 20;
+  private static final long MAX_SPARE_BYTES_ON_A_LOOP =
+      BufferSizes.spareBytes(Runtime.getRuntime().maxMemory()) / 2;
 
   private static final FastThreadLocal<WriterPool> BUFFERS =
       new FastThreadLocal<>() {

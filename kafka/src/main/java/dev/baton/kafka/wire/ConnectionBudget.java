@@ -41,8 +41,7 @@ final class ConnectionBudget {
     }
     if (requests == 0 && requestBytes <= Limits.SMALL_REQUEST_BYTES) {
       loop.forRequestRoom().addRoughly(requestBytes);
-    } else if (!loop.forRequestRoom().claimFront() || !room.requests.take(requestBytes)) {
-      loop.forRequestRoom().join(resume);
+    } else if (!loop.forRequestRoom().takeOrJoin(requestBytes, resume)) {
       return false;
     }
     stopWaiting();
@@ -88,7 +87,7 @@ final class ConnectionBudget {
           requestBytes > Limits.FEW_PARTITIONS_BYTES
               ? Limits.PARTITION_EXPANSION * requestBytes
               : 0;
-      // The room for requests lets a second one in beside it, which a small heap cannot hold.
+      // Whatever waits for a leader, or is sent on to one, is copied.
       case PRODUCE -> requestBytes > Limits.REQUEST_BYTES ? 3 * requestBytes : 0;
       case DESCRIBE_LOG_DIRS, LIST_GROUPS, DESCRIBE_ACLS, DESCRIBE_USER_SCRAM_CREDENTIALS ->
           Limits.LISTING_BYTES;

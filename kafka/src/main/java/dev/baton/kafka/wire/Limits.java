@@ -1,5 +1,7 @@
 package dev.baton.kafka.wire;
 
+import dev.baton.core.model.BatchLimit;
+
 /** What clients may cost a node. docs/limits.md says what happens at each limit. */
 public final class Limits {
   /** The JVM allows as much outside the heap, where requests and unsent answers are. */
@@ -23,15 +25,19 @@ public final class Limits {
   public static final int LOGIN_REQUEST_BYTES = 4 << 10;
   public static final int LOGIN_TOKEN_BYTES = 1 << 10;
 
-  public static final int REQUEST_BYTES = 32 << 20;
+  /** Its strings may take twice their size, and come back in the answer. */
+  public static final int REQUEST_BYTES = partOfHeap(32, 32 << 20);
 
   /** Sarama fills a request up to Kafka's 100 MiB. A node holds it several times over. */
-  public static final int PRODUCE_BYTES = Math.max(REQUEST_BYTES, partOfHeap(10, 100 << 20));
+  public static final int PRODUCE_BYTES =
+      Math.max(partOfHeap(8, 32 << 20), partOfHeap(10, 100 << 20));
 
-  public static final int REQUEST_FIELDS = 250_000;
+  public static final long BATCH_BYTES = BatchLimit.of(HEAP_BYTES);
+
+  public static final int REQUEST_FIELDS = partOfHeap(2 << 10, 250_000);
 
   /** A consumer's requests may have more fields, so that they can name this many partitions. */
-  public static final int CONSUMER_PARTITIONS = 100_000;
+  public static final int CONSUMER_PARTITIONS = partOfHeap(5 << 10, 100_000);
 
   /** A connection rests for 1 ms after each so many fields, in requests that have many. */
   public static final int FIELDS_PER_REST_MS = 2_000;
@@ -45,7 +51,7 @@ public final class Limits {
   public static final int DECOMPRESSED_BYTES = 128 << 20;
 
   /** What a request's batches may grow to when their scheduled records are taken out. */
-  public static final int SPLIT_BYTES = 32 << 20;
+  public static final int SPLIT_BYTES = REQUEST_BYTES;
 
   public static final int CONNECTION_REQUESTS_IN_FLIGHT = 256;
   public static final int CONNECTION_BYTES_IN_FLIGHT = 32 << 20;

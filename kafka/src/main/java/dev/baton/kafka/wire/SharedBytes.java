@@ -1,5 +1,7 @@
 package dev.baton.kafka.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -9,6 +11,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Memory that all of a node's connections share. Any loop may use it. Those that find it full wait
@@ -18,7 +22,14 @@ final class SharedBytes {
   /** How far a loop's own count may run ahead of the shared one, either way. */
   static final int UNSHARED_BYTES = 64 << 10;
 
+  /** Up to this part of the limit may be taken wherever there is any room. */
+  private static final int OVERDRAFT_DIVISOR = 16;
+
+  /** A waiter that goes before all others, once no more than so much is in use. */
+  private record Claim(Line line, Runnable resume, long mostUsed) {}
+
   private final long limit;
+  private final AtomicReference<@Nullable Claim> claim = new AtomicReference<>();
   private final AtomicLong used = new AtomicLong();
   private final AtomicInteger waiters = new AtomicInteger();
   private final List<Line> lines = new CopyOnWriteArrayList<>();
@@ -32,11 +43,11 @@ final class SharedBytes {
   }
 
   boolean isFull() {
-    return used.get() >= limit;
+    return used.get() >= limit || claim.get() != null;
   }
 
   boolean isAwaited() {
-    return waiters.get() > 0;
+    return waiters.get() > 0 || claim.get() != null;
   }
 
   /** Any room will do, so that small requests cannot keep a large one out for ever. */
@@ -51,7 +62,16 @@ final class SharedBytes {
   /** Takes bytes whatever the limit, or gives them back. */
   void add(long bytes) {
     if (used.addAndGet(bytes) < limit && bytes < 0 && isAwaited()) {
+      wakeWaiters();
+    }
+  }
+
+  private void wakeWaiters() {
+    Claim first = claim.get();
+    if (first == null) {
       lines.forEach(Line::wake);
+    } else if (used.get() <= first.mostUsed()) {
+      first.line().wake();
     }
   }
 
@@ -100,6 +120,36 @@ final class SharedBytes {
       return atFront;
     }
 
+    /**
+     * Takes bytes in turn, or else has the caller resumed. Many wait until they fit, and keep all
+     * others out meanwhile. Half of the limit counts as empty, as some bytes never wait.
+     */
+    boolean takeOrJoin(int bytes, Runnable resume) {
+      if (!isClaimant(resume)) {
+        boolean hasTurn = claimFront() && !isFull();
+        boolean few = bytes <= limit / OVERDRAFT_DIVISOR;
+        if (hasTurn && few && take(bytes)) {
+          return true;
+        }
+        long mostUsed = Math.max(limit - bytes, limit / 2);
+        if (!hasTurn || few || !claim.compareAndSet(null, new Claim(this, resume, mostUsed))) {
+          join(resume);
+          return false;
+        }
+      }
+      if (used.get() > requireNonNull(claim.get()).mostUsed()) {
+        return false;
+      }
+      used.addAndGet(bytes);
+      leave(resume);
+      return true;
+    }
+
+    private boolean isClaimant(Runnable resume) {
+      Claim first = claim.get();
+      return first != null && first.resume().equals(resume);
+    }
+
     /** One that is already waiting keeps its place. */
     void join(Runnable resume) {
       if (waiting.add(resume)) {
@@ -115,6 +165,12 @@ final class SharedBytes {
       if (!waiting.isEmpty() && waiting.remove(resume)) {
         waiters.decrementAndGet();
       }
+      if (isClaimant(resume)) {
+        claim.set(null);
+        if (isAwaited()) {
+          wakeWaiters();
+        }
+      }
     }
 
     private void wake() {
@@ -129,6 +185,10 @@ final class SharedBytes {
 
     private void resumeWaiters() {
       woken.set(false);
+      Claim first = claim.get();
+      if (first != null && first.line().equals(this)) {
+        first.resume().run();
+      }
       for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && !isFull(); left--) {
         Runnable head = waiting.getFirst();
         leave(head);

@@ -53,6 +53,52 @@ class SharedBytesTest {
     assertThat(granted).containsExactly(5);
   }
 
+  @Test
+  void aLargeTakerWaitsUntilItFitsAndNoOtherLoopPassesIt() {
+    SharedBytes.Line other = room.newLine(task -> loop.add(task));
+    take(line, 60);
+    take(line, 45);
+    take(other, 1);
+    room.add(-4);
+    assertThat(granted).containsExactly(60);
+    assertThat(loop).isEmpty();
+
+    room.add(-10);
+    loop.remove().run();
+    while (!loop.isEmpty()) {
+      loop.remove().run();
+    }
+
+    assertThat(granted).containsExactly(60, 45, 1);
+    assertThat(room.isAwaited()).isFalse();
+  }
+
+  @Test
+  void aLargeTakerThatLeavesLetsTheOthersIn() {
+    take(line, 60);
+    Runnable large = take(line, 200);
+    take(line, 1);
+
+    line.leave(large);
+    loop.remove().run();
+
+    assertThat(granted).containsExactly(60, 1);
+  }
+
+  private Runnable take(SharedBytes.Line via, int bytes) {
+    var taker =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (via.takeOrJoin(bytes, this)) {
+              granted.add(bytes);
+            }
+          }
+        };
+    taker.run();
+    return taker;
+  }
+
   private void ask(int bytes) {
     new Runnable() {
       @Override

@@ -1,6 +1,7 @@
 package dev.baton.server.peer;
 
 import com.google.protobuf.CodedOutputStream;
+import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.core.proto.Envelope;
@@ -20,7 +21,8 @@ final class EnvelopeCodec {
   static final int HEADER_BYTES = 8;
   static final int MAX_BODY_BYTES = 256 << 20;
 
-  private static final int MAX_SCRATCH_BYTES = 16 << 20;
+  private static final int MAX_SCRATCH_BYTES =
+      BufferSizes.spareBytes(Runtime.getRuntime().maxMemory());
 
   private byte[] scratch = new byte[256 << 10];
 

@@ -1,5 +1,6 @@
 package dev.baton.storage.journal;
 
+import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import dev.baton.storage.disk.Scratch;
@@ -16,7 +17,8 @@ import java.util.function.LongConsumer;
 /** Group commit: each write and sync takes all the records that arrived during the last one. */
 final class JournalWriter implements Closeable {
 
-  private static final int MAX_SPARE_BYTES = 16 << 20;
+  private static final int MAX_SPARE_BYTES =
+      BufferSizes.spareBytes(Runtime.getRuntime().maxMemory());
 
   private static final int MIN_USUAL_BYTES = 64 << 10;
 

@@ -63,8 +63,34 @@ class BudgetStoriesTest extends Stories {
   }
 
   @Test
+  void aBatchIsRefusedIfAnyNodeThatFollowsTheLogHasTooSmallAHeap() {
+    start(Layout.roomy(3, 3), 1);
+    scenario.clients().padBatches(2 * MIB);
+    var producer = new ScriptedProducer(scenario, partition);
+    assertThat(producer.store(0)).isZero();
+    Machine small = follower(0);
+    realm.limitHeap(HEAP_BYTES);
+    small.kill();
+    small.start();
+    scenario.runFor(5_000);
+
+    assertThat(producer.send(0, leader())).as("a retry").map(Reply::getStatus).contains(Status.OK);
+    assertThat(producer.send(1, leader())).map(Reply::getTooLarge).contains(true);
+
+    Wires.Mend copying = drop(PeerMessage::hasHistoryHeld);
+    changeLeader(Change.HANDOFF);
+    assertThat(producer.send(1, leader())).map(Reply::getTooLarge).contains(true);
+
+    copying.mend();
+    small.kill();
+    awaitRelease();
+    assertThat(producer.store(1)).isEqualTo(1);
+  }
+
+  @Test
   void aBatchIsRefusedWhileSeveralLikeItWouldRunThroughAMembersReserve() {
-    startSmall(1);
+    start(Layout.roomy(3, 0), 1);
+    scenario.runFor(1_000);
     scenario.clients().padBatches(2 * MIB);
     follower(0).drive().shrink(64 * MIB, 8 * MIB);
     scenario.runFor(1_000);

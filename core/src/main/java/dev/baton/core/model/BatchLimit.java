@@ -1,0 +1,21 @@
+package dev.baton.core.model;
+
+/**
+ * The largest batch that a heap can carry. Every budget admits one batch of any size, so that none
+ * waits for ever, and a node has about ten such stages.
+ */
+public final class BatchLimit {
+  /** Every node takes this, which is more than a topic does by default. */
+  public static final int MIN_BYTES = 5 << 18;
+
+  private BatchLimit() {}
+
+  public static long of(long heapBytes) {
+    return Math.max(heapBytes / 48, MIN_BYTES);
+  }
+
+  public static String refusal(long batchBytes, long limitBytes) {
+    return "The batch has %d bytes, and a node's heap is too small for more than %d"
+        .formatted(batchBytes, limitBytes);
+  }
+}
