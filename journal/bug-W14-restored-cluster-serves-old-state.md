@@ -13,16 +13,19 @@ minority, more stop the partition, `status` says why, and `recover` goes on from
 |---|---|
 | No tool copies a file's time of birth | `Origin` notes it. A copy that lies where the original did gets another id |
 | The operator knows | An empty file named `restored` has the same effect |
+| A node that kept running, in a linked cluster or as a member, has seen the journal further on | It tells the restarted node (`JournalWitness`). A leg with most members told holds no election. Each tells of its journal twice a second, and the evidence is only in memory |
 | A client's leader epoch | None beyond refusing that client. It counts leaders, not writes, and any client could stop a cluster with it |
 
 **Cost.** Two restored members of three now wait for `recover`. They used to follow the third, which may have lagged. So does
-a cluster whose folders were all copied back in place with nothing lost, unless `origin` is deleted.
+a cluster whose folders were all copied back in place with nothing lost, unless `origin` is deleted. Members that restart together
+wait up to 2 s for any node that is down.
 
-**What cannot be detected.** A volume's snapshot keeps the times, and is what a power loss at that instant leaves. A copy on
+**What cannot be detected**, if no such node is in reach. A volume's snapshot keeps the times, and is what a power loss at that instant leaves. A copy on
 another disk is what a move to new machines leaves. After both, a cluster must start by itself, and every input of every node
 is the same.
 
 **Tests.** `RealFilesTest.aCopyThatTakesAFoldersPlaceIsAnotherDiskToLegs`,
-`RecoveryStoriesTest.aClusterThatKnowsItIsRestoredWaitsForARecoveryWhichKeepsTheBackupsRecords`, and for what is left
+`RecoveryStoriesTest.aClusterThatKnowsItIsRestoredWaitsForARecoveryWhichKeepsTheBackupsRecords`,
+`soDoesOneThatANodeWhichStayedUpHasSeenFurtherOn`, and for what is left
 `aClusterThatIsRestoredFromBackupsUsesNoOffsetAgain`, which is expected to fail. The fault suite deletes `origin` from what
 it restores, so that its restores stay undetected.

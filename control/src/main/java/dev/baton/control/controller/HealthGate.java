@@ -110,7 +110,7 @@ public final class HealthGate {
   public static boolean lacksQuorumOn(String cluster, Route route, NodeDirectory directory) {
     return route.getLeg().getCluster().equals(cluster)
         && !route.getDeleted()
-        && !Quorum.isReached(route.getLeg(), directory::incarnation);
+        && !Quorum.isUp(route.getLeg(), directory);
   }
 
   private static Optional<Closure> closed(String cause, String remedy) {

@@ -102,7 +102,7 @@ final class Purger {
 
   /** Every member is up and has had time to tell of a later leg, and most have lost their disks. */
   private boolean canNeverSeal(Route route) {
-    return !Quorum.isReached(route.getLeg(), host.directory()::incarnation)
+    return !Quorum.isUp(route.getLeg(), host.directory())
         && Routes.nodes(route.getLeg()).stream()
             .allMatch(node -> host.directory().isUp(node) && !Balancer.isWarmingUp(host, node));
   }

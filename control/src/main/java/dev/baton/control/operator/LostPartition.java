@@ -42,9 +42,9 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
         best == null
             ? route.getVersion() > 0
             : best.getRoute().getLeg().getNumber() < route.getLeg().getNumber()
-                && !Quorum.isReached(best.getRoute().getLeg(), directory::incarnation);
+                && !Quorum.isUp(best.getRoute().getLeg(), directory);
     if (route.getDeleted()
-        || (Quorum.isReached(route.getLeg(), directory::incarnation)
+        || (Quorum.isUp(route.getLeg(), directory)
             && !sealIsLost
             && !RecoveredState.isFenced(route, floor))) {
       return Optional.empty();

@@ -97,12 +97,12 @@ final class Obstacles {
   private @Nullable Block blockOf(Survey.Item item, Phase phase, long stillMs) {
     Route route = item.route();
     List<Integer> members = Routes.nodes(route.getLeg());
-    if (!Quorum.isReached(route.getLeg(), directory::incarnation)) {
+    if (!Quorum.isUp(route.getLeg(), directory)) {
       Block down = ifDown(members, "no quorum: nodes %s are down", "start them, or mend the link");
       return down != null
           ? down
           : new Block(
-              "no quorum: most members have lost their disks",
+              "no quorum: most members are restored from backups, or have lost their disks",
               "start them on the disks that they had",
               stillMs);
     }

@@ -147,7 +147,7 @@ public final class StatusReport {
     boolean isLedOutOfReach =
         route.getOpen() && down.contains(route.getLeader()) && host.directory().isLed(route);
     RealmStatus.Problem belowMinInSync = ifBelowMinInSync(item, down);
-    if (!Quorum.isReached(route.getLeg(), host.directory()::incarnation)) {
+    if (!Quorum.isUp(route.getLeg(), host.directory())) {
       unavailable.add(noQuorum(name, down, restarted));
       return Health.UNAVAILABLE;
     } else if (!item.topic().getDeleting()
@@ -258,7 +258,7 @@ public final class StatusReport {
 
   private boolean isLed(Route route) {
     return host.directory().isUp(route.getLeader())
-        && Quorum.isReached(route.getLeg(), host.directory()::incarnation);
+        && Quorum.isUp(route.getLeg(), host.directory());
   }
 
   /** Requests are held across a seal, so clients notice only one that outlasts the hold. */

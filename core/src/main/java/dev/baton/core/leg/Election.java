@@ -49,6 +49,9 @@ final class Election {
 
   private static final long ABSTAIN_MS = 2_000;
 
+  /** A node that is up has heard of a start by then. */
+  private static final long WITNESSES_MS = 2_000;
+
   private static final class Campaign {
     final long term;
     final boolean preVote;
@@ -295,8 +298,24 @@ final class Election {
     if (host.scheduler().nowMs() < abstainsUntilMs) {
       awaitTurn(LAST_RETRY_MS);
     } else if (replica.mayTakePart() && replica.isQuorumUp()) {
-      canvass(new Campaign(persistent.term() + 1, true));
+      if (awaitsWitnesses()) {
+        awaitTurn(FIRST_RETRY_MS);
+      } else {
+        canvass(new Campaign(persistent.term() + 1, true));
+      }
     }
+  }
+
+  /** Members that have restarted together may have been restored, which only others can know. */
+  private boolean awaitsWitnesses() {
+    NodeDirectory directory = host.directory();
+    List<Member> members = persistent.leg().getMembersList();
+    List<Member> restarted =
+        members.stream().filter(it -> !it.equals(replica.participant(it.getNode()))).toList();
+    return restarted.size() > members.size() / 2
+        && directory.upForMs(host.node()) < WITNESSES_MS
+        && directory.nodes().stream()
+            .anyMatch(it -> !directory.isUp(it.getId()) && !directory.isRetired(it.getCluster()));
   }
 
   private void canvass(Campaign next) {

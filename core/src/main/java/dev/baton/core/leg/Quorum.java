@@ -1,7 +1,9 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeState;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,28 @@ public final class Quorum {
   /** {@code agreeing} gives, for a member's node, the incarnation that agreed, if any did. */
   public static boolean isReached(Leg leg, IntFunction<@Nullable Member> agreeing) {
     return new Quorum(leg).isReached(agreeing);
+  }
+
+  /** Whether the nodes that are up could go on with the leg. */
+  public static boolean isUp(Leg leg, NodeDirectory directory) {
+    return isReached(leg, directory::incarnation) && !isTurnedBack(leg, directory);
+  }
+
+  /**
+   * Whether most members have restarted on disks that a peer has seen further on. They have their
+   * named ids, but together they may lack what they had acknowledged.
+   */
+  static boolean isTurnedBack(Leg leg, NodeDirectory directory) {
+    int count = 0;
+    for (Member named : leg.getMembersList()) {
+      NodeState state = directory.nodeState(named.getNode());
+      if (state != null
+          && state.getTurnedBack()
+          && !named.equals(directory.incarnation(named.getNode()))) {
+        count++;
+      }
+    }
+    return count > leg.getMembersCount() / 2;
   }
 
   int size() {

@@ -335,7 +335,8 @@ public final class Replica {
   }
 
   boolean isQuorumUp() {
-    return Quorum.isReached(persistent.leg(), this::participant);
+    return Quorum.isReached(persistent.leg(), this::participant)
+        && !Quorum.isTurnedBack(persistent.leg(), host.directory());
   }
 
   @Nullable Member participant(int node) {

@@ -8,8 +8,9 @@ import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.NodeState;
 
 /**
- * Tells a node's peers how much room its disk has, and takes it off its links while its journal is
- * stuck. Such a node would go on answering heartbeats, and they would wait for it for ever.
+ * Tells a node's peers how much room its disk has and how far its journal is, and takes it off its
+ * links while its journal is stuck. Such a node would go on answering heartbeats, and they would
+ * wait for it for ever.
  */
 public final class DiskWatch {
   private static final long CHECK_MS = 500;
@@ -38,13 +39,19 @@ public final class DiskWatch {
   }
 
   public void start() {
+    peers.setStartPosition(journal.position());
+    check();
+  }
+
+  private void check() {
     if (checksWaited++ == 0) {
-      journal.whenDurable(this::onAnswered);
+      long position = journal.position();
+      journal.whenDurable(() -> onAnswered(position));
     } else if (checksWaited == CHECKS_UNTIL_STALLED + 1) {
       observer.warn("the disk has stalled, so this node stands aside until it answers");
       peers.setAside(true);
     }
-    scheduler.after(CHECK_MS, this::start);
+    scheduler.after(CHECK_MS, this::check);
   }
 
   public void setSpace(DiskSpace space) {
@@ -79,7 +86,8 @@ public final class DiskWatch {
             .formatted(news, Sizes.text(space.freeBytes()), Sizes.text(space.totalBytes())));
   }
 
-  private void onAnswered() {
+  private void onAnswered(long position) {
+    directory.setNodeState(directory.nodeState().toBuilder().setDurablePosition(position));
     checksWaited = 0;
     peers.setAside(false);
   }

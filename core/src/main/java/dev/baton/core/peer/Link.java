@@ -30,6 +30,7 @@ final class Link {
   final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
   final Throttle throttle = new Throttle();
   final PeerClock clock = new PeerClock();
+  final JournalWitness witness = new JournalWitness();
 
   /** Whether it stopped being heard because its connection closed. */
   boolean closed;

@@ -66,6 +66,7 @@ public final class Peers {
   private final List<Link> unflushed = new ArrayList<>();
   private IntPredicate needed = _ -> false;
   private long beats;
+  private long startPosition = Long.MAX_VALUE;
 
   private boolean aside;
   private boolean dire;
@@ -156,6 +157,11 @@ public final class Peers {
     directory.links().stream().filter(Link::isHeard).forEach(this::flushSoon);
   }
 
+  /** Where the journal ended when this run began. See {@link JournalWitness}. */
+  void setStartPosition(long position) {
+    startPosition = position;
+  }
+
   /** While a node stands aside, all its links are down at both ends. */
   void setAside(boolean aside) {
     if (this.aside != aside) {
@@ -212,6 +218,11 @@ public final class Peers {
     link.hearsUs = envelope.getHearsYou();
     link.clock.onEnvelope(envelope, scheduler.nowMs());
     directory.setNodeState(link, envelope.getNodeState());
+    link.witness.note(from, envelope.getNodeState());
+    if (envelope.getEarlierPosition() > startPosition && !directory.nodeState().getTurnedBack()) {
+      directory.setNodeState(directory.nodeState().toBuilder().setTurnedBack(true));
+      announceNodeState();
+    }
     update(link, lost, resetByPeer);
     link.outbox.confirm(envelope.getConfirmsSequence());
     publishLoadIfOverdue();
@@ -420,6 +431,7 @@ public final class Peers {
             .setToIncarnation(link.peer == null ? 0 : link.peer.getIncarnation())
             .setSequence(++link.sentSequence)
             .setResets(link.resets)
+            .setEarlierPosition(link.witness.positionBefore(link.peer))
             .setWallClockMs(scheduler.wallClockMs())
             .setConfirmsSequence(link.receivedSequence)
             .setHearsYou(link.isHeard() && !aside)

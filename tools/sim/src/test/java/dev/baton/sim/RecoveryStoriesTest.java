@@ -602,6 +602,76 @@ class RecoveryStoriesTest extends Stories {
     demandThatARestoreWaitsForARecovery(realm.machines(), saved);
   }
 
+  /** The witnesses are a linked cluster, or the one member that is not restored but lags. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatANodeWhichStayedUpHasSeenFurtherOn(boolean linked) {
+    begin(3, linked ? 3 : 0);
+    write(2);
+    scenario.runFor(1_000);
+    List<Batch> saved = clients.readFrom(partition, 0);
+    List<Machine> restored = linked ? members() : List.of(leader(), follower(0));
+    int laggard = follower(1).id();
+    restored.forEach(it -> lostDisks.put(it, it.drive().backup()));
+    wires.drop((_, to, message) -> to == laggard && isOurs(message));
+    write(10);
+    scenario.runFor(1_000);
+    restored.forEach(Machine::powerOff);
+
+    demandThatARestoreWaitsForARecovery(restored, saved);
+  }
+
+  @Test
+  @ExpectedToFail("No disk that is left knows of the first recovery, so the second leaps as far")
+  void aSecondRecoveryFromTheSameBackupPassesTheFirst() throws IOException {
+    MemoryDisk backup = recoverFromABackupAndWrite();
+
+    goBackTo(backup);
+
+    assertThat(nextOffset()).isGreaterThan(GAP_END);
+  }
+
+  @Test
+  void itDoesIfItIsRepeatedOnceForTheRecoveryThatTheBackupLacks() throws IOException {
+    MemoryDisk backup = recoverFromABackupAndWrite();
+
+    goBackTo(backup);
+    for (Machine machine : realm.machines()) {
+      machine.kill();
+      machine.drive().contents().openOrCreate("restored").close();
+    }
+    realm.heal();
+    scenario.runFor(3_000);
+    scenario.recoverLostDisks();
+
+    assertThat(nextOffset()).isEqualTo(3 * GAP_END);
+  }
+
+  private MemoryDisk recoverFromABackupAndWrite() throws IOException {
+    begin(3, 0);
+    write(2);
+    scenario.runFor(1_000);
+    // They would stop the run at the first leg that is led twice.
+    scenario.checks().witnesses().forEach(realm::removeWitness);
+    realm.removeWitness(check);
+    MemoryDisk backup = realm.machines().getFirst().drive().backup();
+    backup.openOrCreate("restored").close();
+    goBackTo(backup);
+    assertThat(nextOffset()).isEqualTo(GAP_END);
+    return backup;
+  }
+
+  private void goBackTo(MemoryDisk backup) {
+    Machine first = realm.machines().getFirst();
+    first.restore(backup);
+    lose(realm.allBut(List.of(first)));
+    scenario.recoverLostDisks();
+  }
+
+  private long nextOffset() {
+    return produce(0).getOffset();
+  }
+
   private void demandThatARestoreWaitsForARecovery(List<Machine> restored, List<Batch> saved) {
     restored.forEach(it -> check.diskLost(it.id()));
     restored.forEach(this::restore);
