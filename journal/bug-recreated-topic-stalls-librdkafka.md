@@ -13,6 +13,8 @@ came from a follower, which for 2 s served a later epoch as a change that it had
 erases its own, and then one with the true epoch, which makes it validate (`EpochErasures`). If its position is of an epoch
 that the partition never had, it is told that this ends where the log starts. Any node whose route the barrier confirms may say so.
 
+An idempotent producer stopped too, as it ignored the hints of the node that it took for the leader. From 10 s after a change they have no epoch.
+
 | Consumers of eight that skipped or stalled | Epochs raised | Epochs at 0 |
 |---|---|---|
 | Kafka 4.4, raised by restarts | 7 | 2 |
@@ -29,4 +31,4 @@ first hint, and kafka-go answers "out of range" by waiting for its offset.
 
 **Cost.** Such a consumer pauses for about a second, and reads the new topic from its start whatever its `auto.offset.reset`, unless that is `error`.
 
-**Tests.** `LibrariesTest.librdkafkaHasAWayOnFromTheEpochOfADeletedTopic`, and the two after it.
+**Tests.** `LibrariesTest.librdkafkaHasAWayOnFromTheEpochOfADeletedTopic`, and the three after it.

@@ -11,6 +11,8 @@ import dev.baton.kafka.fetch.EpochEndApi;
 import dev.baton.kafka.fetch.FetchApi;
 import dev.baton.kafka.fetch.FetchMessage;
 import dev.baton.kafka.fetch.ListOffsetsApi;
+import dev.baton.kafka.fetch.Places;
+import dev.baton.kafka.fetch.Rejoins;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.metadata.ApiVersionsApi;
 import dev.baton.kafka.metadata.MetadataApi;
@@ -71,6 +73,7 @@ final class ClientServices implements AutoCloseable {
       GroupApi groups,
       AnswerRooms answerRooms,
       SharedByLoops shedding,
+      Places places,
       AtomicLong sessionPartitions) {}
 
   private final Mirror broker;
@@ -159,16 +162,18 @@ final class ClientServices implements AutoCloseable {
             new ProducerTraffic(broker, clients, redirects, shared.shedding()),
             refresh);
     var ids = new ProducerIdApi(broker);
+    var rejoins = new Rejoins(broker, leaders, shared.places());
     var fetch =
         new FetchApi(
             broker,
             metadataCache,
             leaders,
             redirects,
+            rejoins,
             refresh,
             shared.sessionPartitions(),
             shared.shedding().loops());
-    var offsets = new ListOffsetsApi(broker, metadataCache, redirects);
+    var offsets = new ListOffsetsApi(broker, metadataCache, redirects, rejoins);
     apis.put(
         ApiKeys.PRODUCE,
         Api.parsed(3, 13, ProduceMessage.class, ProduceMessage::new, produce::prepare));

@@ -7,6 +7,7 @@ import dev.baton.core.proto.ClientKind;
 import dev.baton.core.proto.NodeStats;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
+import dev.baton.kafka.fetch.Places;
 import dev.baton.kafka.login.SaslSettings;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.mirror.Publisher;
@@ -87,6 +88,7 @@ public final class KafkaListener implements AutoCloseable {
             on(protocolLoop, () -> new GroupApi(broker)),
             new AnswerRooms(broker.scheduler(), Runtime.getRuntime().maxMemory()),
             new SharedByLoops(loops.size(), broker.scheduler()::nowMs),
+            new Places(broker.scheduler()::nowMs, Runtime.getRuntime().maxMemory()),
             new AtomicLong());
     var readRoom = new ReadRoom(Limits.NODE_READ_BYTES);
     Publisher publisher = on(protocolLoop, () -> new Publisher(broker, protocolLoop, readRoom));
@@ -106,6 +108,7 @@ public final class KafkaListener implements AutoCloseable {
       var port = new Port(broker, server, bind);
       protocolLoop.execute(() -> publisher.onStarved(port::pause));
       protocolLoop.execute(() -> broker.setIntake(done -> afterUnreadWrites(services, done)));
+      protocolLoop.execute(() -> broker.setPlaces(shared.places()::lowest));
       return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
     } catch (UncheckedIOException e) {
       stalls.close();

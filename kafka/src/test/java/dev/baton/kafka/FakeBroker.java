@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -78,6 +79,8 @@ final class FakeBroker implements Broker, Broker.Topics {
   List<Runnable> heldReplies;
 
   Consumer<Consumer<Reply>> confirmation = done -> done.accept(Replies.OK);
+
+  private BiFunction<String, PartitionId, OptionalLong> places = (_, _) -> OptionalLong.empty();
 
   FakeBroker(FakeRealm realm, int id, String cluster) {
     this.realm = realm;
@@ -227,12 +230,24 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
+  public void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {
+    this.places = places;
+  }
+
+  @Override
   public void call(PartitionId partition, Request request, Consumer<Reply> done) {
     realm.checkLoop();
     calls++;
     lastRequest = request;
     if (callFailure != null) {
       throw callFailure;
+    }
+    if (request.getBarrier().hasPlaceOf()) {
+      FakeBroker asked = request.getBarrier().getBehindWritesAt() == 1 ? realm.old : realm.fresh;
+      OptionalLong place = asked.places.apply(request.getBarrier().getPlaceOf(), partition);
+      Reply found = Reply.newBuilder().setOffset(place.orElse(0)).build();
+      realm.soon(() -> done.accept(place.isPresent() ? found : Replies.of(Status.NOT_FOUND)));
+      return;
     }
     if (request.hasGroup() && groupReply != null) {
       realm.soon(() -> done.accept(groupReply));

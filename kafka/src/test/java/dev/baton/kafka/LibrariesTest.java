@@ -84,6 +84,21 @@ class LibrariesTest extends OnFakeRealm {
   }
 
   @Test
+  void aLibrdkafkaProducerThatKeepsToTheWrongLeaderIsMadeToForgetItsEpoch() throws IOException {
+    client.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+    realm.stopClock();
+    realm.move(TOPIC, 0);
+    var request = produce(0, idempotentBatch(0));
+
+    for (int epoch : new int[] {5, -1}) {
+      realm.skipMs(6_000);
+      var answer = only(client.call(request, 10, ProduceResponseData.class));
+      assertThat(answer.currentLeader().leaderId()).isEqualTo(2);
+      assertThat(answer.currentLeader().leaderEpoch()).isEqualTo(epoch);
+    }
+  }
+
+  @Test
   void librdkafkaSeeksToTheStartOfARecreatedTopic() throws IOException {
     write(client, 0, batch(1));
     try (var consumer = new RawClient(realm.old)) {

@@ -36,6 +36,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -197,6 +198,11 @@ record NodeBroker(
   @Override
   public void setIntake(Consumer<Runnable> afterUnreadWrites) {
     unsequenced.setIntake(afterUnreadWrites);
+  }
+
+  @Override
+  public void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {
+    unsequenced.setPlaces(places);
   }
 
   @Override

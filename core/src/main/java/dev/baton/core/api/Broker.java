@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,9 @@ public interface Broker extends RealmView {
    * Sets how the node waits until the writes that clients have sent it have come to {@link #call}.
    */
   default void setIntake(Consumer<Runnable> afterUnreadWrites) {}
+
+  /** Sets how the node finds where a client of that name has lately waited in a partition. */
+  default void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {}
 
   /**
    * Whether it is cut off for want of CPU or network, and so too slow even to turn clients away.

@@ -20,8 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
@@ -58,6 +60,7 @@ public final class UnsequencedWrites {
   private final Calls calls;
   private final Map<PartitionId, Line> lines = new HashMap<>();
   private Consumer<Runnable> afterUnreadWrites = Runnable::run;
+  private BiFunction<String, PartitionId, OptionalLong> places = (_, _) -> OptionalLong.empty();
 
   public UnsequencedWrites(Host host, Calls calls) {
     this.host = host;
@@ -70,10 +73,27 @@ public final class UnsequencedWrites {
       calls.onCall(from, partition, call);
       return;
     }
-    var answer = Answer.newBuilder().setId(call.getId()).setReply(Replies.OK);
-    Runnable confirm =
-        () -> host.peers().send(from, PeerMessage.newBuilder().setAnswer(answer).build());
-    afterUnreadWrites.accept(() -> afterAnswers(partition, confirm));
+    Request.Barrier question = call.getRequest().getBarrier();
+    if (question.hasPlaceOf()) {
+      OptionalLong place = places.apply(question.getPlaceOf(), partition);
+      answer(
+          from,
+          call,
+          place.isEmpty()
+              ? Replies.of(Status.NOT_FOUND)
+              : Reply.newBuilder().setOffset(place.getAsLong()).build());
+    } else {
+      afterUnreadWrites.accept(() -> afterAnswers(partition, () -> answer(from, call, Replies.OK)));
+    }
+  }
+
+  private void answer(Member to, Call call, Reply reply) {
+    var answer = Answer.newBuilder().setId(call.getId()).setReply(reply);
+    host.peers().send(to, PeerMessage.newBuilder().setAnswer(answer).build());
+  }
+
+  public void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {
+    this.places = places;
   }
 
   public void setIntake(Consumer<Runnable> afterUnreadWrites) {

@@ -7,12 +7,16 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
+import dev.baton.core.proto.Status;
 import dev.baton.core.testing.Samples;
 import dev.baton.core.testing.TestNode;
 import dev.baton.core.testing.TestRealm;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class UnsequencedWritesTest {
@@ -54,6 +58,22 @@ class UnsequencedWritesTest {
 
     answer(0);
     assertThat(newLeader.received).singleElement().matches(it -> it.getAnswer().getId() == 7);
+  }
+
+  @Test
+  void tellsANewLeaderWhereAConsumerHasWaited() {
+    realm.settle();
+    writes.setPlaces((name, _) -> name.equals("app") ? OptionalLong.of(42) : OptionalLong.empty());
+    for (String name : List.of("app", "other")) {
+      var barrier = Request.Barrier.newBuilder().setBehindWritesAt(1).setPlaceOf(name);
+      var call = Call.newBuilder().setRequest(Request.newBuilder().setBarrier(barrier));
+      writes.onCall(newLeader.host.self(), Samples.PARTITION, call.build());
+    }
+    realm.scheduler.runFor(5);
+
+    assertThat(newLeader.received)
+        .map(it -> it.getAnswer().getReply())
+        .containsExactly(Reply.newBuilder().setOffset(42).build(), Replies.of(Status.NOT_FOUND));
   }
 
   private void write(int leader, String text) {

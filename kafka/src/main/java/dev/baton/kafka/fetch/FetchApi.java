@@ -43,6 +43,7 @@ public final class FetchApi {
       MetadataCache metadataCache,
       Leaders leaders,
       Redirects redirects,
+      Rejoins rejoins,
       ForcedRefresh refresh,
       AtomicLong sessionPartitions,
       int loops) {
@@ -54,7 +55,11 @@ public final class FetchApi {
     this.leaders = leaders;
     this.context =
         new LongPoll.Context(
-            broker, metadataCache, redirects, new FetchSpacing(loops, broker::usualCallMs));
+            broker,
+            metadataCache,
+            redirects,
+            rejoins,
+            new FetchSpacing(loops, broker::usualCallMs));
 
     this.waiting = new WaitingPolls(broker.scheduler());
     leaders.onGain(waiting::gained);

@@ -33,7 +33,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** ListOffsets. Every answer follows a read barrier, so an end offset never goes backwards. */
+/**
+ * ListOffsets. Every answer follows a read barrier, so an end offset never goes backwards, but for
+ * {@link Rejoins}.
+ */
 public final class ListOffsetsApi {
   private record Found(long offset, long timestamp, int leaderEpoch) {}
 
@@ -50,9 +53,12 @@ public final class ListOffsetsApi {
   private final Mirror broker;
   private final MetadataCache metadataCache;
   private final Redirects redirects;
+  private final Rejoins rejoins;
   private final TimeSearches searches;
 
-  public ListOffsetsApi(Mirror broker, MetadataCache metadataCache, Redirects redirects) {
+  public ListOffsetsApi(
+      Mirror broker, MetadataCache metadataCache, Redirects redirects, Rejoins rejoins) {
+    this.rejoins = rejoins;
     this.broker = broker;
     this.metadataCache = metadataCache;
     this.redirects = redirects;
@@ -87,6 +93,7 @@ public final class ListOffsetsApi {
         } else {
           gather.partStarted();
           var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
+          lookup.mayRejoin = rejoins.concerns(exchange, request.isolationLevel());
           broker.call(partition, Requests.BARRIER, lookup::afterBarrier);
         }
       }
@@ -132,6 +139,7 @@ public final class ListOffsetsApi {
     final long timestamp;
     final ListOffsetsPartitionResponse answer;
     final Gather gather;
+    boolean mayRejoin;
     @Nullable Found best;
 
     Lookup(
@@ -150,6 +158,9 @@ public final class ListOffsetsApi {
     void afterBarrier(Reply reply) {
       if (!Replies.isOk(reply)) {
         fail(Errors.NOT_LEADER_OR_FOLLOWER);
+      } else if (timestamp == LATEST_TIMESTAMP && mayRejoin) {
+        rejoins.findEnd(
+            exchange.client(), partition, reply.getStartOffset(), reply.getOffset(), this::succeed);
       } else if (timestamp == LATEST_TIMESTAMP) {
         succeed(reply.getOffset());
       } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {

@@ -37,7 +37,11 @@ import org.jspecify.annotations.Nullable;
 final class LongPoll {
   /** What all of a client loop's fetches work with. */
   record Context(
-      Mirror broker, MetadataCache metadataCache, Redirects redirects, FetchSpacing spacing) {}
+      Mirror broker,
+      MetadataCache metadataCache,
+      Redirects redirects,
+      Rejoins rejoins,
+      FetchSpacing spacing) {}
 
   /** How soon to look again at a partition that is in the middle of a change. */
   private static final long RETRY_MS = 20;
@@ -306,6 +310,7 @@ final class LongPoll {
     Route route = requireNonNull(tail.route());
     PartitionId partition = tail.partition;
     long endOffset = tail.endOffset();
+    context.rejoins().fetched(exchange, partition, cursor.offset, endOffset);
     if (redirects.isLedHere(route) && broker.lostLeads().contains(partition)) {
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return;

@@ -289,7 +289,7 @@ public final class ProduceApi {
         return false;
       }
       write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
-      hint(write, redirect);
+      hint(write, partition, redirect);
       return true;
     }
 
@@ -358,7 +358,7 @@ public final class ProduceApi {
         write.fail(error, reply.getReason().isEmpty() ? null : reply.getReason());
         Redirect redirect = redirects.of(broker.route(partition));
         if (error == Errors.NOT_LEADER_OR_FOLLOWER && redirect != null) {
-          hint(write, redirect);
+          hint(write, partition, redirect);
         } else if (error == Errors.UNKNOWN_PRODUCER_ID) {
           // Java takes -1 to mean "try again", and would never start a new epoch.
           write.logStartOffset = 0;
@@ -367,9 +367,9 @@ public final class ProduceApi {
       partDone();
     }
 
-    private void hint(PartitionWrite write, Redirect redirect) {
+    private void hint(PartitionWrite write, PartitionId partition, Redirect redirect) {
       redirects.sent(exchange.client(), redirect);
-      write.redirect = redirect;
+      write.redirect = redirects.forProducer(partition, exchange.client(), redirect);
     }
 
     private void partDone() {

@@ -32,15 +32,19 @@ public final class Leaders implements AutoCloseable {
   private final Broker.Watch watch;
   private final Map<Integer, Followed> topics = new HashMap<>();
   private final Int2IntCounterMap ledByNode = new Int2IntCounterMap(0);
+  private final Map<PartitionId, Integer> shardLeaders = new HashMap<>();
   private final IntHashSet haveLostLeads = new IntHashSet();
   private IntConsumer gainListener = _ -> {};
   private long catalogVersion = -1;
+  private long lastChangeMs = Long.MIN_VALUE;
   private ChangeListener changeListener = (_, _, _) -> {};
 
   public Leaders(Mirror broker) {
     this.broker = broker;
     this.self = broker.self().getId();
     this.watch = broker.watchRoutes(this::onRouteChanged);
+    IntStream.range(0, PartitionId.GROUP_SHARDS)
+        .forEach(shard -> followShard(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
   }
 
   /** The listener gets a topic's number when this node takes one of its partitions over. */
@@ -92,6 +96,12 @@ public final class Leaders implements AutoCloseable {
     return followed.partitions.get(id.index()).leaderSinceMs;
   }
 
+  /** When any partition or group shard last changed its leader. */
+  public long lastChangeMs() {
+    followCatalog();
+    return lastChangeMs;
+  }
+
   /** The nodes that led it before the present leader, back to one that led it for long. */
   public Set<Integer> formerLeaders(PartitionId id) {
     followCatalog();
@@ -129,10 +139,23 @@ public final class Leaders implements AutoCloseable {
   }
 
   private void onRouteChanged(PartitionId id) {
+    if (id.topic() == PartitionId.GROUPS_TOPIC) {
+      followShard(id);
+    }
     followCatalog();
     Followed followed = topics.get(id.topic());
     if (followed != null && id.index() < followed.partitions.size()) {
       followed.partitions.get(id.index()).update();
+    }
+  }
+
+  private void followShard(PartitionId id) {
+    Route route = broker.route(id);
+    if (route != null) {
+      Integer before = shardLeaders.put(id, route.getLeader());
+      if (before != null && before != route.getLeader()) {
+        lastChangeMs = broker.scheduler().nowMs();
+      }
     }
   }
 
@@ -195,6 +218,7 @@ public final class Leaders implements AutoCloseable {
         ledByNode.incrementAndGet(now.getLeader());
         if (before != null) {
           ledByNode.decrementAndGet(before.getLeader());
+          lastChangeMs = nowMs;
           haveLostLeads.add(before.getLeader());
           changeListener.changed(id, before, now);
           if (leads(now)) {

@@ -61,6 +61,14 @@ public final class Redirects {
     return new Redirect(Endpoint.of(broker.self()), leaderEpoch);
   }
 
+  /** One that is still here so long after a change may be ignoring a recreated topic's epochs. */
+  public Redirect forProducer(PartitionId partition, Client client, Redirect redirect) {
+    return client.profile().has(Trait.KEEPS_EPOCH_OF_DELETED_TOPIC)
+            && leaderAgeMs(partition) >= Leaders.NEWCOMERS_MS
+        ? new Redirect(redirect.leader(), -1)
+        : redirect;
+  }
+
   public boolean isProducerDue(PartitionId partition, Client client) {
     return leaderAgeMs(partition) >= turnMs(client, PRODUCER_SPREAD_MS);
   }

@@ -141,6 +141,12 @@ public final class ClientProfile {
     return produceVersion >= 0 && produceVersion < ClientLibrary.FIRST_RECENT_PRODUCE;
   }
 
+  /** With a client id of its own, it shows only by naming no library. */
+  public boolean mayBeKafkajs() {
+    return library == ClientLibrary.KAFKAJS
+        || (library == ClientLibrary.UNKNOWN && !mayBeOldSarama);
+  }
+
   /** A batch with a producer id does not show which library wrote it. */
   public boolean mayBeKafkajsProducer() {
     return isOldProducer()
