@@ -247,9 +247,13 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
 
   /** Hands every group shard to the fresh node. */
   void moveGroups() {
+    leadGroupsAt(2);
+  }
+
+  void leadGroupsAt(int node) {
     run(
         () -> {
-          shardRoute = Route.newBuilder().setLeader(2).setOpen(true).build();
+          shardRoute = Route.newBuilder().setLeader(node).setOpen(true).build();
           IntStream.range(0, PartitionId.GROUP_SHARDS)
               .forEach(shard -> announce(new PartitionId(PartitionId.GROUPS_TOPIC, shard)));
         });

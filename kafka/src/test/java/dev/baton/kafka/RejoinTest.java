@@ -22,6 +22,7 @@ class RejoinTest extends OnFakeRealm {
 
   @BeforeEach
   void waitAtTheEnd() throws IOException {
+    realm.leadGroupsAt(1);
     write(client, 0, batch(1));
     consumer = new RawClient(realm.old, "app");
     consumer.call(fetch(1).setMaxWaitMs(700), 11, FetchResponseData.class);
