@@ -102,13 +102,21 @@ public final class MoveScope {
     return !isOnSource(item) && isOfAnotherWave(item.route());
   }
 
-  /** Whether the partition was created on the target while this wave was on its way out. */
-  boolean beganOnTarget(Survey.Item item) {
-    if (move.getBack() || !item.id().isData() || !selects(item)) {
+  /** Of a move that is held. */
+  public static long firstHeldWave(Move move) {
+    return move.getFirstHeldWave() != 0 ? move.getFirstHeldWave() : move.getWave();
+  }
+
+  /** Whether the partition was created during any wave of the present hold. */
+  boolean beganUnderHold(Survey.Item item) {
+    if (!move.getHold() || !item.id().isData()) {
       return false;
     }
     Leg first = item.topic().getFirstLegs(item.id().index());
-    return first.getCluster().equals(move.getTo()) && first.getWave() == move.getWave();
+    // A move that began below level 4 has no wave, and neither has all that is older.
+    return first.getWave() != 0
+        ? first.getWave() >= firstHeldWave(move)
+        : firstHeldWave(move) == 0 && first.getCluster().equals(move.getTo());
   }
 
   private boolean isOfAnotherWave(Route route) {

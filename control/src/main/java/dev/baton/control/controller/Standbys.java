@@ -11,7 +11,8 @@ import java.util.Map;
 /**
  * One round's care for the standbys of this cluster's partitions. It lets them go once the hold has
  * ended, and replaces one that is being decommissioned. One that is only down keeps its place. A
- * partition that is created during the hold is given some.
+ * partition that is created during the hold is given some on the other cluster, whichever wave is
+ * the latest.
  *
  * <p>Its plans carry the id of the move that it has seen. So if a later move holds again, a
  * controller that has yet to hear of it is refused by the partitions that have.
@@ -46,7 +47,12 @@ final class Standbys {
   }
 
   private boolean isOwedStandbys(Survey.Item item) {
-    return move.getHold() && host.cluster().equals(move.getTo()) && scope.beganOnTarget(item);
+    return scope.beganUnderHold(item)
+        && List.of(move.getFrom(), move.getTo()).contains(host.cluster());
+  }
+
+  private String otherCluster() {
+    return host.cluster().equals(move.getTo()) ? move.getFrom() : move.getTo();
   }
 
   private Seats withoutLeavers(Survey.Item item, Seats present) {
@@ -59,7 +65,7 @@ final class Standbys {
     }
     Placer placer =
         placers.computeIfAbsent(
-            item.route().hasStandbys() ? present.getCluster() : move.getFrom(),
+            item.route().hasStandbys() ? present.getCluster() : otherCluster(),
             cluster -> new Placer(cluster, host.directory()));
     List<Integer> chosen =
         placer.choose(

@@ -70,7 +70,13 @@ final class Moves {
           }
           Runnable release =
               () ->
-                  write(current, current.toBuilder().clearHold().setId(current.getId() + 1), done);
+                  write(
+                      current,
+                      current.toBuilder()
+                          .clearHold()
+                          .clearFirstHeldWave()
+                          .setId(current.getId() + 1),
+                      done);
           if (accept.contains(Risk.HEALTH)) {
             release.run();
           } else {
@@ -147,6 +153,10 @@ final class Moves {
                   .setCopyBytesPerSecond(request.copyBytesPerSecond());
           numbered(current, next)
               .setWave(isSame(current, next) ? current.getWave() : hasWaves() ? next.getId() : 0);
+          if (next.getHold()) {
+            next.setFirstHeldWave(
+                current.getHold() ? MoveScope.firstHeldWave(current) : next.getWave());
+          }
           Reply verdict = validate(next.build());
           if (!Replies.isOk(verdict)) {
             failed.accept(verdict);

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.Digests;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.port.Observer.Event;
@@ -23,6 +24,8 @@ import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move that holds its release, so that the source's nodes stay on as standbys. */
 class HoldStoriesTest extends OperatorStories {
@@ -64,6 +67,44 @@ class HoldStoriesTest extends OperatorStories {
 
     assertThat(isOn(OLD)).isTrue();
     assertThat(count(Event.HISTORY_COPIED)).isEqualTo(copies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatIsCreatedDuringAWaveThatDoesNotSelectIt(boolean backwards) {
+    goOutHeld(3, 3);
+    finish(
+        start(
+            new MoveRequest(
+                backwards ? NEW : OLD, backwards ? OLD : NEW, List.of("orders"), 0, 0)));
+
+    partition = scenario.createTopic("later", 1);
+    scenario.write(partition, 20);
+    scenario.runFor(10_000);
+
+    assertThat(isOn(NEW)).isTrue();
+    assertThat(route().getStandbys().getCluster()).isEqualTo(OLD);
+    long copies = count(Event.HISTORY_COPIED);
+    finish(start(new MoveRequest(NEW, OLD, List.of(), 0, 0)));
+    assertThat(count(Event.HISTORY_COPIED)).isEqualTo(copies);
+  }
+
+  @Test
+  void aTopicThatWasCreatedBeforeTheHoldAndNeverMovesGetsNoStandbys() {
+    start(3, 3);
+    PartitionId moved = scenario.createTopic("moved", 1);
+
+    finish(start(held(0)));
+    finish(release());
+    PartitionId between = scenario.createTopic("between", 1);
+    finish(
+        start(
+            new MoveRequest(
+                NEW, OLD, List.of("moved"), List.of(), 0, 0, 0, false, true, List.of())));
+    scenario.runFor(5_000);
+
+    assertThat(scenario.route(moved).hasStandbys()).isTrue();
+    assertThat(scenario.route(between).hasStandbys()).isFalse();
   }
 
   @Test
