@@ -18,4 +18,5 @@ that is not.
 with `--copy-first` still waits for such links, as each planned node reports its copy to the leader.
 
 **Test.** `BrokenLinkStoriesTest.aMoveGoesOnThoughEverySourceIsCutFromAnotherTarget` and
-`aMoveGoesOnFromAClusterOfOneNodeThatIsCutFromANodeOfItsTarget`.
+`aMoveGoesOnFromAClusterOfOneNodeThatIsCutFromANodeOfItsTarget`. A thousand random seeds never reached such a seal, so
+`aLegThatBeganWithoutAMemberOutlivesTheLossOfAnyDisk` wipes each member of one.

@@ -13,4 +13,14 @@ The second has one restored disk and network faults, and must lose nothing. Goin
 
 **Why the third is left.** Two of three members are down, so the one left may lack acknowledged writes. It can only be prevented, by giving a drained node's seats to others before it stops. That copies all of a cluster's data in each upgrade, and is impossible with three nodes. An operator who wants it can use five replicas, or `decommission`.
 
+**What was tried for the third.**
+
+| Way | Outcome |
+|---|---|
+| Replace a drained node after 3 s, as any other | Run in the simulator. The story passes, but `DrainStoriesTest` fails: a restart then copies the node's data, which a drain promises not to do |
+| Lend the seat to a node that takes only new entries | Not built. The lender would become a former member, so all three would read their whole history again before the release, at each restart. Avoiding that needs a kind of member that holds no history, which every verdict of safety would have to know |
+| Let the last member go on, as every commit needed it while the drained one was down | Unsound. If the two are only cut apart, each is that last member |
+
+More nodes do not help by themselves. With three replicas a write is acknowledged from two, so some two of any five nodes hold its only copies.
+
 **Test.** `StalledPartitionStoriesTest`, expected to fail.

@@ -81,6 +81,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   Consumer<Consumer<Reply>> confirmation = done -> done.accept(Replies.OK);
 
   private BiFunction<String, PartitionId, OptionalLong> places = (_, _) -> OptionalLong.empty();
+  boolean clusterConfirmsRevocations;
 
   FakeBroker(FakeRealm realm, int id, String cluster) {
     this.realm = realm;
@@ -214,6 +215,11 @@ final class FakeBroker implements Broker, Broker.Topics {
     } else {
       heldReplies.add(() -> done.accept(diskUsage));
     }
+  }
+
+  @Override
+  public void confirmRevocations(Consumer<Reply> done) {
+    done.accept(clusterConfirmsRevocations ? Replies.OK : Replies.of(Status.NOT_YET));
   }
 
   @Override

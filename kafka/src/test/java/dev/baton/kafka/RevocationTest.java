@@ -213,6 +213,20 @@ class RevocationTest extends OnSecuredRealm {
   }
 
   @Test
+  void aNodeThatCannotReachTheCatalogRenewsItsLeaseInItsOwnCluster() throws Exception {
+    realm.run(() -> realm.old.confirmation = done -> done.accept(Replies.of(Status.NO_LEADER)));
+    realm.skipMs(SaslSettings.DEFAULT_LEASE_MS);
+    realm.await(() -> realm.old.leaseLapsed);
+
+    realm.run(() -> realm.old.clusterConfirmsRevocations = true);
+
+    realm.await(() -> !realm.old.leaseLapsed);
+    try (var client = logIn("ann")) {
+      assertThat(write(client, 0, batch(1)).errorCode()).isZero();
+    }
+  }
+
+  @Test
   void aConfirmationThatTakesAWholeLeaseRenewsNothing() throws IOException {
     realm.run(
         () ->

@@ -10,7 +10,9 @@ import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.model.Routes;
 import dev.baton.core.port.Observer.Event;
+import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.Committer;
@@ -151,6 +153,30 @@ class BrokenLinkStoriesTest extends OperatorStories {
     new Recovery(scenario).demandThatTheMoveEnds();
     demandWork("after");
     scenario.recover();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLegThatBeganWithoutAMemberOutlivesTheLossOfAnyDisk(int place) {
+    start(3, 3);
+    for (int i = 0; i < 3; i++) {
+      cut(realm.cluster(OLD).get(i), realm.cluster(NEW).get(i));
+    }
+    scenario.runFor(2_000);
+    Machine far = realm.cluster(NEW).get(realm.cluster(OLD).indexOf(leader()));
+    wires.drop((_, to, message) -> to == far.id() && isOurs(message) && message.hasAppend());
+    scenario.startMove(OLD, NEW);
+    awaitOpenOn(NEW);
+    scenario.write(partition, 3);
+    assertThat(Routes.member(route().getLeg(), far.id()).getIncarnation()).isZero();
+
+    List<Batch> written = readFrom(leader());
+    Machine lost = members().get(place);
+    lost.powerOff();
+    lost.wipe();
+    scenario.recover();
+
+    assertThat(scenario.readAll(partition).subList(0, 3)).isEqualTo(written);
   }
 
   @Test
