@@ -10,4 +10,8 @@
 `partitionProducer` looks its leader up nowhere else. Forwarding, which is what Baton does, lasts only as long as the
 node. A drain waits 6 minutes and names the producer, so that it can be restarted.
 
+No answer of a broker can prevent the failure. In 1.45.1 the first message after a failed send starts a retry round. Messages that are queued
+behind that one are put aside, and `flushRetryBuffers` then sends them without giving them sequences. The library itself fails them, with "message
+out of sequence added to a batch", before any broker sees them. A lull does not help, as the round starts with the next message, however late.
+
 **Test.** `KnownClientFailuresTest.noNodeLeavesAnOldIdempotentSaramaBehind`, which is expected to fail.

@@ -1,16 +1,23 @@
-# Relaying records that were once scheduled reorders them (open)
+# Relaying records that were once scheduled reordered them
 
 **Found by** the model tester of clients and connectors.
 
-**How it shows.** An idempotent producer copies 300 updates of one key with their headers. Every third still has a
-`baton-deliver-at` that is past, and those 100 come after later updates.
+**How it showed.** An idempotent producer copied 300 updates of one key with their headers. Every third still had a
+`baton-deliver-at` that was past, and those 100 came after later updates.
 
-**Cause.** The port takes every record with the header out of its batch. The plain ones get their offsets at once, and the
+**Cause.** The port took every record with the header out of its batch. The plain ones got their offsets at once, and the
 others at the next delivery.
 
-**Not fixed, and not yet tried.** Leaving a past record in its batch needs the port to decide, as the core does not look
-inside batches. One wrong clock there would deliver early, so the leader would have to check the decision. Such a record
-would also overtake an earlier one for the same time that is still pending, and its batch would get an offset where the
-manual says -1.
+**Fix.** The core does not look inside batches, and one wrong clock at a port must deliver nothing early. So the port sends both forms
+(`Records.past`), and the leader chooses (`ScheduledDelivery.settleTimes`). It appends the one with the past records in place if most members' clocks
+have passed their time, and no message that is due as early is pending or uncommitted. The entry is an ordinary one, so no feature level is needed.
 
-**Test.** `ScheduleStoriesTest.aRecordWhoseTimeIsPastKeepsItsPlaceAmongItsProducersOthers`, expected to fail.
+**Rejected.** Sending only the whole batch, for the leader to refuse. A leader of an earlier release would not check it, and a refusal reorders
+batches that have no sequence.
+
+**Cost.** Such a batch is twice as large until it reaches its leader.
+
+**What remains.** Order by time wins: behind an overdue message, a past record waits its turn, and plain ones pass it. It also waits if a clock
+that is needed is behind, or its leader runs an earlier release.
+
+**Test.** `PastRecordStoriesTest`, and `ScheduledTest.offersTheLeaderABatchWhoseTimesArePastAsItCame`.

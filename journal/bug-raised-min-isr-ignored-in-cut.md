@@ -6,14 +6,14 @@
 
 **Cause.** The change was answered once the catalog had committed it, but leaders read the config from their own copies.
 
-**Fix** (`MinInSyncRaise`). After the commit, the asked node puts the catalog's version in its node state. Every envelope carries that, and every receiver takes over the highest. It then runs a barrier on each partition, which brings the number to the leader and to a quorum, and so to any later leader. Only then does it answer. A leader whose copy is older than the number takes `min.insync.replicas` to be all members. Nothing is stored, so no feature level is needed.
+**Fix** (`MinInSyncRaise`). After the commit, the asked node puts the catalog's version in its node state. Every envelope carries that, and every receiver takes over the highest. It then runs a barrier on each partition, which brings the number to the leader and to a quorum, and so to any later leader. Only then does it answer. A leader whose copy is older than the number takes `min.insync.replicas` to be all members. No feature level is needed.
 
 **Cost.** Setting a value above 2 takes 250 ms more. It times out after 10 s if a partition has no quorum within reach, though the change is stored. A leader that has heard of a raise and cannot get the catalog refuses `acks=all` for any topic while a member is out of sync. Nodes of earlier releases neither pass the number on nor heed it.
 
-**What remains.** The number is only in memory. It is lost if a partition's members all restart before their copies have the change, and while they are cut from every node that has either.
+**Two gaps, closed later.** The number was only in memory, and was lost if a partition's members all restarted while cut from the catalog. Now each journal record of entries, and each checkpoint, has it, in a field that earlier releases ignore. So that a quorum has synced it, the barrier became an entry: a trim before offset 0, which changes nothing.
 
-A leader whose copy does not have the topic yet knows no `min.insync.replicas` for it, unless it has heard of a raise. Taking that too for all members was tried and undone: the simulator showed ordinary topics being told of too few copies.
+A leader whose copy did not have a new topic yet knew no `min.insync.replicas` for it. Taking that for all members was tried and undone: the simulator showed ordinary topics being told of too few copies. Now creating a topic with a value above 2 binds as a raise does, at the same cost.
 
 **Rejected.** Waiting for every node's copy would make one dead node refuse the change. Waiting only for the present leaders says nothing of their successors.
 
-**Test.** `RaisedMinInSyncStoriesTest`. Both stories failed before.
+**Test.** `RaisedMinInSyncStoriesTest` and `MinInSyncStoriesTest.itBindsALeaderWhoseCopyOfTheCatalogLacksTheTopic`.

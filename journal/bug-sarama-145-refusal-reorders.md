@@ -2,21 +2,27 @@
 
 **Found by** the model tester of open leads.
 
-**How it showed.** 5 to 33 inversions in several planned moves, at its defaults.
+**How it showed.** 5 to 33 inversions in several planned moves, at its defaults. After a first fix, 3.
 
-**Cause.** It was refused as if it retried in order. It retries the refused batch and its unsent buffer ahead of the
-batches in flight.
+**Cause.** It was refused as if it retried in order. It retries the refused batch, and whatever it has not sent yet, ahead of the
+batches in flight. The first fix refused it only in a lull, but a lull is a guess: two more messages in the refusal's round trip are enough.
 
-**Fix.** It is forwarded, and refused only in a lull: it has lately sent few requests close together, and nothing has come behind the
-batch in 5 ms. Its later batches for that partition are then refused too.
+**Fix.** A move never refuses it. It is forwarded for as long as its node stays. Only a node that is draining, or that `retire` has asked in the
+last 30 s, refuses it, in a lull, since the close that would come otherwise has the same effect at a worse moment. A lull means that it has lately
+sent few requests close together, and that nothing has come behind the batch in 5 ms.
 
-**What was tried.** Only forwarding it, as the finder suggested, puts the reordering off until the node stops, for slow
-producers too: it keeps to a leader until a send fails, whatever its metadata says. A throttle makes no lull, as one
-batch waits in it while the next gathers.
+**Cost.** Its writes take a second hop until the old node goes. A producer that never pauses holds a drain or `retire` for 6 minutes. A `retire`
+through a node of an earlier release starts no refusals.
 
-**Cost.** A producer that never pauses holds a drain or `retire` for 6 minutes.
+**What remains, and why.** It can reorder when its node goes. By the source of 1.45.1, `partitionProducer` looks its leader up again only after
+a failed send, and each way to fail one queues the same retry:
 
-**What remains.** Two more messages for the partition in the round trip of that refusal can change places, and so can
-those in flight when a node stops.
+| Way | Why it is no better |
+|---|---|
+| A throttle first | One batch waits in it while the next gathers |
+| Answering all that is in flight, and refusing only the last | Each answer lets it send another |
+| Storing the batches behind the refused one | The refused one then comes last, or twice if it is stored too |
+| Dropping that second copy | It is merged into a new batch with new timestamps, and another producer may send the same values |
+| Changing the broker's address in Metadata | It closes the connection by itself, and the next send fails |
 
-**Test.** `LibrariesTest.refusesAnOldSaramaOnlyInALull`.
+**Test.** `OldSaramaTest.aMoveNeverRefusesIt` and `aNodeThatIsAboutToStopRefusesItOnlyInALull`.

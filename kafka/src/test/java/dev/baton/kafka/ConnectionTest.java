@@ -168,13 +168,31 @@ class ConnectionTest extends OnFakeRealm {
 
   @Test
   void aStarvedNodeServesNoMoreRequestsAndEndsTheirConnections() throws IOException {
-    client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+    client.call(produce(0, Samples.idempotentBatch(0)), BY_NAME, ProduceResponseData.class);
     realm.run(() -> realm.old.starved = true);
 
-    client.send(produce(0, batch(1)), BY_NAME);
+    client.send(produce(0, Samples.idempotentBatch(1)), BY_NAME);
 
     assertThat(client.isEndedByBroker()).isTrue();
     assertThat(endOffset(0)).isOne();
+  }
+
+  @Test
+  void butItAnswersAProducerThatWouldStoreItsBatchesAgain() throws Exception {
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+    var replies = new ArrayList<Runnable>();
+    realm.run(() -> realm.old.heldReplies = replies);
+    client.send(produce(0, batch(1)), BY_NAME);
+    realm.await(() -> replies.size() == 1);
+
+    realm.run(() -> realm.old.starved = realm.old.cutOff = true);
+    client.send(produce(0, batch(1)), BY_NAME);
+    realm.await(() -> replies.size() == 2);
+    realm.run(() -> replies.forEach(Runnable::run));
+
+    assertThat(Samples.only(client.receive(ProduceResponseData.class)).baseOffset()).isZero();
+    assertThat(Samples.only(client.receive(ProduceResponseData.class)).baseOffset()).isOne();
   }
 
   /** {@link FakeRealm#run} would tell the client loops, as a real node does only of urgent news. */

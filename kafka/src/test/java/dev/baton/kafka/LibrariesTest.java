@@ -209,29 +209,6 @@ class LibrariesTest extends OnFakeRealm {
   }
 
   @Test
-  void refusesAnOldSaramaOnlyInALull() throws Exception {
-    realm.stopClock();
-    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
-    realm.move(TOPIC, 0);
-    realm.skipMs(5_000);
-    client.send(produce(0, withZeroSequence((short) -1)), 7);
-    client.send(produce(0, withZeroSequence((short) -1)), 7);
-    Thread.sleep(200);
-    realm.skipMs(10);
-    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
-    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
-
-    realm.skipMs(1_000);
-    client.send(produce(0, withZeroSequence((short) -1)), 7);
-    Thread.sleep(200);
-    realm.skipMs(10);
-
-    assertThat(only(client.receive(ProduceResponseData.class)).errorCode())
-        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-    assertThat(endOffset(0)).isEqualTo(2);
-  }
-
-  @Test
   void offersSaramaALowerProduceAndStillTakesItsZstd() throws IOException {
     var versions = client.call(hello("sarama"), 3, ApiVersionsResponseData.class);
     var zstd = MemoryRecords.withRecords(Compression.zstd().build(), new SimpleRecord(new byte[9]));
@@ -330,7 +307,7 @@ class LibrariesTest extends OnFakeRealm {
     assertThat(stored.getPredecessor()).isEqualTo(predecessor);
   }
 
-  private static MemoryRecords inSecondEpoch(int sequence) {
+  static MemoryRecords inSecondEpoch(int sequence) {
     return MemoryRecords.withIdempotentRecords(
         Compression.NONE, 7, (short) 1, sequence, new SimpleRecord(new byte[10]));
   }

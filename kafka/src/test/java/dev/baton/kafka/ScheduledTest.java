@@ -59,6 +59,31 @@ class ScheduledTest extends OnFakeRealm {
   }
 
   @Test
+  void offersTheLeaderABatchWhoseTimesArePastAsItCame() throws IOException {
+    var batch =
+        MemoryRecords.withRecords(Compression.NONE, record(9, null, due("5")), record(1, null));
+
+    write(client, 0, batch);
+
+    assertThat(lastEntry().getPast().getPayload()).isEqualTo(ByteString.copyFrom(batch.buffer()));
+    assertThat(lastEntry().getPast().getMaxTimestamp()).isEqualTo(9);
+  }
+
+  @Test
+  void andLeavesOutOfThatOfferWhatIsNotDue() throws IOException {
+    var past = record(1, null, due("5"));
+    var future = record(3, null, due(Long.toString(System.currentTimeMillis() + 3_600_000)));
+    var plain = record(2, null);
+
+    write(client, 0, MemoryRecords.withRecords(Compression.lz4().build(), past, future, plain));
+
+    Records.Past offer = lastEntry().getPast();
+    assertThat(read(offer.getPayload())).containsExactly(past, plain);
+    assertThat(offer.getChecksum()).isEqualTo(Digests.checksum(offer.getPayload()));
+    assertThat(offer.getDueMs()).isEqualTo(5);
+  }
+
+  @Test
   void leavesNoPayloadWhenAllAreScheduled() throws IOException {
     write(
         client,
@@ -70,15 +95,13 @@ class ScheduledTest extends OnFakeRealm {
   }
 
   static Stream<Arguments> badTimes() {
-    String tooLate = Long.toString(System.currentTimeMillis() + 367 * 86_400_000L);
     return Stream.of(
         Arguments.of(List.of(due("soon")), "\"soon\" must be"),
         Arguments.of(List.of(due("-1")), "\"-1\" must be"),
         Arguments.of(List.of(due("1\n\u00e9")), "\"1???\" must be"),
         Arguments.of(List.of(due("9".repeat(9_000))), '"' + "9".repeat(40) + "...\" must be"),
         Arguments.of(List.of(new RecordHeader("baton-deliver-at", null)), "\"\" must be"),
-        Arguments.of(List.of(due("1"), due("2")), "\"2\" is the second"),
-        Arguments.of(List.of(due(tooLate)), '"' + tooLate + "\" is more than 366 days ahead"));
+        Arguments.of(List.of(due("1"), due("2")), "\"2\" is the second"));
   }
 
   @ParameterizedTest(name = "{1}")
@@ -92,6 +115,17 @@ class ScheduledTest extends OnFakeRealm {
     assertThat(answer.errorCode()).isEqualTo(Errors.INVALID_RECORD.code());
     assertThat(answer.errorMessage()).contains("baton-deliver-at=" + cause);
     assertThat(endOffset(0)).isZero();
+  }
+
+  @Test
+  void leavesItToTheLeadersClocksToRefuseATimeThatIsTooFarAhead() throws IOException {
+    long dueMs = System.currentTimeMillis() + 367 * 86_400_000L;
+
+    write(client, 0, MemoryRecords.withRecords(Compression.NONE, record(1, null, due("" + dueMs))));
+
+    assertThat(lastEntry().getTooFar().getUntilMs()).isEqualTo(dueMs - 366 * 86_400_000L);
+    assertThat(lastEntry().getTooFar().getRefusal())
+        .contains("baton-deliver-at=\"" + dueMs + "\" is more than 366 days ahead");
   }
 
   @Test

@@ -26,6 +26,9 @@ public final class Inquiries {
   private static final Finding NOTHING = Finding.getDefaultInstance();
   private static final long STATS_PATIENCE_MS = 1_000;
 
+  /** Longer than the pauses of a command that waits, or of an operator who tries again. */
+  private static final long RETIRING_MS = 30_000;
+
   private final Host host;
   private final NodeCounter counter;
   private final ReplicaInspector inspector;
@@ -33,6 +36,7 @@ public final class Inquiries {
   private final Salvager salvager;
   private final CensusAnswer census;
   private final PendingReplies<Finding> awaited = new PendingReplies<>(NOTHING);
+  private long retiringUntilMs = Long.MIN_VALUE;
 
   public Inquiries(
       Host host,
@@ -66,9 +70,23 @@ public final class Inquiries {
 
   /** Gives the stats of those of the nodes that answer in time. */
   public void stats(List<NodeInfo> nodes, Consumer<List<NodeStats>> done) {
+    stats(nodes, StatsRequest.getDefaultInstance(), done);
+  }
+
+  /** The same, and tells the nodes that they are about to be retired. */
+  public void statsToRetire(List<NodeInfo> nodes, Consumer<List<NodeStats>> done) {
+    stats(nodes, StatsRequest.newBuilder().setToRetire(true).build(), done);
+  }
+
+  /** Whether this node has lately been asked in that way. */
+  public boolean isRetiring() {
+    return host.scheduler().nowMs() < retiringUntilMs;
+  }
+
+  private void stats(List<NodeInfo> nodes, StatsRequest request, Consumer<List<NodeStats>> done) {
     poll(
         nodes.stream().map(NodeInfo::getId).toList(),
-        Inquiry.newBuilder().setStats(StatsRequest.getDefaultInstance()),
+        Inquiry.newBuilder().setStats(request),
         STATS_PATIENCE_MS,
         findings -> done.accept(findings.values().stream().map(Finding::getStats).toList()));
   }
@@ -149,7 +167,12 @@ public final class Inquiries {
           counter.count(
               inquiry.getCount(), count -> done.accept(Finding.newBuilder().setCount(count)));
       case EXAMINE -> inspector.examine(partition, inquiry.getExamine(), done);
-      case STATS -> stats.take(own -> done.accept(Finding.newBuilder().setStats(own)));
+      case STATS -> {
+        if (inquiry.getStats().getToRetire()) {
+          retiringUntilMs = host.scheduler().nowMs() + RETIRING_MS;
+        }
+        stats.take(own -> done.accept(Finding.newBuilder().setStats(own)));
+      }
       case CLAIM -> done.accept(salvager.claim(inquiry.getClaim()));
       case HOLDINGS -> {
         if (inquiry.hasCensus()) {

@@ -223,6 +223,7 @@ public final class Node {
             reader,
             staleRoutes,
             counter,
+            inquiries,
             urgentListeners,
             lifecycle);
     services =

@@ -2,6 +2,7 @@ package dev.baton.control.node;
 
 import dev.baton.control.controller.Lifecycle;
 import dev.baton.control.controller.MoveScope;
+import dev.baton.control.inquiry.Inquiries;
 import dev.baton.control.inquiry.NodeCounter;
 import dev.baton.control.operator.NodeAudit;
 import dev.baton.core.api.Broker;
@@ -53,6 +54,7 @@ record NodeBroker(
     Reader reader,
     StaleRoutes staleRoutes,
     NodeCounter counter,
+    Inquiries inquiries,
     List<Runnable> urgentListeners,
     Lifecycle lifecycle)
     implements Broker {
@@ -120,6 +122,12 @@ record NodeBroker(
   @Override
   public boolean isDraining() {
     return host.directory().nodeState().getDrain() != NodeState.Drain.UNDRAINED || isSlow();
+  }
+
+  @Override
+  public boolean isAboutToStop() {
+    return host.directory().nodeState().getDrain() != NodeState.Drain.UNDRAINED
+        || inquiries.isRetiring();
   }
 
   @Override

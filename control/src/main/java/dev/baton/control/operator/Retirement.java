@@ -152,7 +152,7 @@ final class Retirement {
   private void checkClients(
       String cluster, Census census, Runnable passed, Consumer<Reply> failed) {
     List<NodeInfo> nodes = host.directory().nodesOf(cluster);
-    inquiries.stats(
+    inquiries.statsToRetire(
         nodes,
         answers -> {
           List<Integer> up = nodes.stream().map(NodeInfo::getId).filter(census::isRunning).toList();

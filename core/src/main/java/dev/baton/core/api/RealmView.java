@@ -51,6 +51,11 @@ public interface RealmView {
   /** Whether this node alone is to lose its clients, so that it can stop. */
   boolean isDraining();
 
+  /** Whether a drain or {@code retire} waits to end this node's connections. */
+  default boolean isAboutToStop() {
+    return isDraining() && !isSlow();
+  }
+
   /** Whether it drains because its peers find it slow, so that every request here waits. */
   boolean isSlow();
 

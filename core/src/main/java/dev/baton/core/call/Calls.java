@@ -200,7 +200,8 @@ public final class Calls {
 
   /**
    * A starved node keeps its links up, yet takes seconds to read a call and pass it on. So calls to
-   * it count as lost once their partition has another leader.
+   * it count as lost once their partition has another leader. A batch without sequence numbers
+   * waits for its answer, since a second try would store it twice.
    */
   private void recallFromStarved() {
     recallDue = false;
@@ -209,7 +210,12 @@ public final class Calls {
       Map<Long, Pending> calls = forwarded.get(node);
       if (calls != null && slow.isStarved(node)) {
         List<Pending> lost =
-            calls.values().stream().filter(call -> hasLeft(call.partition, node)).toList();
+            calls.values().stream()
+                .filter(
+                    call ->
+                        hasLeft(call.partition, node)
+                            && !UnsequencedWrites.isUnsequenced(call.request))
+                .toList();
         lost.forEach(pending -> calls.remove(pending.id));
         lost.forEach(pending -> retry(pending, Replies.of(Status.OUTCOME_UNKNOWN)));
       }

@@ -76,22 +76,25 @@ public final class CatalogCopy implements Catalog {
    */
   public void changeWhile(
       BooleanSupplier basisStands, CatalogChange.Builder change, Consumer<Reply> done) {
-    CatalogChange.Configure configure = change.getConfigureTopic();
+    boolean raises =
+        MinInSyncRaise.isAskedBy(change.getConfigureTopic().getSetMap())
+            || MinInSyncRaise.isAskedBy(change.getCreateTopic().getConfigsMap());
     send(
         change.setId(shared.newChangeId()),
         basisStands,
         MAX_TRIES,
-        MinInSyncRaise.isAskedBy(configure)
-            ? Replies.then(_ -> bind(configure.getTopic(), done), done)
-            : done);
+        raises ? Replies.then(made -> bind(change, made, done), done) : done);
   }
 
-  private void bind(int number, Consumer<Reply> done) {
-    Topic topic = topic(number);
+  private void bind(CatalogChange.Builder change, Reply made, Consumer<Reply> done) {
+    Topic topic =
+        change.hasCreateTopic()
+            ? topic(change.getCreateTopic().getName())
+            : topic(change.getConfigureTopic().getTopic());
     if (topic == null) {
-      done.accept(Replies.OK);
+      done.accept(made);
     } else {
-      shared.newRaise(done).bind(topic, version());
+      shared.newRaise(Replies.then(_ -> done.accept(made), done)).bind(topic, version());
     }
   }
 

@@ -7,12 +7,15 @@ import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.port.Slices;
-import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Trim;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -20,15 +23,19 @@ import java.util.stream.IntStream;
  * Makes a {@code min.insync.replicas} above a majority bind, before the change is acknowledged.
  *
  * <p>Leaders read it from their own copies of the catalog, which may be cut off. So this node puts
- * the catalog's version in its state, which every envelope carries and every receiver takes over. A
- * barrier on each partition then brings it to the leader and a quorum, and so to all later leaders.
- * One whose copy is older waits for every member.
+ * the catalog's version in its state, which every envelope carries and every receiver takes over.
+ * An entry on each partition then brings it to the journals of a quorum, and so to all later
+ * leaders. One whose copy is older waits for every member.
  */
 final class MinInSyncRaise {
   /** The copies that are within reach have the change by then, and so never have to doubt. */
   private static final long SPREAD_MS = 250;
 
   private static final long PATIENCE_MS = 10_000;
+
+  /** An entry that changes nothing, and that every release can fold in. */
+  private static final Request EMPTY_TRIM =
+      Requests.write(Entry.newBuilder().setTrim(Trim.getDefaultInstance()));
 
   private final Host host;
   private final Calls calls;
@@ -43,8 +50,8 @@ final class MinInSyncRaise {
   }
 
   /** Also true of a repeat, whose first try may have timed out. Two is a majority of three. */
-  static boolean isAskedBy(CatalogChange.Configure change) {
-    return Integer.parseInt(change.getSetOrDefault(TopicSetting.MIN_INSYNC_REPLICAS, "0")) > 2;
+  static boolean isAskedBy(Map<String, String> configs) {
+    return Integer.parseInt(configs.getOrDefault(TopicSetting.MIN_INSYNC_REPLICAS, "0")) > 2;
   }
 
   void bind(Topic topic, long catalogVersion) {
@@ -62,7 +69,7 @@ final class MinInSyncRaise {
   }
 
   private void tell(List<PartitionId> partitions) {
-    var barriers = new Gather();
+    var entries = new Gather();
     var untold = new ArrayList<PartitionId>();
     Slices.run(
         host.scheduler(),
@@ -70,14 +77,14 @@ final class MinInSyncRaise {
         partition ->
             calls.call(
                 partition,
-                Requests.BARRIER,
-                barriers.part(
+                EMPTY_TRIM,
+                entries.part(
                     reply -> {
                       if (!Replies.isOk(reply) && reply.getStatus() != Status.NOT_FOUND) {
                         untold.add(partition);
                       }
                     })),
-        () -> barriers.then(() -> repeatOrEnd(untold)));
+        () -> entries.then(() -> repeatOrEnd(untold)));
   }
 
   private void repeatOrEnd(List<PartitionId> untold) {

@@ -3,6 +3,8 @@ package dev.baton.core.leg;
 import dev.baton.core.proto.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
@@ -28,15 +30,18 @@ public final class Copies {
   private record Waiter(
       long index, int copies, boolean isRetry, long sinceMs, Consumer<Boolean> done) {}
 
+  /** A member that was waited for in vain is out of sync while it lacks this entry. */
+  private record Overdue(long index, long sinceMs) {}
+
   private final Replica replica;
   private final IntToLongFunction matchIndex;
   private final Deque<Waiter> waiters = new ArrayDeque<>(0);
 
-  /** A member that lacks this entry is out of sync. It rises only while one does. */
-  private long overdueIndex;
+  /** By node, so that one that stays behind raises the bar for no other. */
+  private final Map<Integer, Overdue> overdue = new HashMap<>(0);
 
-  private long overdueSinceMs;
   private boolean reviewDue;
+  private boolean ended;
 
   Copies(Replica replica, IntToLongFunction matchIndex) {
     this.replica = replica;
@@ -50,25 +55,41 @@ public final class Copies {
 
   public int membersInSync() {
     int count = 0;
-    boolean anyLags = false;
     for (Member member : replica.persistent().leg().getMembersList()) {
       int node = member.getNode();
-      boolean keepsUp = matchIndex.applyAsLong(node) >= overdueIndex;
-      boolean isUp = replica.host().directory().isUp(node);
-      count += keepsUp && isUp ? 1 : 0;
-      anyLags |= !keepsUp && isUp;
-    }
-    if (anyLags && nowMs() - overdueSinceMs > CAUGHT_UP_MS) {
-      overdueSinceMs = nowMs();
-      overdueIndex = replica.persistent().commitIndex();
+      count += replica.host().directory().isUp(node) && keepsUp(node) ? 1 : 0;
     }
     return count;
+  }
+
+  private boolean keepsUp(int node) {
+    Overdue bar = overdue.isEmpty() ? null : overdue.get(node);
+    if (bar == null || matchIndex.applyAsLong(node) >= bar.index()) {
+      return true;
+    }
+    if (nowMs() - bar.sinceMs() > CAUGHT_UP_MS) {
+      overdue.put(node, new Overdue(replica.persistent().commitIndex(), nowMs()));
+    }
+    return false;
+  }
+
+  private void noteOverdue(long index) {
+    for (Member member : replica.persistent().leg().getMembersList()) {
+      int node = member.getNode();
+      if (matchIndex.applyAsLong(node) < index && keepsUp(node)) {
+        overdue.put(node, new Overdue(replica.persistent().commitIndex(), nowMs()));
+      }
+    }
   }
 
   /**
    * Says whether this many members have synced all that has committed by now, once that is known.
    */
   public void await(int copies, boolean isRetry, Consumer<Boolean> done) {
+    if (ended) {
+      done.accept(false);
+      return;
+    }
     waiters.add(new Waiter(replica.persistent().commitIndex(), copies, isRetry, nowMs(), done));
     review();
   }
@@ -79,7 +100,7 @@ public final class Copies {
       Waiter first = waiters.getFirst();
       boolean met = isMet(first);
       if (!met && nowMs() - first.sinceMs() > MAX_LAG_MS) {
-        overdueIndex = Math.max(overdueIndex, first.index());
+        noteOverdue(first.index());
       } else if (!met && membersInSync() >= first.copies()) {
         reviewLater();
         return;
@@ -93,6 +114,7 @@ public final class Copies {
   }
 
   void end() {
+    ended = true;
     while (!waiters.isEmpty()) {
       waiters.removeFirst().done().accept(false);
     }

@@ -23,7 +23,11 @@ public final class Leadership {
   /** Longer than a former leader goes on serving its consumers. */
   private static final long NEW_FOR_MS = 1_000;
 
-  private record Waiter(long position, Consumer<Reply> done) {}
+  private record Waiter(long position, Consumer<Reply> done, boolean isUnsequenced) {
+    Waiter(long position, Consumer<Reply> done) {
+      this(position, done, false);
+    }
+  }
 
   private final Replica replica;
   private final PersistentState persistent;
@@ -97,10 +101,14 @@ public final class Leadership {
     }
   }
 
-  /** The same for a producer's batch, which is encoded with no copy in between. */
+  /**
+   * The same for a producer's batch, which is encoded with no copy in between. One without sequence
+   * numbers may be answered after the term has ended.
+   */
   public void propose(Records records, Stamp stamp, Consumer<Reply> done) {
     if (isInTime(done)) {
-      proposals.add(new Waiter(append(replica.pool().encode(leg, term, records, stamp)), done));
+      long index = append(replica.pool().encode(leg, term, records, stamp));
+      proposals.add(new Waiter(index, done, !records.hasProducerId()));
     }
   }
 
@@ -228,7 +236,12 @@ public final class Leadership {
     ended = true;
     copies.end();
     while (!proposals.isEmpty()) {
-      proposals.removeFirst().done().accept(Replies.of(Status.OUTCOME_UNKNOWN));
+      Waiter proposal = proposals.removeFirst();
+      if (proposal.isUnsequenced()) {
+        persistent.unsettled().add(proposal.position(), leg, term, proposal.done());
+      } else {
+        proposal.done().accept(Replies.of(Status.OUTCOME_UNKNOWN));
+      }
     }
     while (!barriers.isEmpty()) {
       barriers.removeFirst().done().accept(Replies.of(Status.NO_LEADER));

@@ -44,6 +44,7 @@ final class PersistentState {
   private final Host host;
   private final EntryPool pool;
   private final Log log;
+  private final UnsettledWrites unsettled;
   private BatchSink toStore;
   private PartitionState state;
   private JournalRecord.Vote vote = JournalRecord.Vote.getDefaultInstance();
@@ -62,6 +63,7 @@ final class PersistentState {
     this.id = Routes.partition(snapshot.getRoute());
     this.state = new PartitionState(snapshot);
     this.log = new Log(pool, state.index(), state.ballot());
+    this.unsettled = new UnsettledWrites(host);
     this.toStore = host.store();
     derive();
   }
@@ -77,6 +79,10 @@ final class PersistentState {
 
   Log log() {
     return log;
+  }
+
+  UnsettledWrites unsettled() {
+    return unsettled;
   }
 
   /** Committed entries are folded in at once, so this is also the state's index. */
@@ -205,7 +211,7 @@ final class PersistentState {
     host.journal()
         .append(
             out -> {
-              out.number(JournalRecord.PARTITION_FIELD_NUMBER, id.packed());
+              writeHead(out);
               int checkpoint = out.begin(JournalRecord.CHECKPOINT_FIELD_NUMBER);
               out.message(JournalRecord.Checkpoint.SNAPSHOT_FIELD_NUMBER, snapshot);
               writeEntries(commitIndex() + 1, JournalRecord.Checkpoint.TAIL_FIELD_NUMBER, out);
@@ -215,6 +221,7 @@ final class PersistentState {
   }
 
   void replay(JournalRecord record) {
+    host.directory().noteMinInSyncVersion(record.getMinInSyncVersion());
     switch (record.getKindCase()) {
       case VOTE -> vote = record.getVote();
       case ENTRIES -> {
@@ -292,9 +299,11 @@ final class PersistentState {
       long index = commitIndex() + 1;
       EncodedEntry entry = log.entry(index);
       BodyCase body = entry.body();
-      Reply reply =
-          state.apply(
-              entry, outcomes != Outcomes.IGNORE, index <= storeThrough ? toStore : BatchSink.NONE);
+      boolean answered = outcomes != Outcomes.IGNORE || !unsettled.isEmpty();
+      Reply reply = state.apply(entry, answered, index <= storeThrough ? toStore : BatchSink.NONE);
+      if (!unsettled.isEmpty()) {
+        unsettled.onFolded(index, log.leg(index), log.term(index), reply);
+      }
       // A leg or a term begins only with an entry of another kind.
       if (body != BodyCase.RECORDS && body != BodyCase.COMMIT) {
         derive();
@@ -343,7 +352,7 @@ final class PersistentState {
     host.journal()
         .append(
             out -> {
-              out.number(JournalRecord.PARTITION_FIELD_NUMBER, id.packed());
+              writeHead(out);
               int entries = out.begin(JournalRecord.ENTRIES_FIELD_NUMBER);
               out.number(FIRST_INDEX_FIELD_NUMBER, firstIndex);
               writeEntries(firstIndex, JournalRecord.Entries.ENTRIES_FIELD_NUMBER, out);
@@ -353,6 +362,13 @@ final class PersistentState {
               }
               out.end(entries);
             });
+  }
+
+  private void writeHead(ProtoWriter out) {
+    out.number(JournalRecord.PARTITION_FIELD_NUMBER, id.packed());
+    out.number(
+        JournalRecord.MIN_IN_SYNC_VERSION_FIELD_NUMBER,
+        host.directory().nodeState().getMinInSyncVersion());
   }
 
   private void writeEntries(long firstIndex, int field, ProtoWriter out) {

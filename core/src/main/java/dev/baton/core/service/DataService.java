@@ -56,6 +56,8 @@ final class DataService implements Service {
   /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
   private boolean isKnownAsRecreated;
 
+  private long lastUnparkedIndex;
+
   DataService(
       Host host,
       Replica replica,
@@ -80,7 +82,7 @@ final class DataService implements Service {
     this.retention = retention;
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
-    this.outOfOrder = new OutOfOrderBatches(host, replica.id(), this::append);
+    this.outOfOrder = new OutOfOrderBatches(host, replica.id(), this::appendUnparked);
     term.whenEnded(outOfOrder::unparkAll);
   }
 
@@ -98,7 +100,7 @@ final class DataService implements Service {
     } else if (request.hasBarrier()) {
       term.barrier(reply -> done.accept(Replies.isOk(reply) ? withBounds(reply) : reply));
     } else if (request.hasFindRetry()) {
-      findRetry(request.getFindRetry(), term.lastIndex(), NOT_STORED, done);
+      findRetry(request.getFindRetry(), NOT_STORED, done);
     } else if (request.hasReadCommit()) {
       readCommit(request.getReadCommit(), done);
     } else {
@@ -116,40 +118,51 @@ final class DataService implements Service {
     if (acknowledgeRetry(records, done)) {
       return;
     }
+    // Only one of its two forms is appended.
+    int bytes = records.getSerializedSize() - records.getPast().getPayload().size();
     long largest =
-        records.getSerializedSize() > BatchLimit.MIN_BYTES
+        bytes > BatchLimit.MIN_BYTES
             ? Shares.leastOfAll(host, replica.route(), NodeState::getLargestBatch)
             : Long.MAX_VALUE;
-    if (records.getSerializedSize() > largest) {
-      refuseAsTooLarge(records, largest, done);
+    if (bytes > largest) {
+      refuseAsTooLarge(records, BatchLimit.refusal(bytes, largest), done);
     } else if (writes.isQueueFull()) {
       done.accept(CANNOT_KEEP_UP);
     } else {
       writes.whenRoomFor(
           records.getSerializedSize(),
-          () -> appendOrRefuse(records, done),
+          () -> appendOrRefuse(scheduledDelivery.settleTimes(records), done),
           () -> done.accept(Replies.of(Status.NO_LEADER)));
     }
   }
 
   /** The refusal is final, and members with larger heaps may have taken the batch before. */
-  private void refuseAsTooLarge(Records records, long largest, Consumer<Reply> done) {
-    Reply refusal = Replies.refused(BatchLimit.refusal(records.getSerializedSize(), largest));
+  private void refuseAsTooLarge(Records records, String reason, Consumer<Reply> done) {
     findRetry(
-        records.toBuilder().clearPayload().clearScheduled().build(),
-        term.lastIndex(),
-        refusal.toBuilder().setTooLarge(true).build(),
+        records.toBuilder().clearPayload().clearScheduled().clearPast().build(),
+        Replies.refused(reason).toBuilder().setTooLarge(true).build(),
         done);
+  }
+
+  /** The batch's first copy may still be waiting for room, so the question waits behind it. */
+  private void findRetry(Records records, Reply ifAbsent, Consumer<Reply> done) {
+    writes.whenRoomFor(
+        0,
+        () -> findRetry(records, term.lastIndex(), ifAbsent, done),
+        () -> done.accept(Replies.of(Status.NO_LEADER)));
   }
 
   /** The batch may be among the entries that have yet to commit, up to that index. */
   private void findRetry(Records records, long lastIndex, Reply ifAbsent, Consumer<Reply> done) {
     Consumer<Reply> look =
         confirmed -> {
-          if (confirmed.getIndex() < lastIndex) {
+          if (confirmed.getIndex() < Math.max(lastIndex, lastUnparkedIndex)) {
             findRetry(records, lastIndex, ifAbsent, done);
           } else if (!acknowledgeRetry(records, done)) {
-            done.accept(ifAbsent);
+            done.accept(
+                outOfOrder.holdsAnyOf(records.getProducerId())
+                    ? Replies.of(Status.NOT_YET, "the batch may yet be stored")
+                    : ifAbsent);
           }
         };
     term.barrier(Replies.then(look, done));
@@ -177,6 +190,8 @@ final class DataService implements Service {
     if (!Payloads.areIntact(records)) {
       host.observer().on(Observer.Event.DAMAGE_REFUSED, replica.id());
       done.accept(Replies.of(Status.OVERLOADED, "the batch was damaged on its way to the leader"));
+    } else if (records.hasTooFar()) {
+      done.accept(Replies.refused(records.getTooFar().getRefusal()));
     } else if (tooFew != null) {
       done.accept(tooFew);
     } else if (full != 0 || records.getSerializedSize() > writes.diskRoomBytes()) {
@@ -221,6 +236,12 @@ final class DataService implements Service {
             scheduledDelivery.onScheduled(records);
           }
         });
+    scheduledDelivery.onProposed(records);
+  }
+
+  private void appendUnparked(Records records, Consumer<Reply> done) {
+    append(records, done);
+    lastUnparkedIndex = term.lastIndex();
   }
 
   private boolean hasUnrecordedLoss(Records records) {

@@ -58,6 +58,12 @@ final class OutOfOrderBatches {
     List.copyOf(gaps.keySet()).forEach(this::unpark);
   }
 
+  /** Whether a batch of this producer may yet be appended from here. */
+  boolean holdsAnyOf(long producer) {
+    Gap gap = gaps.get(producer);
+    return gap != null && !gap.parked().isEmpty();
+  }
+
   void answerOrPark(Records records, Reply reply, Consumer<Reply> done) {
     if (reply.getStatus() == Status.SEQUENCE_GAP) {
       park(records, reply, done);

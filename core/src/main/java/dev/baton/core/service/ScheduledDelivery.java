@@ -34,6 +34,10 @@ final class ScheduledDelivery {
   /** Long waits are taken in steps, in case the wall clock is set meanwhile. */
   private static final long MAX_WAIT_MS = 10_000;
 
+  /** An entry with scheduled messages that the state does not show yet. */
+  private record Unfolded(long index, long soonestMs) {}
+
+  private final Deque<Unfolded> unfolded = new ArrayDeque<>(0);
   private final Host host;
   private final Replica replica;
   private final Leadership term;
@@ -44,6 +48,7 @@ final class ScheduledDelivery {
   private Scheduler.@Nullable Timer timer;
   private long timerDueMs = Long.MAX_VALUE;
   private long lastAppendMs;
+  private boolean knowsInherited;
 
   /** One delivery at a time, and none until the inherited entries have committed. */
   private boolean busy = true;
@@ -90,9 +95,67 @@ final class ScheduledDelivery {
     return Math.max(nowMs, Math.min(lastAppendMs, latestDueMs));
   }
 
+  /**
+   * Gives the batch as it is to be appended now. Records whose time is past stay in their places
+   * among their producer's others, unless that would put them ahead of one that is due no later. It
+   * is still marked as too far ahead only if most members' clocks find it so.
+   */
+  Records settleTimes(Records sent) {
+    if (sent.getScheduledCount() == 0) {
+      return sent;
+    }
+    Records.Builder records = sent.toBuilder().clearPast();
+    if (clocks.appendMs() >= sent.getTooFar().getUntilMs()) {
+      records.clearTooFar();
+    }
+    Records.Past past = sent.getPast();
+    if (sent.hasPast() && past.getDueMs() <= clocks.passedMs() && past.getDueMs() < soonestMs()) {
+      records
+          .setPayload(past.getPayload())
+          .setChecksum(past.getChecksum())
+          .setMaxTimestamp(past.getMaxTimestamp())
+          .clearScheduled()
+          .addAllScheduled(
+              sent.getScheduledList().stream()
+                  .filter(message -> message.getDueMs() > past.getDueMs())
+                  .toList());
+    }
+    return records.build();
+  }
+
+  /** To be called just after the batch has been proposed. */
+  void onProposed(Records records) {
+    if (records.getScheduledCount() > 0) {
+      unfolded().add(new Unfolded(term.lastIndex(), soonestMs(records)));
+    }
+  }
+
+  /** Of all messages that are pending, or will be once the log has committed. */
+  private long soonestMs() {
+    if (!knowsInherited) {
+      knowsInherited = true;
+      replica.tail().forEach(entry -> onProposed(entry.getRecords()));
+    }
+    return unfolded().stream()
+        .mapToLong(Unfolded::soonestMs)
+        .reduce(replica.state().data().schedule().nextDueMs(), Math::min);
+  }
+
+  private Deque<Unfolded> unfolded() {
+    while (!unfolded.isEmpty() && unfolded.getFirst().index() <= replica.state().index()) {
+      unfolded.removeFirst();
+    }
+    return unfolded;
+  }
+
+  private static long soonestMs(Records records) {
+    return records.getScheduledList().stream()
+        .mapToLong(Scheduled::getDueMs)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   void onScheduled(Records records) {
-    long soonestMs =
-        records.getScheduledList().stream().mapToLong(Scheduled::getDueMs).min().orElseThrow();
+    long soonestMs = soonestMs(records);
     if (!busy && soonestMs < timerDueMs) {
       wakeAt(soonestMs);
     }

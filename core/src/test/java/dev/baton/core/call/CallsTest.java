@@ -121,6 +121,7 @@ class CallsTest {
     routeTo(2, 1);
     call(idempotent(1));
     call(idempotent(2));
+    call(idempotent(3).clearProducerId());
     changeNodeState(two, nodeState -> nodeState.setLagMs(100));
     for (TestNode accuser : List.of(caller, three)) {
       changeNodeState(accuser, nodeState -> nodeState.addSuspects(Suspect.newBuilder().setNode(2)));
@@ -132,6 +133,7 @@ class CallsTest {
 
     assertThat(caller.host.directory().isUp(2)).isTrue();
     assertThat(sequencesAt(three)).containsExactly(1, 2);
+    assertThat(answers).as("but a plain batch waits for its answer").isEmpty();
   }
 
   @Test

@@ -97,7 +97,8 @@ class CodecTest {
                 .setRecords(stamped)
                 .build());
     assertThat(entry.featureLevel()).isEqualTo(stamp.featureLevel());
-    assertThat(generated(entry.records())).isEqualTo(stamped.build());
+    // Only a leader of an earlier release leaves these two in, and the fold passes over them.
+    assertThat(generated(entry.records())).isEqualTo(stamped.clearPast().clearTooFar().build());
   }
 
   @Property(tries = 200)

@@ -227,6 +227,11 @@ public final class Mirror implements RealmView {
   }
 
   @Override
+  public boolean isAboutToStop() {
+    return nodes.aboutToStop();
+  }
+
+  @Override
   public boolean isSlow() {
     return nodes.slow();
   }
@@ -234,6 +239,11 @@ public final class Mirror implements RealmView {
   @Override
   public boolean isCutOff() {
     return nodes.cutOff();
+  }
+
+  /** Whether it was starved when it last said if it is cut off. */
+  public boolean wasStarved() {
+    return nodes.starved();
   }
 
   @Override

@@ -20,7 +20,9 @@ record NodesSnapshot(
     Set<PartitionId> lostLeads,
     boolean vacating,
     boolean draining,
+    boolean aboutToStop,
     boolean slow,
+    boolean starved,
     boolean cutOff) {
 
   static NodesSnapshot of(Broker broker, Set<Integer> silent) {
@@ -33,7 +35,9 @@ record NodesSnapshot(
         broker.lostLeads(),
         broker.isVacating(),
         broker.isDraining(),
+        broker.isAboutToStop(),
         broker.isSlow(),
+        broker.isStarved(),
         broker.isCutOff());
   }
 }

@@ -122,8 +122,12 @@ final class BatchChecker {
       try (var each = whole.streamingIterator(buffers, RECORD_BYTES)) {
         splitter.split(whole, each, records);
       }
+      splitter.offerPast(
+          whole,
+          UnsafeByteOperations.unsafeWrap(bytes.array(), 0, bytes.limit()),
+          () -> whole.streamingIterator(buffers, RECORD_BYTES),
+          records);
     } else {
-
       records
           .setMaxTimestamp(scanner.maxTimestamp())
           .setPayload(UnsafeByteOperations.unsafeWrap(bytes.array(), 0, bytes.limit()))

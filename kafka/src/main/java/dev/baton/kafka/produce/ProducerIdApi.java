@@ -1,6 +1,7 @@
 package dev.baton.kafka.produce;
 
 import dev.baton.kafka.mirror.Mirror;
+import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.Exchange;
 import java.util.OptionalLong;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -27,13 +28,26 @@ public final class ProducerIdApi {
       exchange.answer(refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
       return;
     }
+    short epoch = (short) (mayBeUnnamedSarama(exchange, request) ? 1 : 0);
     broker.<OptionalLong>ask(
         (core, answer) -> answer.accept(core.nextProducerId()),
         id ->
             exchange.answer(
                 id.isPresent()
-                    ? new InitProducerIdResponseData().setProducerId(id.getAsLong())
+                    ? new InitProducerIdResponseData()
+                        .setProducerId(id.getAsLong())
+                        .setProducerEpoch(epoch)
                     : refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS)));
+  }
+
+  /**
+   * Its batches look like those of kafkajs, to whose epoch 0 a node may lend later ones. Sarama
+   * would reach those by itself, so it starts beyond 0. It alone gives no transaction timeout.
+   */
+  private static boolean mayBeUnnamedSarama(Exchange exchange, InitProducerIdRequestData request) {
+    return exchange.client().profile().library() == ClientLibrary.UNKNOWN
+        && exchange.version() < 2
+        && request.transactionTimeoutMs() == 0;
   }
 
   private static InitProducerIdResponseData refusal(Errors error) {

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.protobuf.ByteString;
 import dev.baton.core.model.Digests;
 import dev.baton.core.proto.Records;
+import dev.baton.core.proto.Scheduled;
 import dev.baton.kafka.wire.Limits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
@@ -19,6 +22,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.CloseableIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the scheduled records out of one Produce request's batches. */
@@ -64,7 +68,15 @@ final class ScheduleSplitter {
       while (records.hasNext()) {
         Record record = records.next();
         if (isScheduled(record)) {
-          long dueMs = dueMs(record, latestMs);
+          long dueMs = dueMs(record);
+          if (dueMs > latestMs) {
+            latestMs = dueMs;
+            entry
+                .getTooFarBuilder()
+                .setUntilMs(dueMs - HORIZON.toMillis())
+                .setRefusal(
+                    complaint("" + dueMs, "is more than " + HORIZON.toDays() + " days ahead"));
+          }
           ByteString payload = alone(record, codec);
           entry
               .addScheduledBuilder()
@@ -80,6 +92,50 @@ final class ScheduleSplitter {
       ByteString payload = bytesOf(others);
       entry.setPayload(payload).setChecksum(Digests.checksum(payload));
     }
+  }
+
+  /**
+   * Offers the leader a payload in which the records whose time is past keep their places, as when
+   * a producer relays them. This node's clock may be wrong, so the leader decides.
+   *
+   * @param sent the batch as it came
+   * @param records reads it once more
+   */
+  void offerPast(
+      RecordBatch batch,
+      ByteString sent,
+      Supplier<CloseableIterator<Record>> records,
+      Records.Builder entry) {
+    long nowMs = System.currentTimeMillis();
+    List<Scheduled> past =
+        entry.getScheduledList().stream().filter(it -> it.getDueMs() <= nowMs).toList();
+    if (past.isEmpty()) {
+      return;
+    }
+    ByteString payload = sent;
+    if (past.size() < entry.getScheduledCount()) {
+      Iterator<Scheduled> times = entry.getScheduledList().iterator();
+      Compression codec = Compression.of(batch.compressionType()).build();
+      try (var each = records.get();
+          MemoryRecordsBuilder kept = builder(codec, batch.sizeInBytes())) {
+        while (each.hasNext()) {
+          Record record = each.next();
+          if (!isScheduled(record) || times.next().getDueMs() <= nowMs) {
+            append(kept, record);
+          }
+        }
+        payload = bytesOf(kept);
+      }
+    }
+    entry
+        .getPastBuilder()
+        .setDueMs(past.stream().mapToLong(Scheduled::getDueMs).max().orElseThrow())
+        .setMaxTimestamp(
+            past.stream()
+                .mapToLong(Scheduled::getTimestamp)
+                .reduce(entry.getMaxTimestamp(), Math::max))
+        .setPayload(payload)
+        .setChecksum(Digests.checksum(payload));
   }
 
   private ByteString alone(Record record, Compression codec) {
@@ -115,7 +171,7 @@ final class ScheduleSplitter {
     return ByteString.copyFrom(bytes);
   }
 
-  private static long dueMs(Record record, long latestMs) {
+  private static long dueMs(Record record) {
     long dueMs = -1;
     for (Header header : record.headers()) {
       if (!header.key().equals(HEADER)) {
@@ -129,9 +185,6 @@ final class ScheduleSplitter {
         throw refusal(text, "must be a time in epoch milliseconds, as decimal digits");
       }
       dueMs = Long.parseLong(text);
-      if (dueMs > latestMs) {
-        throw refusal(text, "is more than " + HORIZON.toDays() + " days ahead");
-      }
     }
     return dueMs;
   }
@@ -148,6 +201,10 @@ final class ScheduleSplitter {
   }
 
   private static InvalidRecordException refusal(String value, String fault) {
-    return new InvalidRecordException("The header " + HEADER + "=\"" + value + "\" " + fault);
+    return new InvalidRecordException(complaint(value, fault));
+  }
+
+  private static String complaint(String value, String fault) {
+    return "The header " + HEADER + "=\"" + value + "\" " + fault;
   }
 }

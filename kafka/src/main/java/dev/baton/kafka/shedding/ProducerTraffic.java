@@ -103,7 +103,7 @@ public final class ProducerTraffic {
       Runnable release = hold(arrival, write);
       scheduler.after(HEAD_START_MS, () -> afterFormerLeaders(partition, release));
       scheduler.after(Leaders.NEWCOMERS_MS, () -> admitted.remove(arrival));
-    } else if (isInLull(client) && redirects.of(broker.route(partition)) != null) {
+    } else if (isToGoInLull(client) && redirects.of(broker.route(partition)) != null) {
       // It may be the first of a burst.
       scheduler.after(BURST_MS, hold(arrival, write));
     } else {
@@ -141,15 +141,20 @@ public final class ProducerTraffic {
     };
   }
 
-  private boolean isInLull(Client client) {
+  /**
+   * No lull is sure to last for the refusal's round trip. So a producer that needs one is forwarded
+   * for as long as this node stays, and refused only to spare it a close at a worse moment.
+   */
+  private boolean isToGoInLull(Client client) {
     ClientProfile profile = client.profile();
     return profile.library().redirection() == Redirection.REFUSE_IN_LULL
+        && broker.isAboutToStop()
         && client.requestsInFlight() == 1
         && scheduler.nowMs() >= profile.lullFromMs();
   }
 
   private boolean refusesInLull(Arrival arrival) {
-    if (isInLull(arrival.client()) && sentOn.add(arrival)) {
+    if (isToGoInLull(arrival.client()) && sentOn.add(arrival)) {
       scheduler.after(Leaders.NEWCOMERS_MS, () -> sentOn.remove(arrival));
     }
     return sentOn.contains(arrival);

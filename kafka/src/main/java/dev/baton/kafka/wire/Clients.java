@@ -28,15 +28,29 @@ public final class Clients {
     this.answerTurns = new AnswerTurns(scheduler);
   }
 
-  /** While the node is cut off it has no clients. */
+  /** While the node is cut off it has no clients, but for those that a starved one keeps. */
   public void followCutOff() {
     if (broker.isCutOff()) {
-      connected.forEach(Client::hangUp);
+      for (Client client : connected) {
+        if (!broker.wasStarved() || losesOnlyTime(client)) {
+          client.hangUp();
+        }
+      }
     }
   }
 
-  boolean isStarved() {
-    return broker.isStarved();
+  boolean isTooStarvedFor(Client client) {
+    return broker.isStarved() && losesOnlyTime(client);
+  }
+
+  /**
+   * A starved node drops clients, with their answers, only to save them time. A producer that would
+   * repeat, reorder or lose batches by that is served slowly, and sent on as in a move.
+   */
+  private static boolean losesOnlyTime(Client client) {
+    ClientProfile profile = client.profile();
+    return profile.produceVersion() < 0
+        || (profile.isIdempotentProducer() && profile.has(ClientLibrary.Trait.SURVIVES_CLOSE));
   }
 
   public Collection<Client> all() {

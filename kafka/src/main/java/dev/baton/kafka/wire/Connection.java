@@ -110,7 +110,7 @@ final class Connection implements ClientSocket.Owner {
 
   @Override
   public void received(ByteBuffer bytes) {
-    if (clients.isStarved()) {
+    if (clients.isTooStarvedFor(client)) {
       hangUp();
     }
     if (state == State.GONE) {

@@ -1,6 +1,7 @@
 package dev.baton.kafka.wire;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.kafka.socket.ClientSocket;
 import io.netty.channel.EventLoop;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlowTransfers {
   private static final int CHECK_MS = 500;
+  private static final int LATE_MS = 100;
+
+  /** A check that is late shows that this node has stalled, and says nothing of the client. */
+  private interface Check {
+    void run(boolean onTime);
+  }
 
   private final ClientSocket socket;
   private final EventLoop loop;
@@ -38,12 +45,12 @@ final class SlowTransfers {
   void watchArrival(int requestBytes, ConnectionBudget budget, LongSupplier missingBytes) {
     arrivalCheck =
         repeat(
-            new Runnable() {
+            new Check() {
               long missingBefore = missingBytes.getAsLong();
               int waitedMs;
 
               @Override
-              public void run() {
+              public void run(boolean onTime) {
                 long missing = missingBytes.getAsLong();
                 boolean inTheWay =
                     (room.requests.isAwaited() && requestBytes > Limits.SMALL_REQUEST_BYTES)
@@ -51,7 +58,10 @@ final class SlowTransfers {
                 waitedMs += CHECK_MS;
                 if (waitedMs >= Limits.REQUEST_ARRIVAL_MS) {
                   drop.accept("a request took over " + Limits.REQUEST_ARRIVAL_MS + " ms");
-                } else if (inTheWay && isTooSlow(missingBefore, missing)) {
+                } else if (inTheWay
+                    && onTime
+                    && !socket.hasUnread()
+                    && isTooSlow(missingBefore, missing)) {
                   drop.accept("its request arrives too slowly, and others wait for its room");
                 }
                 missingBefore = missing;
@@ -82,10 +92,10 @@ final class SlowTransfers {
     }
   }
 
-  private void checkUnsent() {
+  private void checkUnsent(boolean onTime) {
     long before = countedUnsentBytes;
     countUnsent();
-    if (room.unsent.isAwaited() && isTooSlow(before, countedUnsentBytes)) {
+    if (onTime && room.unsent.isAwaited() && isTooSlow(before, countedUnsentBytes)) {
       drop.accept("it reads its answers too slowly, and others wait for their room");
     }
   }
@@ -95,7 +105,18 @@ final class SlowTransfers {
         && (bytesLeftBefore - bytesLeft) * (Limits.CROWDED_TRANSFER_MS / CHECK_MS) < bytesLeft;
   }
 
-  private Future<?> repeat(Runnable check) {
-    return loop.scheduleWithFixedDelay(check, CHECK_MS, CHECK_MS, MILLISECONDS);
+  private Future<?> repeat(Check check) {
+    var timed =
+        new Runnable() {
+          long lastNanos = System.nanoTime();
+
+          @Override
+          public void run() {
+            long sinceMs = NANOSECONDS.toMillis(System.nanoTime() - lastNanos);
+            lastNanos = System.nanoTime();
+            check.run(sinceMs < CHECK_MS + LATE_MS);
+          }
+        };
+    return loop.scheduleWithFixedDelay(timed, CHECK_MS, CHECK_MS, MILLISECONDS);
   }
 }

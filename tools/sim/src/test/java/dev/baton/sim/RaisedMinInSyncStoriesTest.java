@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A min.insync.replicas is raised for a topic whose cluster does not have the catalog. */
 class RaisedMinInSyncStoriesTest extends OperatorStories {
@@ -41,15 +43,24 @@ class RaisedMinInSyncStoriesTest extends OperatorStories {
     assertThat(raise().getStatus()).isEqualTo(Status.OK);
   }
 
-  @Test
-  void itBindsLeadersWhoseCopiesOfTheCatalogLackIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itBindsLeadersWhoseCopiesOfTheCatalogLackIt(boolean afterPowerLoss) {
     List<Integer> stale = realm.cluster(NEW).stream().map(Machine::id).toList();
-    wires.alter(
-        (_, to, message) ->
-            stale.contains(to) && message.getPartition() == PartitionId.CATALOG.packed(),
-        message -> message.toBuilder().clearKind().build());
+    var lag =
+        wires.alter(
+            (_, to, message) ->
+                stale.contains(to) && message.getPartition() == PartitionId.CATALOG.packed(),
+            message -> message.toBuilder().clearKind().build());
     assertThat(raise().getStatus()).isEqualTo(Status.OK);
     wires.cut(realm.cluster(OLD), realm.cluster(NEW));
+    if (afterPowerLoss) {
+      lag.mend();
+      realm.cluster(NEW).forEach(Machine::powerOff);
+      realm.cluster(NEW).forEach(Machine::start);
+      scenario.runUntil("they serve", () -> realm.serving().size() == 6);
+      scenario.runFor(3_000);
+    }
     producer.store(0);
 
     depose(Machine::kill);

@@ -13,13 +13,11 @@ import dev.baton.sim.check.Timed;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.Machine;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scheduled messages through faults and moves. The number is a row in known-failures.md. */
 class ScheduleStoriesTest extends Stories {
@@ -62,26 +60,6 @@ class ScheduleStoriesTest extends Stories {
     scenario.runFor(11_000);
 
     assertThat(scenario.readAll(partition)).hasSize(2).first().returns(first, Batch::getPayload);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a record whose time is past is delivered like any other, behind later plain ones",
-      withExceptions = AssertionError.class)
-  void aRecordWhoseTimeIsPastKeepsItsPlaceAmongItsProducersOthers() {
-    start(3, 0);
-    var producer = new Producer(scenario.clients(), partition);
-
-    producer.schedule(0, List.of(-60_000L));
-    producer.produce(1);
-    scenario.drain(List.of(producer));
-    scenario.runFor(1_000);
-
-    // Each scheduled message is made by a writer of its own, after the producer.
-    assertThat(scenario.readAll(partition))
-        .extracting(batch -> batch.getPayload().toStringUtf8())
-        .hasSize(2)
-        .isSortedAccordingTo(Comparator.reverseOrder());
   }
 
   @Test

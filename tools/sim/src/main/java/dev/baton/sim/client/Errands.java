@@ -88,7 +88,7 @@ public final class Errands {
   }
 
   /** Sends one batch without idempotence, once. */
-  void writeOnce(
+  public void writeOnce(
       Connection through,
       PartitionId partition,
       boolean schedules,

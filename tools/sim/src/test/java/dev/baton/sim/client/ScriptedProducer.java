@@ -6,6 +6,7 @@ import dev.baton.core.model.Requests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
 import dev.baton.sim.Scenario;
 import dev.baton.sim.world.Machine;
 import java.util.ArrayList;
@@ -45,25 +46,46 @@ public final class ScriptedProducer {
   }
 
   public Optional<Reply> send(int sequence, Machine through, Consumer<Records.Builder> change) {
+    return scenario.ask(through.process(), sending(sequence, change));
+  }
+
+  /** Sends to the leader, and does not wait for the answer. */
+  public void post(int sequence) {
+    Connection leader = scenario.clients().connectTo(scenario.leader(partition).process());
+    sending(sequence, _ -> {}).accept(leader, _ -> {});
+  }
+
+  /** Asks the leader whether the batch is stored, as a port does that would refuse it. */
+  public Optional<Reply> findRetry(int sequence) {
+    var find = Request.newBuilder().setFindRetry(recordsOf(sequence).clearPayload()).build();
+    return scenario.ask(
+        scenario.leader(partition).process(),
+        (via, next) -> via.call(partition, "find a retry", find, _ -> {}, next));
+  }
+
+  private Records.Builder recordsOf(int sequence) {
     while (made.size() <= sequence) {
       made.add(batches.make(1, List.of()));
     }
+    return made.get(sequence).records().setProducerId(id).setFirstSequence(sequence);
+  }
+
+  private Scenario.Errand<Reply> sending(int sequence, Consumer<Records.Builder> change) {
+    Records.Builder records = recordsOf(sequence);
     Batches.Parcel parcel = made.get(sequence);
-    var records = parcel.records().setProducerId(id).setFirstSequence(sequence);
     change.accept(records);
-    return scenario.ask(
-        through.process(),
-        (via, next) ->
-            via.call(
-                partition,
-                parcel.batch(),
-                Requests.write(Entry.newBuilder().setRecords(records)),
-                reply -> {
-                  if (Replies.isOk(reply)) {
-                    scenario.clients().checks().placed(parcel.batch(), reply.getOffset());
-                  }
-                },
-                next));
+    return (via, next) ->
+        via.call(
+            partition,
+            parcel.batch(),
+            Requests.write(Entry.newBuilder().setRecords(records)),
+            reply -> {
+              if (Replies.isOk(reply)
+                  && (records.getScheduledCount() == 0 || reply.getOffset() >= 0)) {
+                scenario.clients().checks().placed(parcel.batch(), reply.getOffset());
+              }
+            },
+            next);
   }
 
   /** Sends to the leader, which must acknowledge, and gives the offset. */

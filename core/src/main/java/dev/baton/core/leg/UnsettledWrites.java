@@ -1,0 +1,82 @@
+package dev.baton.core.leg;
+
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * Batches without sequence numbers that were appended in a term that has ended. The next leader
+ * mostly commits them, and a producer that is told "unknown" stores them again. So their answers
+ * wait a little for this replica to fold in their places.
+ */
+final class UnsettledWrites {
+  private static final long WAIT_MS = 1_000;
+
+  /**
+   * For a slow or starved node, which reads the next leader's entries late. Clients wait for 30 s.
+   */
+  private static final long STARVED_WAIT_MS = 20_000;
+
+  private static final Reply UNKNOWN = Replies.of(Status.OUTCOME_UNKNOWN);
+
+  private record Write(long index, long leg, long term, long sinceMs, Consumer<Reply> done) {}
+
+  private final Host host;
+  private final Deque<Write> writes = new ArrayDeque<>(0);
+  private boolean expiryDue;
+
+  UnsettledWrites(Host host) {
+    this.host = host;
+  }
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  void add(long index, long leg, long term, Consumer<Reply> done) {
+    writes.add(new Write(index, leg, term, host.scheduler().nowMs(), done));
+    expireLater();
+  }
+
+  /** An entry is the one that was appended at its index if it has that leg and term. */
+  void onFolded(long index, long leg, long term, Reply outcome) {
+    while (!writes.isEmpty()) {
+      Write first = writes.getFirst();
+      boolean ofItsTerm = leg == first.leg() && term == first.term();
+      boolean ofLaterTerm = leg > first.leg() || (leg == first.leg() && term > first.term());
+      if (index < first.index() && !ofLaterTerm) {
+        return;
+      }
+      answerFirst(index == first.index() && ofItsTerm ? outcome : UNKNOWN);
+    }
+  }
+
+  private void expireLater() {
+    if (!expiryDue && !writes.isEmpty()) {
+      expiryDue = true;
+      host.scheduler().after(WAIT_MS, this::expire);
+    }
+  }
+
+  private void expire() {
+    expiryDue = false;
+    long waitMs = isBehind() ? STARVED_WAIT_MS : WAIT_MS;
+    while (!writes.isEmpty() && host.scheduler().nowMs() - writes.getFirst().sinceMs() >= waitMs) {
+      answerFirst(UNKNOWN);
+    }
+    expireLater();
+  }
+
+  private boolean isBehind() {
+    return host.directory().starvation().isOn() || host.directory().isSlow(host.node());
+  }
+
+  /** Not from within the fold. */
+  private void answerFirst(Reply reply) {
+    Consumer<Reply> done = writes.removeFirst().done();
+    host.scheduler().soon(() -> done.accept(reply));
+  }
+}

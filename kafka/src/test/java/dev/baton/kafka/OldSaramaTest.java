@@ -1,0 +1,61 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** Sarama before 1.50, with a client id of its own. Any retry can reorder its messages. */
+class OldSaramaTest extends OnFakeRealm {
+  @Test
+  void aMoveNeverRefusesIt() throws Exception {
+    moveAway();
+    realm.run(() -> realm.old.vacating = true);
+
+    send(1);
+
+    assertThat(nextError()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void itDoesNotGetTheEpochByWhichKafkajsIsLentOthers() throws IOException {
+    assertThat(firstEpoch(60_000)).as("kafkajs").isZero();
+    assertThat(firstEpoch(0)).as("Sarama").isPositive();
+  }
+
+  private short firstEpoch(int transactionTimeoutMs) throws IOException {
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(null)
+            .setTransactionTimeoutMs(transactionTimeoutMs);
+    return client.call(request, 1, InitProducerIdResponseData.class).producerEpoch();
+  }
+
+  private void moveAway() throws IOException {
+    realm.stopClock();
+    client.call(metadata(TOPIC), 13, MetadataResponseData.class);
+    realm.move(TOPIC, 0);
+    realm.skipMs(5_000);
+  }
+
+  private void send(int requests) throws Exception {
+    for (int i = 0; i < requests; i++) {
+      client.send(produce(0, LibrariesTest.withZeroSequence((short) -1)), 7);
+    }
+    Thread.sleep(200);
+    realm.skipMs(10);
+  }
+
+  private Errors nextError() throws IOException {
+    return Errors.forCode(only(client.receive(ProduceResponseData.class)).errorCode());
+  }
+}

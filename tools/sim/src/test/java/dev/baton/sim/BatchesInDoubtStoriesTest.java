@@ -1,0 +1,88 @@
+package dev.baton.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.proto.Entry;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a producer is told of a batch that is on its way into the log. */
+class BatchesInDoubtStoriesTest extends Stories {
+  @Test
+  void aDeposedLeaderAcknowledgesAPlainBatchThatItsSuccessorHasCommitted() {
+    start(3, 0);
+    Machine first = leader();
+
+    Reply reply = writeAcrossADeposal(lose((_, to, it) -> to == first.id() && it.hasAck()));
+
+    assertThat(reply.getStatus()).isEqualTo(Status.OK);
+    assertThat(scenario.readAll(partition)).hasSize(2);
+  }
+
+  @Test
+  void butNotOneWhosePlaceHasGoneToAnother() {
+    start(3, 0);
+
+    Reply reply = writeAcrossADeposal(lose((_, _, it) -> appending(Entry::hasRecords).test(it)));
+
+    assertThat(reply.getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
+    assertThat(scenario.readAll(partition)).hasSize(1);
+  }
+
+  @Test
+  void aBatchThatWaitsForRoomIsNotCalledNotStored() {
+    start(Layout.roomy(3, 0), 1, it -> it.limitHeap(64 << 20));
+    scenario.clients().padBatches(900_000);
+    realm.machines().forEach(machine -> machine.drive().slowDownEvenly(100));
+    var producer = new ScriptedProducer(scenario, partition);
+    for (int sequence = 0; sequence < 5; sequence++) {
+      producer.post(sequence);
+      scenario.runFor(5);
+    }
+
+    assertThat(producer.findRetry(4)).map(Reply::getStatus).contains(Status.OK);
+  }
+
+  @Test
+  void norIsOneThatWaitsForItsPredecessor() {
+    start(3, 0);
+    var producer = new ScriptedProducer(scenario, partition);
+    IntStream.range(0, 2).forEach(producer::store);
+    producer.post(3);
+    scenario.runFor(10);
+
+    assertThat(producer.findRetry(3)).map(Reply::getStatus).contains(Status.NOT_YET);
+    producer.store(2);
+    assertThat(producer.findRetry(3)).map(Reply::getStatus).contains(Status.OK);
+  }
+
+  private Wires.Mend lose(Wires.Filter which) {
+    return wires.alter(
+        (from, to, it) -> isOurs(it) && which.matches(from, to, it),
+        _ -> PeerMessage.getDefaultInstance());
+  }
+
+  /** The loss lasts until the next leader is open, which then takes one other batch. */
+  private Reply writeAcrossADeposal(Wires.Mend loss) {
+    List<Optional<Reply>> replies = new ArrayList<>();
+    errands.writeOnce(
+        scenario.clients().connectTo(leader().process()), partition, false, replies::add);
+    scenario.runFor(50);
+    Machine deposed = depose(Machine::pause);
+    loss.mend();
+    new ScriptedProducer(scenario, partition).store(0);
+    deposed.resume();
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+    return replies.getFirst().orElseThrow();
+  }
+}

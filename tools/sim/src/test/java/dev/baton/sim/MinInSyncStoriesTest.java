@@ -1,0 +1,82 @@
+package dev.baton.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.TopicSetting;
+import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Status;
+import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.ArrayList;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Topics that are created with a min.insync.replicas above a majority. */
+class MinInSyncStoriesTest extends Stories {
+  @Test
+  void aMemberThatStaysBehindPutsNoOtherOutOfSync() {
+    start(5, 0);
+    assertThat(create(scenario.anyServer(), 5, 4).getStatus()).isEqualTo(Status.OK);
+    var strict = new ScriptedProducer(scenario, partition);
+    var steady = new ScriptedProducer(scenario, partition);
+    strict.store(0);
+    Machine slower = follower(1);
+    dropAcksOf(follower(0));
+    Wires.Mend acks = dropAcksOf(slower);
+    strict.send(1, leader());
+    scenario.runFor(1_000);
+    slower.drive().slowDownEvenly(30);
+    acks.mend();
+    for (int sequence = 0; sequence < 3; sequence++) {
+      steady.send(sequence, leader(), it -> it.setAnyQuorum(true));
+      scenario.runFor(500);
+    }
+
+    for (int sequence = 1; sequence < 200; sequence++) {
+      steady.send(sequence + 2, leader(), it -> it.setAnyQuorum(true));
+      strict.store(sequence);
+    }
+  }
+
+  @Test
+  void itBindsALeaderWhoseCopyOfTheCatalogLacksTheTopic() {
+    start(3, 0);
+    Machine stale = scenario.followers(PartitionId.CATALOG).getLast();
+    wires.alter(
+        (_, to, it) -> to == stale.id() && it.getPartition() == PartitionId.CATALOG.packed(),
+        it -> it.toBuilder().clearKind().build());
+    create(scenario.leader(PartitionId.CATALOG).process(), 3, 3);
+    for (int tries = 0; tries < 10 && !leader().equals(stale); tries++) {
+      depose(Machine::pause).resume();
+      scenario.runFor(200);
+    }
+    assertThat(leader().process().broker().catalog().topic("strict")).isNull();
+    var producer = new ScriptedProducer(scenario, partition);
+
+    follower(0).kill();
+    scenario.runFor(100);
+
+    assertThat(producer.send(0, follower(1))).map(Reply::getStatus).contains(Status.OVERLOADED);
+  }
+
+  private Wires.Mend dropAcksOf(Machine member) {
+    return wires.alter(
+        (from, _, it) -> from == member.id() && isOurs(it), _ -> PeerMessage.getDefaultInstance());
+  }
+
+  /** The story goes on with this topic. */
+  private Reply create(Incarnation server, int replicas, int minInSync) {
+    var config = Map.of(TopicSetting.MIN_INSYNC_REPLICAS, "" + minInSync);
+    var replies = new ArrayList<Reply>();
+    server.run(() -> server.broker().topics().create("strict", 1, replicas, config, replies::add));
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+    scenario.clients().discover(server.broker().catalog().topic("strict"));
+    partition = new PartitionId(server.broker().catalog().topic("strict").getNumber(), 0);
+    scenario.runFor(1_000);
+    return replies.getFirst();
+  }
+}
