@@ -18,5 +18,5 @@ keeps its socket. `LateRequestTest.aDeletionThatAProxyHeldUpSparesNewerCommits` 
 **Cost.** A change takes a round trip longer, and the client's delay of acknowledgements, which is up to 40 ms on Linux. One whose client
 does not answer in 5 s is refused, and may be sent again. Requests over 64 KiB are not probed.
 
-**Tests.** `LateChangesTest.aChangeIsMadeOnlyOnceItsClientsEndHasAnswered` and
+**Tests.** `LateChangesTest.aChangeIsMadeOnlyOnceItsClientsEndHasAnswered`, `GateTest.aChangeBeginsOnlyOnceItsClientHasTheAnswersFirstByte` and
 `LateRequestTest.aResetOrDeletionThatTheNetworkHeldUpSparesNewerCommits`.

@@ -14,6 +14,7 @@ import dev.baton.server.admin.AdminRoute;
 import dev.baton.server.admin.HttpCall;
 import dev.baton.server.net.Address;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.RecordComponent;
 import java.net.Socket;
 import java.util.Arrays;
@@ -131,6 +132,24 @@ class GateTest {
           .containsExactly(Outcome.UNKNOWN, Outcome.POSTPONED);
     }
     assertThat(node.asked).isEmpty();
+  }
+
+  @Test
+  void aChangeBeginsOnlyOnceItsClientHasTheAnswersFirstByte() throws Exception {
+    var unread = new LinkedBlockingQueue<Integer>();
+    try (Socket client = Loopback.connect(node.port)) {
+      InputStream answer = client.getInputStream();
+      node.audit.beforeAnswer = () -> CloseHelper.close(() -> unread.add(answer.available()));
+      String request =
+          "POST /v1/move/release HTTP/1.1\r\nAuthorization: Bearer "
+              + Loopback.SECRET
+              + "\r\nContent-Length: 2\r\n\r\n{}";
+      client.getOutputStream().write(request.getBytes(UTF_8));
+
+      assertThat(Loopback.next(unread)).isOne();
+      Loopback.next(unread);
+      assertThat(new String(answer.readAllBytes(), UTF_8)).startsWith("HTTP/1.1 ");
+    }
   }
 
   @Test
