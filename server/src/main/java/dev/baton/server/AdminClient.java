@@ -44,10 +44,11 @@ public final class AdminClient {
   private static final int MAX_OPINIONS = 3;
 
   /**
-   * Only the first seed can start a cluster, and only a node that kept its disk can recover one.
+   * Only the first seed can start a cluster, and only a node that kept its disk can recover or
+   * abandon one.
    */
   private static final Set<AdminRoute> FOR_CERTAIN_NODES =
-      Set.of(AdminRoute.INIT, AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER);
+      Set.of(AdminRoute.INIT, AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER, AdminRoute.ABANDON);
 
   /** A node of a released build would judge these by its own routes and links. */
   private static final Set<AdminRoute> VERDICTS =

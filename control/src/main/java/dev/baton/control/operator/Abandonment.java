@@ -101,7 +101,9 @@ final class Abandonment {
             host, inquiries, heirs.stream().flatMap(this::nodesOf).toList(), this::veto);
     Runnable survey =
         () -> holdingsPoll.take(round, inventory -> giveUp(inventory, done, failed), failed);
-    if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
+    if (catalog.content().clusters().isEmpty()) {
+      failed.accept(HoldingsPoll.noCatalog(host.node()));
+    } else if (catalog.content().clusters().stream().noneMatch(it -> it.getName().equals(lost))) {
       failed.accept(Replies.refused("no cluster is named " + lost));
     } else if (heirs.isEmpty()) {
       failed.accept(Replies.refused("no other cluster could go on without " + lost));
@@ -246,13 +248,12 @@ final class Abandonment {
   private boolean canRetireAsItIs(List<Survey.Item> items) {
     return catalog.content().move().getState() == Move.State.RUNNING
         && !catalog.content().home().equals(lost)
-        && items.stream()
-            .map(Survey.Item::route)
-            .noneMatch(
-                it ->
-                    Routes.isPlannedOn(it, lost)
-                        || Routes.hasHistoryOn(it, lost)
-                        || it.getStandbys().getCluster().equals(lost));
+        && items.stream().map(Survey.Item::route).noneMatch(it -> reliesOn(it, lost));
+  }
+
+  /** History there does not count: it has been written off, and is released by the retirement. */
+  static boolean reliesOn(Route route, String lost) {
+    return Routes.isPlannedOn(route, lost) || route.getStandbys().getCluster().equals(lost);
   }
 
   private static List<Copy> bestFirst(Survey.Item item, Inventory inventory) {

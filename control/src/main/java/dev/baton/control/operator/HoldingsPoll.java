@@ -37,6 +37,11 @@ record HoldingsPoll(
         .build();
   }
 
+  static Reply noCatalog(int node) {
+    return Replies.of(
+        Status.NOT_YET, "node " + node + " has no copy of the catalog: ask one that kept its disk");
+  }
+
   static Reply waitFor(List<Integer> nodes) {
     return Replies.of(
         Status.NOT_YET,

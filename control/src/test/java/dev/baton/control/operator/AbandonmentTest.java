@@ -39,6 +39,15 @@ class AbandonmentTest {
     assertThat(wouldEnd(BOTH, on("new").addFormer(lost).setStandbys(OLD))).isTrue();
   }
 
+  @Test
+  void norDoesItKeepTheLostClusterFromRetiringBesideAHold() {
+    Seats lost = Seats.newBuilder().setCluster("lost").addNodes(2).build();
+
+    assertThat(Abandonment.reliesOn(on("new").addFormer(lost).setStandbys(OLD).build(), "lost"))
+        .isFalse();
+    assertThat(Abandonment.reliesOn(on("new").setStandbys(lost).build(), "lost")).isTrue();
+  }
+
   private static Route.Builder on(String cluster) {
     return Route.newBuilder().setLeg(Leg.newBuilder().setCluster(cluster));
   }

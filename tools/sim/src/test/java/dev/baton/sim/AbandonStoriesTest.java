@@ -25,6 +25,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
 import dev.baton.sim.world.Dice;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
@@ -34,6 +35,7 @@ import dev.baton.sim.world.Witness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -435,6 +437,27 @@ class AbandonStoriesTest extends Stories {
 
     assertThat(losses).map(Losses.Loss::kind).containsOnly(Losses.Kind.EVERYTHING);
     assertThat(writeUnchecked("new", 1)).isGreaterThan(used);
+  }
+
+  @Test
+  void aSurvivorWithNoCopyOfTheCatalogSendsTheOperatorToAnother() {
+    start(3, 3);
+    hold();
+    realm.cluster(NEW).forEach(Machine::powerOff);
+    Machine blank = realm.cluster(OLD).getFirst();
+    blank.powerOff();
+    blank.wipe();
+    blank.start();
+    scenario.runFor(11_000);
+    var refusal = new AtomicReference<Reply>();
+
+    Incarnation server = blank.process();
+    server.run(
+        () -> server.operator().abandon(new AbandonRequest(NEW, false), _ -> {}, refusal::set));
+    scenario.runUntil("it is answered", () -> refusal.get() != null);
+
+    assertThat(refusal.get().getStatus()).isEqualTo(Status.NOT_YET);
+    assertThat(refusal.get().toString()).contains("no copy of the catalog");
   }
 
   @Test
