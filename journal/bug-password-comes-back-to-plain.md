@@ -1,14 +1,20 @@
-# Deleting a credential gives PLAIN the replaced password back
+# Deleting a credential gave PLAIN the replaced password back
 
-**Found by** a model tester of the [fix for PLAIN](bug-old-password-works-with-plain.md). It is open.
+**Found by** a model tester of the [fix for PLAIN](bug-old-password-works-with-plain.md).
 
-**How it shows.** `baton user add` stores a password for both SCRAM mechanisms. A new one is set for SCRAM-SHA-512, and
-PLAIN refuses the old. That credential is then deleted, to shut the user out, and PLAIN takes the old password again.
+**How it showed.** `baton user add` stores a password for both SCRAM mechanisms. A new one was set for SCRAM-SHA-512, and
+PLAIN refused the old. That credential was then deleted, to shut the user out, and PLAIN took the old password again.
 
-**Cause.** Only the newer credential says that the other was replaced, and that goes when it is deleted.
+**Cause.** Only the newer credential said that the other was replaced, and that went when it was deleted.
 
-**Why it is open.** The mark belongs on the older credential. The fold can only replace a credential whole, so marking it
-could undo a new password that was set at the same time. A sound fix changes the fold, and so needs a feature level.
-`baton user remove` deletes both credentials, and is safe.
+**Fix.** The catalog's leader amends such a deletion, so that it also stores the older credential again with the deleted
+one as its `successor`. PLAIN must match both. So it takes neither of two different passwords, and still takes one that
+was set for each mechanism in turn. The fold is unchanged.
 
-**Test.** `AccessAdminTest.aReplacedPasswordStaysOutOfPlainWhenItsSuccessorIsDeleted`, which is expected to fail.
+**Rejected.** Amending it at the port could undo a password that is set at the same time. The leader knows what it has
+proposed, and lets changes of one user in one at a time.
+
+**Cost.** The deleted credential's salted keys stay in the catalog until the other is set again or deleted. Nothing is
+marked while an earlier release leads the catalog, and a node of an earlier release ignores the mark.
+
+**Tests.** `AccessAdminTest.aReplacedPasswordStaysOutOfPlainWhenItsSuccessorIsDeleted` and `PasswordStoriesTest`.

@@ -33,21 +33,29 @@ final class CatalogService implements Service {
   /** Every node holds the catalog, and needs several times its size to save or send it. */
   private static final int HEAP_SHARE = 16;
 
+  /** One that a node leads takes half of this, and any partition may come to any node. */
+  private static final int HEAP_BYTES_PER_PARTITION = 10 << 10;
+
+  private static final int MIN_PARTITIONS = 5_000;
+
   private final Replica replica;
   private final Leadership term;
   private final LogService log;
   private final long maxBytes;
+  private final long maxPartitions;
 
   /** How many proposals that have yet to commit alter each subject, by their effects. */
   private final Map<Integer, Map<UUID, Integer>> proposed = new HashMap<>();
 
   private long proposedBytes;
+  private long proposedPartitions;
 
   CatalogService(Replica replica, Leadership term, long heapBytes) {
     this.replica = replica;
     this.term = term;
     this.log = new LogService(term);
     this.maxBytes = Math.clamp(heapBytes / HEAP_SHARE, MIN_BYTES, MAX_BYTES);
+    this.maxPartitions = Math.max(heapBytes / HEAP_BYTES_PER_PARTITION, MIN_PARTITIONS);
   }
 
   @Override
@@ -75,6 +83,11 @@ final class CatalogService implements Service {
           Replies.refused(
               "the realm's topics, users and ACLs may take %d MiB at most"
                   .formatted(maxBytes >> 20)));
+    } else if (newPartitions(change) > 0
+        && catalog.topics().partitions() + proposedPartitions + newPartitions(change) > maxPartitions) {
+      done.accept(
+          Replies.refused(
+              "the nodes' heaps have room for %d partitions at most".formatted(maxPartitions)));
     } else {
       List<Integer> subjects = catalog.recent().altered(change);
       Request amended =
@@ -108,12 +121,15 @@ final class CatalogService implements Service {
   private void propose(
       Request request, List<Integer> subjects, UUID effect, long growth, Consumer<Reply> done) {
     subjects.forEach(it -> countProposed(it, effect, 1));
+    int partitions = newPartitions(request.getWrite().getCatalogChange());
     proposedBytes += growth;
+    proposedPartitions += partitions;
     log.handle(
         request,
         reply -> {
           subjects.forEach(it -> countProposed(it, effect, -1));
           proposedBytes -= growth;
+          proposedPartitions -= partitions;
           done.accept(reply);
         });
   }
@@ -124,6 +140,10 @@ final class CatalogService implements Service {
     if (counts.isEmpty()) {
       proposed.remove(subject);
     }
+  }
+
+  private static int newPartitions(CatalogChange change) {
+    return change.getCreateTopic().getFirstLegsCount() + change.getGrowTopic().getFirstLegsCount();
   }
 
   /** New passwords and configs replace others, and a full catalog must still take them. */

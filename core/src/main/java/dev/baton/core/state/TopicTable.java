@@ -85,6 +85,10 @@ public final class TopicTable {
     return nextNumber - byNumber.size();
   }
 
+  public int partitions() {
+    return partitions;
+  }
+
   long bytes() {
     return bytes;
   }

@@ -10,6 +10,7 @@ import static dev.baton.core.proto.Acl.Resource.CLUSTER;
 import static dev.baton.core.proto.Acl.Resource.TOPIC;
 
 import dev.baton.core.proto.Acl;
+import dev.baton.kafka.wire.KeyedTables;
 import java.util.List;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.config.ConfigResource;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTo
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -103,6 +105,13 @@ final class AdminRules {
       auth.require(auth.cluster(DELETE));
       return;
     }
+    int asked = request.topics().size();
+    auth.amend(
+        DeleteTopicsResponseData.class,
+        response ->
+            response.setResponses(
+                KeyedTables.withRoom(
+                    response.responses(), asked, DeletableTopicResultCollection::new)));
     auth.strip(
         request.topicNames(),
         name -> auth.topic(DELETE, name),

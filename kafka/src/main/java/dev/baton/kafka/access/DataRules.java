@@ -7,6 +7,7 @@ import static dev.baton.core.proto.Acl.Resource.TOPIC;
 import static dev.baton.core.proto.Acl.Resource.TRANSACTIONAL_ID;
 
 import dev.baton.kafka.metadata.MetadataApi;
+import dev.baton.kafka.wire.KeyedTables;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
@@ -86,7 +88,16 @@ final class DataRules {
           addOperations(auth, request, response);
         });
     if (namesTopics) {
-
+      int asked = request.topics().size();
+      auth.amend(
+          MetadataResponseData.class,
+          response -> {
+            if (auth.refusesAnything()) {
+              response.setTopics(
+                  KeyedTables.withRoom(
+                      response.topics(), asked, MetadataResponseTopicCollection::new));
+            }
+          });
       auth.strip(
           request.topics(),
           topic -> auth.topic(DESCRIBE, topic.name(), topic.topicId(), Errors.LEADER_NOT_AVAILABLE),

@@ -18,6 +18,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResultCollection;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
@@ -42,6 +43,8 @@ public final class DeleteRecordsApi {
     var outcomes = new Outcomes(exchange, metadataCache, response, List.of());
     for (var topic : request.topics()) {
       var topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+      topicResult.setPartitions(
+          new DeleteRecordsPartitionResultCollection(topic.partitions().size() + 1));
       response.topics().add(topicResult);
       for (var asked : topic.partitions()) {
         int index = asked.partitionIndex();

@@ -33,6 +33,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 
 /** CreateTopics, CreatePartitions and DeleteTopics. Each first brings the catalog up to date. */
 public final class TopicsApi {
@@ -129,6 +130,7 @@ public final class TopicsApi {
         request.topics().isEmpty()
             ? request.topicNames().stream().map(n -> new DeleteTopicState().setName(n)).toList()
             : request.topics();
+    response.setResponses(new DeletableTopicResultCollection(topics.size() + 1));
     var outcomes =
         new Outcomes(
             exchange, metadataCache, response, topics.stream().map(this::subject).toList());

@@ -1,5 +1,7 @@
 package dev.baton.kafka.metadata;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Endpoint;
@@ -24,8 +26,8 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Metadata and DescribeCluster. Every node answers for the whole realm. */
@@ -73,8 +75,15 @@ public final class MetadataApi {
     List<MetadataRequestTopic> named =
         wantsAll ? List.of() : request.topics().stream().distinct().toList();
     if (usesIdsTooEarly(request, exchange.version())) {
-      var refused = new MetadataRequest(request, exchange.version());
-      exchange.answer(refused.getErrorResponse(Errors.INVALID_REQUEST.exception()).data());
+      var refused = new MetadataResponseTopicCollection(named.size() + 1);
+      for (MetadataRequestTopic asked : named) {
+        String name = requireNonNullElse(asked.name(), "");
+        refused.add(refusal(asked, Errors.INVALID_REQUEST.code()).setName(name));
+      }
+      exchange.answer(
+          new MetadataResponseData()
+              .setErrorCode(Errors.INVALID_REQUEST.code())
+              .setTopics(refused));
       return;
     }
     if (named.stream().anyMatch(asked -> find(asked) == null) && exchange.awaitCatalog()) {
@@ -82,6 +91,7 @@ public final class MetadataApi {
     }
     var response =
         new MetadataResponseData()
+            .setTopics(new MetadataResponseTopicCollection(named.size() + 1))
             .setClusterId(metadataCache.clusterId())
             .setControllerId(metadataCache.controllerId());
     ClientProfile profile = exchange.client().profile();

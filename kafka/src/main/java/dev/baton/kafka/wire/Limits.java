@@ -36,6 +36,12 @@ public final class Limits {
 
   public static final int REQUEST_FIELDS = partOfHeap(2 << 10, 250_000);
 
+  /** How often the keys in one array may repeat, where Kafka's classes keep it in a table. */
+  public static final int REPEATED_KEYS = 100;
+
+  /** A listing of groups goes whole to every shard, and its filters need only a few words. */
+  public static final int LIST_GROUPS_BYTES = 64 << 10;
+
   /** A consumer's requests may have more fields, so that they can name this many partitions. */
   public static final int CONSUMER_PARTITIONS = partOfHeap(5 << 10, 100_000);
 

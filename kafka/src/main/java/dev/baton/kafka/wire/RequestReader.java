@@ -3,6 +3,7 @@ package dev.baton.kafka.wire;
 import dev.baton.core.codec.ProtoWriter;
 import dev.baton.core.codec.WriterPool;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -43,6 +44,13 @@ public final class RequestReader extends ByteBufferAccessor {
     if (count < 0 || count > remaining()) {
       throw new InvalidRequestException("its " + key.name + " has an array of " + count);
     }
+    return count;
+  }
+
+  /** As {@link #readCount}, or -1 for null. Its elements count as fields at once. */
+  int readNullableCount() {
+    int count = flexible ? readUnsignedVarint() - 1 : readInt();
+    count(Math.clamp(count, 0, maxFields));
     return count;
   }
 
@@ -88,6 +96,7 @@ public final class RequestReader extends ByteBufferAccessor {
 
   /** The body, in Kafka's own class. */
   ApiMessage readGenerated(short version) {
+    RepeatedKeys.check(key, version, flexible, buffer());
     ApiMessage body = key.messageType.newRequest();
     body.read(this, version);
     return body;
@@ -138,6 +147,15 @@ public final class RequestReader extends ByteBufferAccessor {
   public int readUnsignedVarint() {
     count(1);
     return super.readUnsignedVarint();
+  }
+
+  @Override
+  public Uuid readUuid() {
+    Uuid id = super.readUuid();
+    // There an id stands for a name in the answer's table.
+    boolean isName = key == ApiKeys.METADATA || key == ApiKeys.DELETE_TOPICS;
+    count(isName && !id.equals(Uuid.ZERO_UUID) ? NAME_FIELDS : 0);
+    return id;
   }
 
   @Override

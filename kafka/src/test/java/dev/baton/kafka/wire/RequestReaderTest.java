@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicCollection;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.junit.jupiter.api.Test;
 
 class RequestReaderTest {
@@ -18,6 +24,23 @@ class RequestReaderTest {
     assertThatThrownBy(() -> groupOf(10_923, 0xE9))
         .isInstanceOf(InvalidRequestException.class)
         .hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void anArrayThatKafkaKeepsInATableMayRepeatItselfOnlySoOften() {
+    assertThat(creationOf(10_000, i -> "topic-" + i).topics()).hasSize(10_000);
+    assertThat(creationOf(Limits.REPEATED_KEYS, _ -> "same").topics())
+        .hasSize(Limits.REPEATED_KEYS);
+    assertThatThrownBy(() -> creationOf(500, _ -> "same")).hasMessageContaining("repeats");
+  }
+
+  private static CreateTopicsRequestData creationOf(int topics, IntFunction<String> name) {
+    var asked = new CreatableTopicCollection(topics + 1);
+    IntStream.range(0, topics).forEach(i -> asked.add(new CreatableTopic().setName(name.apply(i))));
+    var body =
+        MessageUtil.toByteBufferAccessor(new CreateTopicsRequestData().setTopics(asked), (short) 7);
+    var reader = new RequestReader(body.buffer(), ApiKeys.CREATE_TOPICS, true);
+    return (CreateTopicsRequestData) reader.readGenerated((short) 7);
   }
 
   private static String groupOf(int length, int filler) {

@@ -1,5 +1,7 @@
 package dev.baton.sim;
 
+import dev.baton.sim.world.Incarnation;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
@@ -142,6 +144,19 @@ class BudgetStoriesTest extends Stories {
 
     assertThat(producer.toString()).contains("OVERLOADED");
     scenario.write(partition, 1);
+  }
+
+  @Test
+  void partitionsAreRefusedBeforeTheyFillTheHeap() {
+    start(Layout.roomy(1, 0), 1, realm -> realm.limitHeap(HEAP_BYTES));
+    var replies = new ArrayList<Reply>();
+    Incarnation node = leader().process();
+
+    node.run(() -> node.broker().topics().create("wide", 7_000, 1, Map.of(), replies::add));
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+
+    assertThat(replies.getFirst().getReason()).contains("room for 6553 partitions");
+    scenario.write(scenario.createTopic("narrow", 1), 1);
   }
 
   private void startSmall(int partitions) {

@@ -1,0 +1,83 @@
+package dev.baton.kafka.wire;
+
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
+import org.agrona.collections.IntHashSet;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.types.Schema;
+import org.apache.kafka.common.protocol.types.TaggedFields;
+import org.apache.kafka.common.protocol.types.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a request that repeats itself, before Kafka's classes see it. They keep some arrays of
+ * requests and answers in hash tables, which take the cube of the number of equal keys to grow. So
+ * one name, given a few thousand times, would stop a loop for minutes.
+ */
+final class RepeatedKeys {
+  /** Those with such a table, but for Metadata, whose repeats are harmless and are dropped. */
+  private static final Set<ApiKeys> CHECKED =
+      EnumSet.of(
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.DELETE_GROUPS,
+          ApiKeys.OFFSET_DELETE,
+          ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.CREATE_PARTITIONS,
+          ApiKeys.DELETE_TOPICS,
+          ApiKeys.DELETE_RECORDS,
+          ApiKeys.ALTER_CONFIGS,
+          ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.DESCRIBE_LOG_DIRS);
+
+  private final ApiKeys api;
+  private final RequestReader in;
+
+  private RepeatedKeys(ApiKeys api, RequestReader in) {
+    this.api = api;
+    this.in = in;
+  }
+
+  /** Leaves the body's position as it is. */
+  static void check(ApiKeys api, short version, boolean flexible, ByteBuffer body) {
+    if (CHECKED.contains(api)) {
+      new RepeatedKeys(api, new RequestReader(body.duplicate(), api, flexible))
+          .keyOf(api.messageType.requestSchemas()[version]);
+    }
+  }
+
+  /** Moves past a value. A structure's key is its first name, or else its first field with one. */
+  private @Nullable Object keyOf(Type type) {
+    if (type instanceof Schema schema) {
+      Object key = null;
+      for (var field : schema.fields()) {
+        Object part = keyOf(field.def.type);
+        key = key == null || (part instanceof String && !(key instanceof String)) ? part : key;
+      }
+      return key;
+    } else if (type instanceof TaggedFields) {
+      in.endStruct();
+      return null;
+    } else if (type.isArray()) {
+      checkArray(type.arrayElementType().orElseThrow(), in.readNullableCount());
+      return null;
+    }
+    return type.read(in.buffer());
+  }
+
+  private void checkArray(Type element, int length) {
+    IntHashSet hashes = length > Limits.REPEATED_KEYS ? new IntHashSet() : null;
+    for (int read = 1; read <= length; read++) {
+      Object key = keyOf(element);
+      if (hashes != null) {
+        hashes.add(key == null ? 0 : key.hashCode());
+        if (read - hashes.size() > Limits.REPEATED_KEYS) {
+          throw new InvalidRequestException(
+              "its " + api.name + " has over " + Limits.REPEATED_KEYS + " repeats in one array");
+        }
+      }
+    }
+  }
+}
