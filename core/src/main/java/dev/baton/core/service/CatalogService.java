@@ -84,7 +84,8 @@ final class CatalogService implements Service {
               "the realm's topics, users and ACLs may take %d MiB at most"
                   .formatted(maxBytes >> 20)));
     } else if (newPartitions(change) > 0
-        && catalog.topics().partitions() + proposedPartitions + newPartitions(change) > maxPartitions) {
+        && catalog.topics().partitions() + proposedPartitions + newPartitions(change)
+            > maxPartitions) {
       done.accept(
           Replies.refused(
               "the nodes' heaps have room for %d partitions at most".formatted(maxPartitions)));

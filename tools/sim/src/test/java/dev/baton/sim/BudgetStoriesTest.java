@@ -1,7 +1,5 @@
 package dev.baton.sim;
 
-import dev.baton.sim.world.Incarnation;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.model.PartitionId;
@@ -14,10 +12,12 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Status;
 import dev.baton.sim.client.Producer;
 import dev.baton.sim.client.ScriptedProducer;
+import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import dev.baton.sim.world.Witness;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
