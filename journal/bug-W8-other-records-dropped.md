@@ -18,4 +18,5 @@ is still misled.
 
 **Cost.** A true retry by another library fails if it is that old and scheduled, or lies behind 32 MiB of search.
 
-**Test.** `ProduceTest.believesARetryThatItCannotFindOnlyOfALibraryThatNeverReusesASequence`.
+**Test.** `ProduceTest.believesARetryThatItCannotFindOnlyOfALibraryThatNeverReusesASequence`. What is left has
+`dropsNoRecordsOfAClientThatOnlyCallsItselfJava`, expected to fail.

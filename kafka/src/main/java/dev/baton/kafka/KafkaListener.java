@@ -107,7 +107,8 @@ public final class KafkaListener implements AutoCloseable {
     try {
       var port = new Port(broker, server, bind);
       protocolLoop.execute(() -> publisher.onStarved(port::pause));
-      protocolLoop.execute(() -> broker.setIntake(done -> afterUnreadWrites(services, done)));
+      protocolLoop.execute(
+          () -> broker.setIntake((writer, done) -> afterUnreadWrites(services, writer, done)));
       protocolLoop.execute(() -> broker.setPlaces(shared.places()::lowest));
       return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
     } catch (UncheckedIOException e) {
@@ -153,12 +154,13 @@ public final class KafkaListener implements AutoCloseable {
     protocolLoop.execute(publisher::close);
   }
 
-  private static void afterUnreadWrites(Map<EventLoop, ClientServices> services, Runnable done) {
+  private static void afterUnreadWrites(
+      Map<EventLoop, ClientServices> services, int writer, Runnable done) {
     var gather = new Gather();
     services.forEach(
         (loop, own) -> {
           gather.partStarted();
-          TaskQueue.offer(loop, () -> own.unreadWrites().await(gather::partDone));
+          TaskQueue.offer(loop, () -> own.unreadWrites().await(writer, gather::partDone));
         });
     gather.then(done);
   }

@@ -41,6 +41,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean vacating;
   boolean cutOff;
   boolean starved;
+  boolean aboutToStop;
   Set<Integer> silentNodes = Set.of();
   Set<PartitionId> lostLeads = Set.of();
   boolean hasReplicas = true;
@@ -74,6 +75,8 @@ final class FakeBroker implements Broker, Broker.Topics {
   Reply groupReply;
 
   Status callStatus = Status.OK;
+  boolean wasForgotten;
+  Intake intake;
 
   /** While it is set, replies to calls wait here. */
   List<Runnable> heldReplies;
@@ -158,6 +161,16 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public boolean isDraining() {
     return false;
+  }
+
+  @Override
+  public void setIntake(Intake intake) {
+    this.intake = intake;
+  }
+
+  @Override
+  public boolean isAboutToStop() {
+    return aboutToStop;
   }
 
   @Override
@@ -260,7 +273,9 @@ final class FakeBroker implements Broker, Broker.Topics {
       return;
     }
     Reply reply =
-        callStatus == Status.OK ? realm.apply(partition, request) : Replies.of(callStatus);
+        callStatus == Status.OK
+            ? realm.apply(partition, request)
+            : Replies.of(callStatus).toBuilder().setWasForgotten(wasForgotten).build();
     if (heldReplies == null) {
       realm.soon(() -> done.accept(reply));
     } else {

@@ -290,6 +290,7 @@ class LibrariesTest extends OnFakeRealm {
     realm.run(
         () -> {
           realm.old.callStatus = verdict;
+          realm.old.wasForgotten = verdict == Status.STALE_PRODUCER_EPOCH;
           realm.old.heldReplies = replies;
         });
     client.send(produce(0, idempotentBatch(0)), 7);

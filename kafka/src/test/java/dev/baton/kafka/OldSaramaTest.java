@@ -27,6 +27,21 @@ class OldSaramaTest extends OnFakeRealm {
   }
 
   @Test
+  void aNodeThatIsAboutToStopRefusesItOnlyInALull() throws Exception {
+    moveAway();
+    realm.run(() -> realm.old.aboutToStop = true);
+    send(2);
+    assertThat(nextError()).isEqualTo(Errors.NONE);
+    assertThat(nextError()).isEqualTo(Errors.NONE);
+
+    realm.skipMs(1_000);
+    send(1);
+
+    assertThat(nextError()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(endOffset(0)).isEqualTo(2);
+  }
+
+  @Test
   void itDoesNotGetTheEpochByWhichKafkajsIsLentOthers() throws IOException {
     assertThat(firstEpoch(60_000)).as("kafkajs").isZero();
     assertThat(firstEpoch(0)).as("Sarama").isPositive();

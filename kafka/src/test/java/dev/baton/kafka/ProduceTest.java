@@ -145,6 +145,45 @@ class ProduceTest extends OnFakeRealm {
   }
 
   @Test
+  @ExpectedToFail(
+      value =
+          "it is believed for its name, as a refusal would make the true Java store batches twice",
+      withExceptions = AssertionError.class)
+  void dropsNoRecordsOfAClientThatOnlyCallsItselfJava() throws IOException {
+    client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
+    write(client, 0, sentAt(1, 7, 0));
+    realm.run(() -> realm.old.hasReplicas = false);
+    var other = new SimpleRecord(2, new byte[] {42});
+
+    var answer =
+        write(
+            client,
+            0,
+            MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, other));
+
+    assertThat(answer.errorCode()).isNotZero();
+  }
+
+  @Test
+  void lendsNoEpochToALateBatchOfOneThatItsProducerHasEnded() throws Exception {
+    var replies = new ArrayList<Runnable>();
+    realm.run(() -> realm.old.heldReplies = replies);
+    realm.run(() -> realm.old.callStatus = Status.STALE_PRODUCER_EPOCH);
+    client.send(Samples.produce(0, sentAt(1, 7, 0)), 7);
+    realm.await(() -> replies.size() == 1);
+    realm.run(
+        () -> {
+          realm.old.callStatus = Status.OK;
+          realm.old.heldReplies = null;
+          replies.getFirst().run();
+        });
+
+    assertThat(Samples.only(client.receive(ProduceResponseData.class)).errorCode())
+        .isEqualTo(Errors.INVALID_PRODUCER_EPOCH.code());
+    assertThat(endOffset(0)).isZero();
+  }
+
+  @Test
   void acknowledgesTheRetryOfABatchThatIsOverALimitWhichWasLoweredSince() throws IOException {
     var large = new SimpleRecord(1, new byte[2 << 20]);
     MemoryRecords stored =

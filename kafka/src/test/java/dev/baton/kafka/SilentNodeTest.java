@@ -89,6 +89,18 @@ class SilentNodeTest extends OnFakeRealm {
   }
 
   @Test
+  void librdkafkaIsNotToldOfAGapThatTheRefusalHasMade() throws IOException {
+    realm.stopClock();
+    introduce(client, "librdkafka", "2.14.1");
+    write(client, 0, LibrariesTest.inSecondEpoch(0));
+    failOver(true);
+    assertThat(write(client, 0, LibrariesTest.inSecondEpoch(1)).errorCode()).isEqualTo((short) 6);
+    realm.skipMs(100);
+
+    assertThat(write(client, 0, LibrariesTest.inSecondEpoch(2)).errorCode()).isEqualTo((short) 6);
+  }
+
+  @Test
   void aProducerThatShowsAGapIsLedThroughTheStepsOnANewConnectionToo() throws Exception {
     realm.stopClock();
     failOver(true);

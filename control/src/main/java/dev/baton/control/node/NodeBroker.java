@@ -204,8 +204,8 @@ record NodeBroker(
   }
 
   @Override
-  public void setIntake(Consumer<Runnable> afterUnreadWrites) {
-    unsequenced.setIntake(afterUnreadWrites);
+  public void setIntake(Intake intake) {
+    unsequenced.setIntake(intake);
   }
 
   @Override

@@ -108,7 +108,13 @@ public interface Broker extends RealmView {
   /**
    * Sets how the node waits until the writes that clients have sent it have come to {@link #call}.
    */
-  default void setIntake(Consumer<Runnable> afterUnreadWrites) {}
+  default void setIntake(Intake intake) {}
+
+  /** The port's part in a confirmation to a new leader. */
+  interface Intake {
+    /** See {@code Request.Barrier.writer}. */
+    void afterUnreadWrites(int writer, Runnable done);
+  }
 
   /** Sets how the node finds where a client of that name has lately waited in a partition. */
   default void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {}

@@ -2,6 +2,7 @@ package dev.baton.core.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.api.Broker;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -59,7 +60,7 @@ public final class UnsequencedWrites {
   private final Host host;
   private final Calls calls;
   private final Map<PartitionId, Line> lines = new HashMap<>();
-  private Consumer<Runnable> afterUnreadWrites = Runnable::run;
+  private Broker.Intake intake = (_, done) -> done.run();
   private BiFunction<String, PartitionId, OptionalLong> places = (_, _) -> OptionalLong.empty();
 
   public UnsequencedWrites(Host host, Calls calls) {
@@ -83,7 +84,9 @@ public final class UnsequencedWrites {
               ? Replies.of(Status.NOT_FOUND)
               : Reply.newBuilder().setOffset(place.getAsLong()).build());
     } else {
-      afterUnreadWrites.accept(() -> afterAnswers(partition, () -> answer(from, call, Replies.OK)));
+      intake.afterUnreadWrites(
+          call.getRequest().getBarrier().getWriter(),
+          () -> afterAnswers(partition, () -> answer(from, call, Replies.OK)));
     }
   }
 
@@ -96,8 +99,8 @@ public final class UnsequencedWrites {
     this.places = places;
   }
 
-  public void setIntake(Consumer<Runnable> afterUnreadWrites) {
-    this.afterUnreadWrites = afterUnreadWrites;
+  public void setIntake(Broker.Intake intake) {
+    this.intake = intake;
   }
 
   /** For a barrier that names a node. One that is down has nothing to confirm. */

@@ -49,7 +49,7 @@ public final class ProducerTable {
   /** They may also cover producers that never wrote here, which lose nothing by a new epoch. */
   private List<ProducerRange> forgotten;
 
-  /** Those forgotten below feature level 4. Replicas differ in this, so the fold never reads it. */
+  /** Those forgotten below feature level 4. Replicas differ in this, so no verdict rests on it. */
   private List<ProducerRange> unrecorded;
 
   private boolean legacy;
@@ -136,7 +136,12 @@ public final class ProducerTable {
       return FORGOTTEN;
     }
     if (known != null && epoch < known.epoch()) {
-      return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch());
+      return Replies.of(Status.STALE_PRODUCER_EPOCH, "the producer is at epoch " + known.epoch())
+          .toBuilder()
+          .setWasForgotten(
+              ProducerRanges.cover(forgotten, id, epoch)
+                  || ProducerRanges.cover(unrecorded, id, epoch))
+          .build();
     }
     if (known == null || epoch > known.epoch()) {
       // Taking any other start would let a second batch in ahead of a first that was delayed.

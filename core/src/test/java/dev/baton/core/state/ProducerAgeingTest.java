@@ -159,6 +159,9 @@ class ProducerAgeingTest {
     assertThat(send(restored, 3, 0, 0)).isEqualTo(Replies.OK);
     assertThat(send(restored, 4, 0, 0)).isNull();
     assertThat(restored.admit(1, 1, 0, 1, 0, false, 0, 0, 0)).isNull();
+    assertThat(restored.admit(3, 1, 0, 1, 0, false, 0, 0, 0)).isNull();
+    assertThat(send(restored, 1, 1, 0)).returns(true, Reply::getWasForgotten);
+    assertThat(send(restored, 3, 1, 0)).returns(false, Reply::getWasForgotten);
   }
 
   @Test

@@ -31,6 +31,7 @@ import dev.baton.kafka.wire.RefusedBatches;
 import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidRequiredAcksException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -160,6 +161,9 @@ public final class ProduceApi {
         Errors error = check.of(write.topicName, write.topicId);
         if (error != Errors.NONE) {
           write.fail(error, null);
+          if (error.exception() instanceof RetriableException) {
+            exchange.client().refusedBatches().onRefusedUnnoted();
+          }
         }
       }
     }
@@ -174,6 +178,9 @@ public final class ProduceApi {
       if (topic == null || partition == null) {
         boolean confirmed = exchange.isCatalogConfirmed();
         write.fail(MetadataCache.missing(confirmed, topic, write.topicId), null);
+        if (!confirmed) {
+          exchange.client().refusedBatches().onRefusedUnnoted();
+        }
         return;
       }
       exchange
@@ -184,6 +191,7 @@ public final class ProduceApi {
       if (isTooLarge(write, topic)) {
         refuseUnlessStored(write, topic, partition);
       } else if (refresh.refusesBatch(exchange.client())) {
+        exchange.client().refusedBatches().onRefused(partition, write.records());
         write.fail(Errors.NOT_LEADER_OR_FOLLOWER, null);
       } else if (!write.records().hasProducerId()) {
         unfinished++;
@@ -223,7 +231,8 @@ public final class ProduceApi {
         write.fail(Errors.MESSAGE_TOO_LARGE, cause);
       } else {
         unfinished++;
-        Records.Builder header = write.records().toBuilder().clearPayload().clearScheduled();
+        Records.Builder header =
+            write.records().toBuilder().clearPayload().clearScheduled().clearPast();
         broker.call(
             partition,
             Request.newBuilder().setFindRetry(header).build(),
@@ -312,11 +321,12 @@ public final class ProduceApi {
 
     /**
      * kafkajs never starts a new epoch, so once it is forgotten, this node does that for it. Every
-     * node tries the same epochs in the same order, so a retry meets its first copy.
+     * node tries the same epochs in the same order, so a retry meets its first copy. An epoch that
+     * was never forgotten was ended by the producer itself, and stays so.
      */
-    private boolean triesLaterEpoch(PartitionWrite write, PartitionId partition, Status status) {
-      boolean forgotten = status == Status.PRODUCER_FORGOTTEN;
-      if (!(forgotten || status == Status.STALE_PRODUCER_EPOCH)
+    private boolean triesLaterEpoch(PartitionWrite write, PartitionId partition, Reply reply) {
+      boolean forgotten = reply.getStatus() == Status.PRODUCER_FORGOTTEN;
+      if (!(forgotten || reply.getWasForgotten())
           || !exchange.client().profile().mayBeKafkajsProducer()
           || write.records().getProducerEpoch() != 0
           || write.lentEpoch == Short.MAX_VALUE) {
@@ -333,7 +343,7 @@ public final class ProduceApi {
     }
 
     private void answer(PartitionWrite write, PartitionId partition, Reply reply) {
-      if (triesLaterEpoch(write, partition, reply.getStatus())) {
+      if (triesLaterEpoch(write, partition, reply)) {
         return;
       }
       RefusedBatches refused = exchange.client().refusedBatches();

@@ -101,7 +101,7 @@ public final class ProducerTraffic {
     } else if (redirects.expectsNewcomers(partition, broker.route(partition))
         && admitted.add(arrival)) {
       Runnable release = hold(arrival, write);
-      scheduler.after(HEAD_START_MS, () -> afterFormerLeaders(partition, release));
+      scheduler.after(HEAD_START_MS, () -> afterFormerLeaders(client, partition, release));
       scheduler.after(Leaders.NEWCOMERS_MS, () -> admitted.remove(arrival));
     } else if (isToGoInLull(client) && redirects.of(broker.route(partition)) != null) {
       // It may be the first of a burst.
@@ -111,11 +111,14 @@ public final class ProducerTraffic {
     }
   }
 
-  private void afterFormerLeaders(PartitionId partition, Runnable release) {
+  private void afterFormerLeaders(Client client, PartitionId partition, Runnable release) {
     Scheduler.Timer limit = scheduler.after(CONFIRMATION_MS, release);
     var gather = new Gather();
     for (int node : redirects.formerLeaders(partition)) {
-      var barrier = Request.Barrier.newBuilder().setBehindWritesAt(node);
+      var barrier =
+          Request.Barrier.newBuilder()
+              .setBehindWritesAt(node)
+              .setWriter(UnreadWrites.writerOf(client));
       broker.call(
           partition, Request.newBuilder().setBarrier(barrier).build(), gather.part(_ -> {}));
     }

@@ -1,15 +1,20 @@
 package dev.baton.kafka.shedding;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.baton.core.port.Scheduler;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Clients;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Waits until this loop has passed on the batches without sequence numbers that have reached its
- * sockets, so that the node can tell a new leader that none is left here.
+ * sockets, so that the node can tell a new leader that none is left here. A client that streams
+ * always has bytes unread, so only those are waited for that may be the producer in question.
  */
 public final class UnreadWrites {
   /** Sockets are polled between two timers. Questions that come meanwhile share the next round. */
@@ -18,7 +23,7 @@ public final class UnreadWrites {
   private final Mirror broker;
   private final Scheduler scheduler;
   private final Clients clients;
-  private List<Runnable> asked = new ArrayList<>();
+  private Map<Integer, List<Runnable>> asked = new HashMap<>();
 
   public UnreadWrites(Mirror broker, Clients clients) {
     this.broker = broker;
@@ -26,19 +31,33 @@ public final class UnreadWrites {
     this.clients = clients;
   }
 
+  /** The same for all of a producer's connections. Their addresses may differ. */
+  static int writerOf(Client client) {
+    return client.profile().clientId().hashCode();
+  }
+
   /** {@code done} runs on the protocol loop, behind those batches. */
-  public void await(Runnable done) {
-    asked.add(done);
-    if (asked.size() == 1) {
+  public void await(int writer, Runnable done) {
+    if (asked.isEmpty()) {
       scheduler.after(TURN_MS, this::startRound);
     }
+    asked.computeIfAbsent(writer, _ -> new ArrayList<>()).add(done);
   }
 
   private void startRound() {
-    List<Runnable> round = asked;
-    asked = new ArrayList<>();
+    Map<Integer, List<Runnable>> round = asked;
+    asked = new HashMap<>();
     long untilMs = scheduler.nowMs() + ProducerTraffic.CONFIRMATION_MS;
-    scheduler.after(TURN_MS, () -> check(List.copyOf(clients.all()), untilMs, round));
+    scheduler.after(
+        TURN_MS,
+        () -> {
+          Map<Integer, List<Client>> behind =
+              clients.all().stream()
+                  .filter(UnreadWrites::mayHaveUnread)
+                  .collect(groupingBy(UnreadWrites::writerOf));
+          round.forEach(
+              (writer, done) -> check(behind.getOrDefault(writer, List.of()), untilMs, done));
+        });
   }
 
   private void check(List<Client> candidates, long untilMs, List<Runnable> round) {

@@ -60,6 +60,11 @@ public final class RefusedBatches {
     }
   }
 
+  /** For a batch that will come again, and whose partition is not known. */
+  public void onRefusedUnnoted() {
+    hasForgotten = true;
+  }
+
   /** Whether the producer surely has no earlier batch to send again on this connection. */
   public boolean isOldest(PartitionId partition, Records batch) {
     Refused refused = oldest.get(partition);
