@@ -49,7 +49,9 @@ final class MembershipTest extends RealmFixture {
     String member = client.newMemberId();
     var abandoned = client.sendJoin(member);
     assertThat(client.await(new Connection(realm.one).sendJoin(member)).errorCode()).isZero();
-    assertThat(abandoned.getNow(null).errorCode()).isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
+    assertThat(abandoned.getNow(null).errorCode())
+        .as("it may be the living one, so it gets the code that every client repeats")
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
   }
 
   @Test

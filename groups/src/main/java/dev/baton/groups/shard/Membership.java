@@ -176,7 +176,10 @@ public final class Membership {
     PendingRequest replaced = parked.put(seat, pending);
     if (replaced != null) {
       // Kafka forgets a member's earlier request without answering it.
-      replaced.answer(replaced.failure(Errors.REBALANCE_IN_PROGRESS.exception()));
+      // The later to arrive may be the older, and librdkafka reports the other code for a join.
+      boolean join = seat.api() == ApiKeys.JOIN_GROUP;
+      Errors retry = join ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.REBALANCE_IN_PROGRESS;
+      replaced.answer(replaced.failure(retry.exception()));
     }
     // Kafka completes the future in the middle of an operation, before its records are logged.
     Scheduler scheduler = shard.broker().scheduler();
