@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -186,9 +187,10 @@ public final class GroupApi {
   private void list(Sender sender, ListGroupsRequestData request, Consumer<ApiMessage> done) {
     var parts = new TreeMap<PartitionId, ApiMessage>();
     var sure = new HashSet<PartitionId>();
-    for (PartitionId shard : locator.shardsToAsk()) {
+    Set<Integer> newBrokers = sender.asker().newBrokers();
+    for (PartitionId shard : locator.shardsToAsk(newBrokers)) {
       parts.put(shard, request);
-      if (locator.lists(shard)) {
+      if (locator.lists(shard, newBrokers)) {
         sure.add(shard);
       }
     }
@@ -198,7 +200,7 @@ public final class GroupApi {
         new ListGroupsResponseData(),
         (all, shard, response) -> {
           var part = (ListGroupsResponseData) response;
-          if (sure.contains(shard) || locator.lists(shard)) {
+          if (sure.contains(shard) || locator.lists(shard, newBrokers)) {
             all.groups().addAll(part.groups());
           }
           if (part.errorCode() != Errors.NONE.code()) {

@@ -11,6 +11,7 @@ import dev.baton.groups.request.Moment;
 import dev.baton.groups.routing.GroupClient;
 import dev.baton.groups.routing.GroupClient.Kind;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -58,6 +59,7 @@ final class Connection {
   }
 
   long sparedMs;
+  Set<Integer> newBrokers = Set.of();
   AnswerRoom room = new AnswerRoom(64 << 20, 64 << 20);
 
   /** Whether its node can see that the client has given the connection up. */
@@ -137,7 +139,7 @@ final class Connection {
     var future = new CompletableFuture<R>();
     node.api.handle(
         client,
-        new Asker(new End(), sparedMs, room),
+        new Asker(new End(), sparedMs, room, newBrokers),
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,
         response -> {

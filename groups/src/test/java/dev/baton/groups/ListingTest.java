@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.Connection.Member;
 import dev.baton.groups.routing.CoordinatorLocator;
+import java.util.Set;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,6 +25,18 @@ final class ListingTest extends RealmFixture {
     assertThat(client.listGroups()).containsExactly(GROUP);
     realm.clock.advance(CoordinatorLocator.KEEP_LISTING_MS);
     assertThat(client.listGroups()).isEmpty();
+  }
+
+  @Test
+  void aNodeListsTheGroupsOfACoordinatorThatItLeftOutAMomentAgo() {
+    client.commit(Member.NONE, 7);
+    shard.handOff(realm.three);
+    var admin = new Connection(realm.two);
+    assertThat(admin.listGroups()).isEmpty();
+
+    admin.newBrokers = Set.of(realm.three.self().getId());
+
+    assertThat(admin.listGroups()).containsExactly(GROUP);
   }
 
   @Test

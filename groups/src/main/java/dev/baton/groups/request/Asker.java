@@ -1,11 +1,17 @@
 package dev.baton.groups.request;
 
 import dev.baton.core.api.Sender;
+import java.util.Set;
 
 /**
  * What the port knows of one request.
  *
  * @param sparedMs for how long after a change of coordinator the client's heartbeats are forwarded,
  *     as the port has a better way to shed it
+ * @param newBrokers the nodes that its Metadata left out a moment ago
  */
-public record Asker(Sender sender, long sparedMs, AnswerRoom room) {}
+public record Asker(Sender sender, long sparedMs, AnswerRoom room, Set<Integer> newBrokers) {
+  public Asker(Sender sender, long sparedMs, AnswerRoom room) {
+    this(sender, sparedMs, room, Set.of());
+  }
+}

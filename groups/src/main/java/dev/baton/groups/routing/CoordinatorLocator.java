@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -108,32 +109,37 @@ public final class CoordinatorLocator {
   /**
    * The shards whose groups this node may have to list. A client asks the brokers that one node
    * named, that node among them. So each node answers for the shards whose leader it does not name.
-   * If it leaves out another member, that may be the leader by now.
+   * If it leaves out another member, that may be the leader by now. A new broker counts as left
+   * out, as the client may have been named the brokers just before.
    */
-  public List<PartitionId> shardsToAsk() {
-    return SHARDS.stream().filter(shard -> lists(shard) || hasUnnamedMember(shard)).toList();
+  public List<PartitionId> shardsToAsk(Set<Integer> newBrokers) {
+    return SHARDS.stream()
+        .filter(shard -> lists(shard, newBrokers) || hasUnnamedMember(shard, newBrokers))
+        .toList();
   }
 
   /**
    * Whether this node lists the shard's groups. A leader that has just handed over does too, as the
    * client may have asked its successor a moment too early.
    */
-  public boolean lists(PartitionId shard) {
+  public boolean lists(PartitionId shard, Set<Integer> newBrokers) {
     NodeInfo leader = servingLeader(shard);
     Route route = broker.route(shard);
     long nowMs = broker.scheduler().nowMs();
     return leader == null
         || route == null
         || leader.getId() == broker.self().getId()
+        || newBrokers.contains(leader.getId())
         || tokens(shard).latestEpoch() > route.getLeaderEpoch()
         || nowMs < listUntilMs.getOrDefault(shard, Long.MIN_VALUE);
   }
 
-  private boolean hasUnnamedMember(PartitionId shard) {
+  private boolean hasUnnamedMember(PartitionId shard, Set<Integer> newBrokers) {
     Route route = broker.route(shard);
     return route != null
         && route.getLeg().getMembersList().stream()
-            .anyMatch(it -> broker.broker(it.getNode()) == null);
+            .anyMatch(
+                it -> broker.broker(it.getNode()) == null || newBrokers.contains(it.getNode()));
   }
 
   /** The shard's coordinator, if it is on this node and takes requests. */

@@ -52,6 +52,7 @@ public final class Mirror implements RealmView {
   private final List<Consumer<PartitionId>> routeListeners = new ArrayList<>();
   private Runnable cutOffListener = () -> {};
   private volatile CatalogSnapshot catalog;
+  private final Map<Integer, Long> brokersSinceMs = new HashMap<>();
   private NodesSnapshot nodes;
   private long calls;
   private int usualCallMs;
@@ -158,6 +159,21 @@ public final class Mirror implements RealmView {
   /** The one listener hears as soon as the node is cut off. */
   public void onCutOff(Runnable listener) {
     cutOffListener = listener;
+  }
+
+  /** The nodes that have become brokers within that time. */
+  public Set<Integer> newBrokers(long withinMs) {
+    long nowMs = scheduler().nowMs();
+    brokersSinceMs.values().removeIf(sinceMs -> nowMs - sinceMs >= withinMs);
+    return Set.copyOf(brokersSinceMs.keySet());
+  }
+
+  private void noteNewBrokers(NodesSnapshot next) {
+    for (NodeInfo node : next.brokers()) {
+      if (!brokersById.containsKey(node.getId())) {
+        brokersSinceMs.put(node.getId(), scheduler().nowMs());
+      }
+    }
   }
 
   /** This loop's part of {@link Broker#setDependentClients}. */
@@ -295,6 +311,7 @@ public final class Mirror implements RealmView {
     boolean wasCutOff = nodes.cutOff();
     Set<PartitionId> lostBefore = nodes.lostLeads();
     if (update.nodes() != nodes) {
+      noteNewBrokers(update.nodes());
       nodes = update.nodes();
       indexNodes();
     }

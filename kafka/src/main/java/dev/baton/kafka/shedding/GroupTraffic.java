@@ -13,11 +13,13 @@ import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
+import java.util.Set;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -74,6 +76,7 @@ public final class GroupTraffic {
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
     long sparedMs = followsByCommits(profile) ? commitAwaitedMs() : sparedMs(profile, nowMs);
     AnswerRoom room = AnswerRooms.small();
+    var asker = askerOf(exchange, sparedMs, room);
     GroupClient sender = client.groupClient();
     RequestHeader header = exchange.header().toKafka();
     exchange.<Answer>ask(
@@ -81,7 +84,7 @@ public final class GroupTraffic {
         (_, done) ->
             groups.handle(
                 sender,
-                new Asker(exchange, sparedMs, room),
+                asker,
                 header,
                 request,
                 response -> done.accept(new Answer(response, sender.mustReconnect()))),
@@ -133,11 +136,12 @@ public final class GroupTraffic {
       exchange.finish();
       return;
     }
+    var asker = askerOf(exchange, 0, room);
     GroupClient sender = client.groupClient().apart();
     RequestHeader header = exchange.header().toKafka();
     exchange.<ApiMessage>ask(
         broker,
-        (_, done) -> groups.handle(sender, new Asker(exchange, 0, room), header, request, done),
+        (_, done) -> groups.handle(sender, asker, header, request, done),
         response -> {
           if (room.isExceeded() && size != AnswerRooms.Size.LARGE) {
             exchange.whenWritten(() -> {});
@@ -167,6 +171,14 @@ public final class GroupTraffic {
     return profile.commits().leavesRoomFor(NOTICE_MS)
         ? BUSY_NODE_MS
         : CoordinatorLocator.SHED_PATIENCE_MS;
+  }
+
+  private Asker askerOf(Exchange exchange, long sparedMs, AnswerRoom room) {
+    Set<Integer> newBrokers =
+        exchange.header().apiKey() == ApiKeys.LIST_GROUPS
+            ? broker.newBrokers(CoordinatorLocator.KEEP_LISTING_MS)
+            : Set.of();
+    return new Asker(exchange, sparedMs, room, newBrokers);
   }
 
   private static boolean followsByCommits(ClientProfile profile) {
