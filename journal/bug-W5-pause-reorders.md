@@ -7,7 +7,7 @@
 **Cause.** A producer's first batch to the new leader waited a fixed 100 ms for those at the old one.
 
 **Fix.** After those 100 ms the new leader asks each recent leader, with a barrier that names it. That node lets its
-client loops read all that has reached them (`UnreadWrites`), and answers once those batches have their answers
+client loops read all that has reached them [from that producer](bug-slow-upload-stalls-moved-writes.md) (`UnreadWrites`), and answers once those batches have their answers
 (`UnsequencedWrites`). The 100 ms stay, for bytes that are still in the network.
 
 **Cost.** One round trip for each plain producer and partition that moves, and a wait of up to 2 s for a stalled old
