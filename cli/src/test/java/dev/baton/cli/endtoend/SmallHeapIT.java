@@ -3,6 +3,8 @@ package dev.baton.cli.endtoend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -16,6 +18,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SmallHeapIT {
   private static final String TOPIC = "scans";
@@ -41,6 +44,27 @@ class SmallHeapIT {
                     .hasCauseInstanceOf(RecordTooLargeException.class)
                     .hasMessageContaining("heap is too small"));
     realm.assertUnharmed();
+  }
+
+  /**
+   * Here the heap shrinks. An earlier release, with its wider limits, can leave such a disk too.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "all of a node's state is in its heap, and nothing may be dropped",
+      withExceptions = AssertionError.class)
+  void aNodeStartsWithMoreStateThanItsLimitsWouldLetIn() throws Exception {
+    realm.up("main", 1, "--heap", "512m");
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("main")))) {
+      var topics = IntStream.range(0, 3).mapToObj(i -> new NewTopic(TOPIC + i, 10_000, (short) 1));
+      admin.createTopics(topics.toList()).all().get();
+    }
+    realm.kill(1001);
+    Files.writeString(Path.of(realm.node(1001).data()).resolveSibling("jvm.options"), "-Xmx64m");
+
+    realm.local("start", 1001);
+
+    realm.awaitHealthy();
   }
 
   private List<Future<RecordMetadata>> sendLargestBatches(String heap) throws Exception {

@@ -43,6 +43,10 @@ public final class AppendMessage extends ReplicaMessage {
     previousIndex = 0;
     previousLeg = 0;
     previousTerm = 0;
+    // A view that later messages do not reach would keep its array, which may be of any size.
+    for (int i = 0; i < entries.size(); i++) {
+      entries.get(i).invalidate();
+    }
     entries.clear();
     commitIndex = 0;
     snapshot = null;

@@ -1,6 +1,7 @@
 package dev.baton.core.peer;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.MessageReader;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Piece;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Reassembler {
   /** Reads from one array for all links. From the pieces, Protobuf would copy a payload twice. */
   static final class Parser {
-    private static final int MAX_KEPT_BYTES = 4 << 20;
+    private static final int MAX_KEPT_BYTES = BufferSizes.capacityFor(3 << 20);
 
     private final MessageReader reader;
     private byte[] kept = new byte[0];

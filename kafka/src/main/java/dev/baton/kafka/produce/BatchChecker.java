@@ -94,6 +94,11 @@ final class BatchChecker {
     } catch (IOException | RuntimeException | SnappyError e) {
       // Each codec has its own way to say that it was given nonsense.
       throw new CorruptRecordException("The record batch cannot be read: " + e.getMessage(), e);
+    } finally {
+      // They would keep the batch until this loop's next one.
+      records.clear();
+      entry.clear();
+      request.clear();
     }
   }
 

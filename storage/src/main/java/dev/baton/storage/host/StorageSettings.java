@@ -46,7 +46,7 @@ public record StorageSettings(
     return new StorageSettings(
         Math.clamp(reserve / 32, 64 << 10, 32 << 20),
         Math.clamp(Math.min(reserve / 8, heapBytes / 8), 1 << 20, 256 << 20),
-        Math.clamp(heapBytes / 64, 8 << 20, 64 << 20),
+        Math.clamp(heapBytes / 64, 2 << 20, 64 << 20),
         64 << 10,
         Math.clamp(reserve / 16, 1 << 20, 64 << 20),
         Math.clamp(reserve / 3, 1 << 20, 4L << 30),
