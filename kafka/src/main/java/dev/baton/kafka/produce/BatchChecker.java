@@ -2,6 +2,7 @@ package dev.baton.kafka.produce;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.codec.ProtoWriter;
+import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Digests;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
@@ -123,6 +124,9 @@ final class BatchChecker {
       scanPlain(bytes.position(BatchHeader.BYTES), records.getCount());
     }
     if (scanner.hasScheduled()) {
+      if (bytes.limit() > Limits.SPLIT_BYTES) {
+        throw new RecordTooLargeException(BatchLimit.refusal(bytes.limit(), Limits.BATCH_BYTES));
+      }
       RecordBatch whole = inKafkasClass(bytes);
       try (var each = whole.streamingIterator(buffers, RECORD_BYTES)) {
         splitter.split(whole, each, records);
@@ -154,7 +158,8 @@ final class BatchChecker {
         throw wrongCount(count);
       }
       int bodyBytes = ByteUtils.readVarint(in);
-      countExpanded(bodyBytes);
+      // It takes no more memory, and a batch that is too large is refused as such later.
+      countExpanded(bodyBytes, Math.max(RECORD_BYTES, in.remaining()));
       scanner.scan(in, bodyBytes);
     }
     if (in.hasRemaining()) {
@@ -174,7 +179,7 @@ final class BatchChecker {
       ByteBuffer record = ByteBuffer.allocate(0);
       for (int i = 0; i < count; i++) {
         int bodyBytes = readSize(in, count);
-        countExpanded(bodyBytes);
+        countExpanded(bodyBytes, RECORD_BYTES);
         if (bodyBytes > record.capacity()) {
           record =
               ByteBuffer.allocate(
@@ -208,11 +213,11 @@ final class BatchChecker {
     }
   }
 
-  private void countExpanded(int bodyBytes) {
+  private void countExpanded(int bodyBytes, int maxBytes) {
     checkExpandedSoFar();
-    if (bodyBytes < 0 || bodyBytes > RECORD_BYTES) {
+    if (bodyBytes < 0 || bodyBytes > maxBytes) {
       throw new InvalidRecordException(
-          "A record has " + bodyBytes + " bytes, where the limit is " + RECORD_BYTES);
+          "A record has " + bodyBytes + " bytes, where the limit is " + maxBytes);
     }
     decompressedBytes += Math.max(bodyBytes, MIN_RECORD_BYTES);
   }
