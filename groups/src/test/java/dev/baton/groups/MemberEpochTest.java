@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +23,19 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** KIP-848 members, whose requests and answers cross changes of their epochs. */
 final class MemberEpochTest extends RealmFixture {
+  @Test
+  void aFetchOfOffsetsWithAnEpochButNoMemberIsFromAnUnknownMember() {
+    client.subscribe("a", TOPIC);
+    var asked = new OffsetFetchRequestGroup().setGroupId(Connection.GROUP).setMemberEpoch(1);
+
+    var answer =
+        client.ask(
+            new OffsetFetchRequestData().setGroups(List.of(asked)), OffsetFetchResponseData.class);
+
+    assertThat(Errors.forCode(answer.groups().getFirst().errorCode()))
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRepeatedCommitDoesNotRewindThoughTheEpochHasRisen(boolean takesNewEpoch) {

@@ -191,6 +191,10 @@ public final class OffsetReader {
       response = new OffsetFetchResponseGroup().setGroupId(asked.groupId());
       try {
         var member = asked.duplicate().setTopics(List.of());
+        if (member.memberId() == null && member.memberEpoch() >= 0) {
+          // Kafka would look the null up, and throw.
+          member.setMemberId("");
+        }
         kafka.read(groups -> groups.fetchOffsets(member, KafkaShard.LATEST));
       } catch (ApiException refusal) {
         error = Errors.forException(refusal);
