@@ -30,6 +30,7 @@ import org.apache.kafka.common.utils.Utils;
  * node is an {@link IOException}. A malformed answer, or a stall, fails the test.
  */
 final class RawClient implements AutoCloseable {
+  @SuppressWarnings("ArrayRecordComponent") // Requests are never compared or changed.
   record Request(ApiKeys key, short version, byte[] body) {
     static Request of(ApiMessage message, int version) {
       byte[] body =
