@@ -4,7 +4,7 @@ import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeState;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** How many handoffs a move may start, and when. */
 public final class MovePace {
@@ -62,21 +62,20 @@ public final class MovePace {
   }
 
   /**
-   * The longest recent wait of writes on any target, or on most sources. A move relieves a source
-   * that is congested alone, so only the operator's limit makes it yield to one.
+   * The longest recent wait of writes on any node but a slow source. That one's waits are not the
+   * move's doing, so only the operator's limit makes it yield to them.
    */
   static int waitToYieldTo(NodeDirectory directory, Move move) {
     if (move.getMaxWaitMs() > 0) {
       return HealthGate.worstWait(directory, move).ms();
     }
-    int[] sources = waitsOn(directory, move.getFrom()).sorted().toArray();
-    return Math.max(
-        waitsOn(directory, move.getTo()).max().orElse(0),
-        sources.length == 0 ? 0 : sources[sources.length / 2]);
-  }
-
-  private static IntStream waitsOn(NodeDirectory directory, String cluster) {
-    return directory.nodeStatesOf(cluster).mapToInt(NodeState::getWriteWaitMs);
+    return Stream.concat(
+            directory.nodesOf(move.getFrom()).stream().filter(it -> !directory.isSlow(it.getId())),
+            directory.nodesOf(move.getTo()).stream())
+        .flatMap(node -> Stream.ofNullable(directory.nodeState(node.getId())))
+        .mapToInt(NodeState::getWriteWaitMs)
+        .max()
+        .orElse(0);
   }
 
   /** {@code waitMs} is the {@link #waitToYieldTo}. */
