@@ -29,7 +29,8 @@ import java.util.Set;
  *   <li>Its first batch to the new leader overtakes its last ones to the old, which take one hop
  *       more. So that first batch waits until the old leader has confirmed that it has none left.
  *   <li>Its connection to the old leader is closed with several batches unread, and Java and
- *       kafka-python queue those again in reverse. So it is throttled, and is closed meanwhile.
+ *       kafka-python queue those again in reverse. So it is throttled, and is closed meanwhile,
+ *       once all that it sent before it heard of that has arrived.
  * </ul>
  */
 public final class ProducerTraffic {
@@ -39,8 +40,8 @@ public final class ProducerTraffic {
   /** The longest wait for the old leader's confirmation. Writes may stall for only 3 s. */
   static final long CONFIRMATION_MS = 2_000;
 
-  /** A shorter silence may be no more than the gap between two requests of a burst. */
-  private static final long QUIET_MS = 15;
+  /** A timer is set this much later than the silence that it is to find complete. */
+  private static final long TIMER_SLACK_MS = 15;
 
   /** How often a misdirected producer is looked at, until it has gone. */
   private static final long CHECK_MS = 250;
@@ -174,10 +175,13 @@ public final class ProducerTraffic {
     ClientProfile profile = client.profile();
     boolean takesHint = records.hasProducerId() && !profile.hasProducedWithoutHints();
     if (answered && (takesHint || profile.library().redirection() == Redirection.REFUSE)) {
-      return refusesNow(client, partition);
+      return refusesNow(client, partition, records);
     }
     if (answered && refusesInLull(new Arrival(client, partition))) {
       return true;
+    }
+    if (!answered) {
+      profile.producedWithoutAcks();
     }
     if (!profile.isMisdirected()) {
       profile.misdirected(scheduler.nowMs());
@@ -191,12 +195,16 @@ public final class ProducerTraffic {
   /**
    * Answers keep their order, so a refusal would wait for the forwarded requests before it. The
    * producer would meanwhile send more, and then retry each of them in a round trip of its own.
+   *
+   * <p>A batch without sequence numbers would be stored ahead of a refused one, however late it
+   * comes. So those are refused until the producer is overdue, and from then on all are.
    */
-  private boolean refusesNow(Client client, PartitionId partition) {
+  private boolean refusesNow(Client client, PartitionId partition, Records records) {
     long nowMs = scheduler.nowMs();
+    long refusingMs = records.hasProducerId() ? REFUSING_MS : Redirects.GOOD_MOMENT_MS;
     boolean refuses =
         client.requestsInFlight() == 1
-            || nowMs - client.profile().refusedAtMs() < REFUSING_MS
+            || nowMs - client.profile().refusedAtMs() < refusingMs
             || redirects.isProducerOverdue(partition, client);
     if (refuses) {
       client.profile().refused(nowMs);
@@ -223,19 +231,22 @@ public final class ProducerTraffic {
       return 0;
     }
     int throttleMs = SheddingPolicy.throttleMs(Snapshot.of(client, scheduler.nowMs()));
-    if (throttleMs > 0 && !needsLongThrottle(client)) {
-      scheduler.after(
-          2 * QUIET_MS,
-          () -> {
-            if (client.quietMs() > QUIET_MS) {
-              client.closeIfQuiet();
-            }
-          });
+    if (throttleMs > 0) {
+      client.profile().throttled(scheduler.nowMs());
+      long silenceMs = SheddingPolicy.silenceMs(client.profile());
+      scheduler.after(silenceMs + TIMER_SLACK_MS, () -> closeIfSafe(client));
     }
     return throttleMs;
   }
 
   private void closeWhenSafe(Client client) {
+    if (!client.isClosed() && !client.isClosing()) {
+      closeIfSafe(client);
+      scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
+    }
+  }
+
+  private void closeIfSafe(Client client) {
     if (client.isClosed() || client.isClosing()) {
       return;
     }
@@ -244,7 +255,6 @@ public final class ProducerTraffic {
     if (action != Action.KEEP && needsLongThrottle(client)) {
       reconnects.closedInThrottle(client);
     }
-    scheduler.after(CHECK_MS, () -> closeWhenSafe(client));
   }
 
   private static boolean needsLongThrottle(Client client) {

@@ -23,7 +23,7 @@ public final class Redirects {
   /** Forwarding lasts as long as we like, so producers are spread widely. */
   private static final long PRODUCER_SPREAD_MS = 2_000;
 
-  private static final long GOOD_MOMENT_MS = 2_000;
+  static final long GOOD_MOMENT_MS = 2_000;
 
   /** Consumers read from this node's shadow replica, which may be released within a second. */
   private static final long CONSUMER_SPREAD_MS = 400;

@@ -44,11 +44,26 @@ final class SheddingPolicy {
   /** Long enough for the close, and about what a client's reconnection costs anyway. */
   private static final int THROTTLE_MS = 100;
 
+  /** A shorter silence may be no more than the gap between two requests of a burst. */
+  private static final long QUIET_MS = 15;
+
+  /** Added to twice a measured round trip. It covers a packet that TCP has to send again. */
+  private static final long JITTER_MS = 250;
+
+  /** A measurement can be far too high, and writes may stall for only 3 s. */
+  private static final long LONGEST_SILENCE_MS = 1_500;
+
+  /** For how long after its silence a paused producer may be closed. */
+  private static final long CLOSING_MS = 300;
+
+  /** What is left of the throttle after that, so that the close arrives within it. */
+  private static final long SPARE_THROTTLE_MS = 100;
+
+  /** A producer that needs a pause, and sends this rarely, gets no answer to pause it with. */
+  private static final long DORMANT_MS = 10_000;
+
   /** The silence after which even a busy kafka-python has read its last answer. */
   static final long LONG_QUIET_MS = 1_000;
-
-  /** That silence, and time to notice it. */
-  private static final int LONG_THROTTLE_MS = 1_400;
 
   /** In a wave of handoffs, a producer is made to reconnect at most this often. */
   private static final long MIN_CONNECTION_AGE_MS = 2_000;
@@ -104,18 +119,58 @@ final class SheddingPolicy {
     if (producerOverdueMs(client) < 0) {
       return 0;
     }
-    return switch (client.profile().library().redirection()) {
-      case THROTTLE, CLOSE -> THROTTLE_MS;
-      case LONG_THROTTLE -> LONG_THROTTLE_MS;
+    ClientProfile profile = client.profile();
+    if (needsPause(profile)) {
+      return (int) (silenceMs(profile) + CLOSING_MS + SPARE_THROTTLE_MS);
+    }
+    return switch (profile.library().redirection()) {
+      case THROTTLE, LONG_THROTTLE, CLOSE -> THROTTLE_MS;
       case REFUSE, REFUSE_IN_LULL, NONE -> 0;
     };
   }
 
-  /** For a misdirected producer that a short throttle has not removed. */
+  /**
+   * Whether sends that cross a close would harm it. No silence shows that none is on its way,
+   * unless the producer is throttled, and the silence is longer than its round trip.
+   */
+  private static boolean needsPause(ClientProfile profile) {
+    if (profile.produceVersion() < 0 || profile.hasProducedWithoutAcks()) {
+      return false;
+    }
+    return switch (profile.library().redirection()) {
+      case THROTTLE -> profile.hasProducedWithoutIdempotence();
+      case LONG_THROTTLE -> true;
+      case CLOSE, REFUSE, REFUSE_IN_LULL, NONE -> false;
+    };
+  }
+
+  /** How long after a throttled answer a producer that has sent nothing more is to be closed. */
+  static long silenceMs(ClientProfile profile) {
+    if (!needsPause(profile)) {
+      return QUIET_MS;
+    }
+    return profile.library().redirection() == Redirection.LONG_THROTTLE
+        ? LONG_QUIET_MS
+        : Math.min(2 * profile.roundTripMs() + JITTER_MS, LONGEST_SILENCE_MS);
+  }
+
+  private static boolean isPaused(Snapshot client) {
+    long silenceMs = silenceMs(client.profile());
+    return client.quietMs() > silenceMs
+        && client.nowMs() - client.profile().throttledAtMs() <= silenceMs + CLOSING_MS;
+  }
+
+  /** For a misdirected producer. */
   static Action forProducer(Snapshot client) {
     Redirection redirection = client.profile().library().redirection();
     long overdueMs = producerOverdueMs(client);
     if (overdueMs < 0 || !mayClose(client.profile())) {
+      return Action.KEEP;
+    }
+    if (isPaused(client)) {
+      return Action.CLOSE_IF_QUIET;
+    }
+    if (needsPause(client.profile())) {
       return Action.KEEP;
     }
     // Only a producer that takes no answers is misdirected where a refusal would do.
@@ -147,6 +202,7 @@ final class SheddingPolicy {
     ClientProfile profile = client.profile();
     return profile.has(REFRESHES_ON_CLOSE)
             && !profile.usesGroups()
+            && !isAwaitingPause(client)
             && client.quietMs() >= STAY_MS + client.jitterMs()
         ? Action.CLOSE_IF_QUIET
         : Action.KEEP;
@@ -166,7 +222,9 @@ final class SheddingPolicy {
     long overdueMs = Math.min(vacantMs, client.ageMs()) - stayMs;
     // Whatever else a named library does, it has nothing to lose but a read.
     boolean survives = profile.has(SURVIVES_CLOSE) || profile.library() == ClientLibrary.NAMED;
-    if (!mayClose(profile) || (isLagMonitor(profile) && isBadMomentForMonitor(client, overdueMs))) {
+    if (!mayClose(profile)
+        || isAwaitingPause(client)
+        || (isLagMonitor(profile) && isBadMomentForMonitor(client, overdueMs))) {
       return Action.KEEP;
     }
     if (survives && overdueMs >= BUSY_MS) {
@@ -228,6 +286,10 @@ final class SheddingPolicy {
     return isLagMonitor(profile)
         ? Math.min(profile.longestGroupReadGapMs() + TURN_AWAY_MARGIN_MS, LONGEST_TURN_AWAY_MS)
         : 0;
+  }
+
+  private static boolean isAwaitingPause(Snapshot client) {
+    return needsPause(client.profile()) && client.quietMs() < DORMANT_MS;
   }
 
   /** A producer that no answer is sure to send on, and that suffers if its node just goes. */

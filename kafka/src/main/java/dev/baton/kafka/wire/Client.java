@@ -233,6 +233,9 @@ public final class Client {
   }
 
   void received(Exchange exchange) {
+    if (lastApi == ApiKeys.API_VERSIONS && requestsInFlight == 0) {
+      profile.followedVersionsAfter(quietMs());
+    }
     lastApi = exchange.header().apiKey();
     clientId = exchange.header().clientId();
     requestsSeen++;

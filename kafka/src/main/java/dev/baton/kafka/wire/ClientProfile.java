@@ -42,12 +42,15 @@ public final class ClientProfile {
   private boolean pastHandshake;
   private boolean mayBeOldSarama;
   private boolean doneWork;
+  private int roundTripMs = Integer.MAX_VALUE;
 
   private long servedAtMs = NEVER;
   private @Nullable PartitionId lastProducedTo;
   private short produceVersion = -1;
   private boolean producedWithoutIdempotence;
+  private boolean producedWithoutAcks;
   private boolean recognized;
+  private long throttledAtMs = NEVER;
   private long lullFromMs = NEVER;
   private long misdirectedAtMs = NEVER;
   private long refusedAtMs = NEVER;
@@ -72,6 +75,19 @@ public final class ClientProfile {
     identify(id);
   }
 
+  /** A request has arrived this long after the answer to its ApiVersions. */
+  void followedVersionsAfter(long ms) {
+    roundTripMs = (int) Math.min(roundTripMs, ms);
+  }
+
+  /**
+   * No less than its round trip was at the start, proxies included, if its library sends nothing
+   * until it has the versions. Java is one.
+   */
+  public long roundTripMs() {
+    return roundTripMs;
+  }
+
   /** It has sent a request other than ApiVersions. */
   void sent(ApiKeys key, short version, @Nullable String id) {
     mayBeOldSarama |= apiVersionsVersion < 0 && ClientLibrary.isDefaultOfOldSarama(key, version);
@@ -93,6 +109,22 @@ public final class ClientProfile {
     lastProducedTo = partition;
     produceVersion = version;
     producedWithoutIdempotence |= !idempotent;
+  }
+
+  public void producedWithoutAcks() {
+    producedWithoutAcks = true;
+  }
+
+  public boolean hasProducedWithoutAcks() {
+    return producedWithoutAcks;
+  }
+
+  public void throttled(long nowMs) {
+    throttledAtMs = nowMs;
+  }
+
+  public long throttledAtMs() {
+    return throttledAtMs;
   }
 
   /** From when a producer that sends in bursts counts as calm. */

@@ -1,0 +1,110 @@
+package dev.baton.kafka;
+
+import static dev.baton.kafka.LibrariesTest.withZeroSequence;
+import static dev.baton.kafka.Samples.TOPIC;
+import static dev.baton.kafka.Samples.batch;
+import static dev.baton.kafka.Samples.hello;
+import static dev.baton.kafka.Samples.metadata;
+import static dev.baton.kafka.Samples.only;
+import static dev.baton.kafka.Samples.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Producers without idempotence, whose batches are still on their way when they are sent on. */
+class DistantProducersTest extends OnFakeRealm {
+  @ParameterizedTest
+  @ValueSource(ints = {70, 300, 1_200})
+  void javaIsClosedInItsThrottleAndAfterItsRoundTrip(int roundTripMs) throws Exception {
+    connectAndMove("apache-kafka-java", roundTripMs);
+    assertThat(write().throttleTimeMs()).isPositive();
+
+    pass(roundTripMs);
+    int throttleMs = write().throttleTimeMs();
+    realm.skipMs(throttleMs - 200);
+
+    assertThat(client.isClosedByBroker()).isTrue();
+    assertThat(endOffset(0)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", "kafka-python"})
+  void noneIsClosedOnceItsThrottleIsOver(String software) throws Exception {
+    connectAndMove(software, 70);
+
+    pass(write().throttleTimeMs() + 1_000);
+
+    assertThat(only(write()).errorCode()).isZero();
+  }
+
+  @Test
+  void aVacantNodeClosesOneUnthrottledOnlyIfItIsDormant() throws Exception {
+    connectAndMove("apache-kafka-java", 70);
+    realm.run(() -> realm.old.vacating = true);
+    realm.move(TOPIC, 1);
+    write();
+
+    pass(3_000);
+    pass(6_000);
+    assertThat(only(write()).errorCode()).isZero();
+    pass(10_000);
+    realm.skipMs(1_000);
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  void aBatchThatComesLongAfterARefusedOneIsNotStoredAheadOfIt() throws Exception {
+    connect("sarama", 400);
+    realm.move(TOPIC, 0);
+    short refused = Errors.NOT_LEADER_OR_FOLLOWER.code();
+    var moved = produce(0, withZeroSequence((short) -1));
+    while (only(client.call(moved, 6, ProduceResponseData.class)).errorCode() != refused) {
+      realm.skipMs(100);
+    }
+    var replies = new ArrayList<Runnable>();
+    realm.run(() -> realm.old.heldReplies = replies);
+    realm.skipMs(300);
+
+    client.send(produce(1, withZeroSequence((short) -1)), 6);
+    realm.await(() -> replies.size() == 1);
+    realm.run(() -> realm.old.heldReplies = null);
+    client.send(moved, 6);
+    pass(0);
+    realm.run(() -> replies.forEach(Runnable::run));
+
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isZero();
+    assertThat(only(client.receive(ProduceResponseData.class)).errorCode()).isEqualTo(refused);
+  }
+
+  private void connect(String software, int roundTripMs) throws IOException {
+    realm.stopClock();
+    client.call(hello(software), 3, ApiVersionsResponseData.class);
+    realm.skipMs(roundTripMs);
+    client.call(metadata(), 13, MetadataResponseData.class);
+  }
+
+  private void connectAndMove(String software, int roundTripMs) throws IOException {
+    connect(software, roundTripMs);
+    realm.move(TOPIC, 0);
+    realm.skipMs(2_100);
+  }
+
+  private ProduceResponseData write() throws IOException {
+    return client.call(produce(0, batch(1)), 8, ProduceResponseData.class);
+  }
+
+  /** Timers run by the real clock, so this also gives the node time to look. */
+  private void pass(long ms) throws InterruptedException {
+    realm.skipMs(ms);
+    Thread.sleep(400);
+  }
+}
