@@ -220,8 +220,8 @@ public enum ClientLibrary {
   GroupClient.Kind groupKind() {
     return switch (this) {
       case JAVA -> GroupClient.Kind.JAVA;
-      case KAFKAJS, SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, KAFKA_GO ->
-          GroupClient.Kind.KEEPS_ORDER;
+      // Not kafkajs, which retries each commit by itself, after any newer ones.
+      case SARAMA, OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, KAFKA_GO -> GroupClient.Kind.KEEPS_ORDER;
       default ->
           has(PIPELINES_COMMITS) ? GroupClient.Kind.PIPELINES : GroupClient.Kind.AWAITS_ANSWERS;
     };

@@ -1,0 +1,33 @@
+package dev.baton.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.groups.proto.GroupCall;
+import java.io.IOException;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whose lower commit the coordinator may take for a seek back, even just after a change. */
+class CommitOrderTest extends OnFakeRealm {
+  @ParameterizedTest
+  @CsvSource({
+    "sarama, true",
+    "app@host (github.com/segmentio/kafka-go), true",
+    "kafkajs, false",
+    "app, false"
+  })
+  void onlyALibraryThatRepeatsNoOldCommitIsSaidToKeepItsOrder(String clientId, boolean keepsOrder)
+      throws IOException {
+    realm.answerGroupsWith(new OffsetCommitResponseData(), 5);
+    try (var member = new RawClient(realm.old, clientId)) {
+      var commit = new OffsetCommitRequestData().setGenerationIdOrMemberEpoch(1);
+
+      member.call(commit, 5, OffsetCommitResponseData.class);
+    }
+
+    var call = GroupCall.parseFrom(realm.get(() -> realm.old.lastRequest).getGroup());
+    assertThat(call.getOrigin().getKeepsOrder()).isEqualTo(keepsOrder);
+  }
+}
