@@ -18,7 +18,7 @@ during a cut.
 - While a cluster is down or cut off, no change of users and no revocation is acknowledged. It binds the catalog's side,
   and the far side honours the old right until the cut ends, where it used to stop within 30 s.
 - A cluster that is abandoned while it is only cut off no longer stops by itself.
-- A cluster that a move has emptied can be retired during a cut, and is then told of no revocation. So it still needs
+- A cluster that keeps no partition can be retired during a cut, and is then told of no revocation. So it still needs
   the catalog.
 
 **Test.** `LeaseStoriesTest`, of which three stories failed before, and

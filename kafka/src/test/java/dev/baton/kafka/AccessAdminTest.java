@@ -30,6 +30,7 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.ResourceNotFoundException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnacceptableCredentialException;
 import org.apache.kafka.common.resource.PatternType;
@@ -83,6 +84,21 @@ class AccessAdminTest extends OnSecuredRealm {
     assertFails(
         root.alterUserScramCredentials(List.of(deletion)).all(), ResourceNotFoundException.class);
     assertThat(root.describeUserScramCredentials().users().get()).containsOnly("ann", "root");
+  }
+
+  @Test
+  void aCredentialIsCalledGoneOnlyOnceThatBindsEveryCluster() throws Exception {
+    root.alterUserScramCredentials(List.of(upsertion("bob", 8192))).all().get();
+    var deletion = new UserScramCredentialDeletion("bob", SHA_512);
+    realm.run(() -> realm.old.bindsEveryCluster = realm.fresh.bindsEveryCluster = false);
+
+    for (int tries = 0; tries < 2; tries++) {
+      assertFails(root.alterUserScramCredentials(List.of(deletion)).all(), TimeoutException.class);
+    }
+
+    realm.run(() -> realm.old.bindsEveryCluster = realm.fresh.bindsEveryCluster = true);
+    assertFails(
+        root.alterUserScramCredentials(List.of(deletion)).all(), ResourceNotFoundException.class);
   }
 
   @Test

@@ -62,6 +62,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   int calls;
   Request lastRequest;
   AccessChange lastAccessChange;
+  boolean bindsEveryCluster = true;
   RuntimeException callFailure;
   int endOffsetLookups;
   int reads;
@@ -240,7 +241,7 @@ final class FakeBroker implements Broker, Broker.Topics {
     lastAccessChange = change;
     Reply reply = realm.access.apply(realm.access.keepingSuccessors(change));
     realm.tellOfChange();
-    done.accept(reply);
+    done.accept(bindsEveryCluster ? reply : Replies.of(Status.OUTCOME_UNKNOWN));
   }
 
   @Override

@@ -182,20 +182,9 @@ record NodeBroker(
             Replies.then(_ -> fences.bind(change, done), done));
   }
 
-  /** An emptied cluster can be retired while it is cut off, and its fence then rises no more. */
   @Override
   public void confirmRevocations(Consumer<Reply> done) {
-    if (isVacating() && routes().stream().noneMatch(this::isKeptInThisCluster)) {
-      catalog.confirm(done);
-    } else {
-      fences.confirm(done);
-    }
-  }
-
-  private boolean isKeptInThisCluster(Route route) {
-    return route.getLeg().getCluster().equals(host.cluster())
-        && !route.getDeleted()
-        && !Routes.partition(route).isControl();
+    fences.confirm(done);
   }
 
   @Override

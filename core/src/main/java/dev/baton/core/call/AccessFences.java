@@ -9,6 +9,7 @@ import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.ControlChange;
@@ -19,11 +20,13 @@ import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a cluster that is cut from the catalog confirm its users and ACLs by itself.
@@ -65,7 +68,48 @@ public record AccessFences(
         PartitionId.control(host.cluster()),
         Requests.BARRIER,
         Replies.then(
-            _ -> done.accept(hasReachedFence() ? Replies.OK : Replies.of(Status.NOT_YET)), done));
+            _ -> {
+              if (hasReachedFence()) {
+                confirmInUse(done);
+              } else {
+                done.accept(Replies.of(Status.NOT_YET));
+              }
+            },
+            done));
+  }
+
+  /**
+   * A cluster that keeps no partition can be retired while it is cut off, and its fence then rises
+   * no more. Routes can be old, so a partition must answer.
+   */
+  private void confirmInUse(Consumer<Reply> done) {
+    List<Route> kept =
+        host.routes().all().stream()
+            .filter(this::isKeptHere)
+            .filter(host.directory()::isLed)
+            .toList();
+    if (kept.isEmpty()) {
+      done.accept(Replies.of(Status.NOT_YET));
+      return;
+    }
+    PartitionId witness = Routes.partition(kept.get(host.random().nextInt(kept.size())));
+    calls.call(
+        witness,
+        Requests.BARRIER,
+        Replies.then(
+            _ ->
+                done.accept(
+                    isKeptHere(host.routes().get(witness))
+                        ? Replies.OK
+                        : Replies.of(Status.NOT_YET)),
+            done));
+  }
+
+  private boolean isKeptHere(@Nullable Route route) {
+    return route != null
+        && route.getLeg().getCluster().equals(host.cluster())
+        && !route.getDeleted()
+        && !Routes.partition(route).isControl();
   }
 
   private boolean isInForce() {

@@ -57,7 +57,7 @@ record AccessChanges(Mirror broker, boolean enforced) {
         reply -> {
           ApiError outcome = errorOf(reply);
           exchange.answer(
-              response.apply(checks.stream().map(own -> own.isFailure() ? own : outcome).toList()));
+              response.apply(checks.stream().map(own -> answerTo(own, outcome)).toList()));
         };
     if (change.getSerializedSize() == 0) {
       done.accept(Replies.OK);
@@ -71,6 +71,12 @@ record AccessChanges(Mirror broker, boolean enforced) {
           (core, answer) -> core.changeAccess(change, exchange, answer),
           done);
     }
+  }
+
+  /** That something does not exist is said only once its absence binds every node. */
+  private static ApiError answerTo(ApiError own, ApiError outcome) {
+    boolean unbound = own.is(Errors.RESOURCE_NOT_FOUND) && outcome.isFailure();
+    return own.isSuccess() || unbound ? outcome : own;
   }
 
   private static Map<String, String> summaryOf(AccessChange change) {

@@ -104,9 +104,7 @@ public final class UsersApi {
     var change = AccessChange.newBuilder();
     List<ApiError> checks =
         byUser.values().stream()
-            .map(
-                asked ->
-                    changes.attempt(exchange, () -> change.addUsers(checked(asked, byUser.size()))))
+            .map(asked -> changes.attempt(exchange, () -> add(asked, byUser.size(), change)))
             .toList();
     changes.commit(
         exchange,
@@ -135,6 +133,16 @@ public final class UsersApi {
       List<ScramCredentialUpsertion> upsertions) {
     Alteration(String user) {
       this(user, new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  /** The deletion may repeat one that timed out. An empty change waits as that one did. */
+  private void add(Alteration asked, int usersInRequest, AccessChange.Builder change) {
+    try {
+      change.addUsers(checked(asked, usersInRequest));
+    } catch (ResourceNotFoundException e) {
+      change.addUsers(UserChange.newBuilder().setName(asked.user));
+      throw e;
     }
   }
 

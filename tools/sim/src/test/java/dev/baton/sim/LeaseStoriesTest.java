@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Broker;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -24,7 +25,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A cluster renews its leases without the catalog, but never without a revocation. */
-class LeaseStoriesTest extends Stories {
+class LeaseStoriesTest extends OperatorStories {
   private static final Acl GRANT =
       Acl.newBuilder().setPrincipal("User:ann").setHost("*").setName("orders").build();
   private static final Acl DENIAL = GRANT.toBuilder().setDeny(true).build();
@@ -32,6 +33,7 @@ class LeaseStoriesTest extends Stories {
   @Test
   void aClusterThatIsCutFromTheCatalogKeepsItsLease() {
     start(3, 3);
+    moveOurTopic();
     assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
 
     cutTheClustersApart();
@@ -59,6 +61,7 @@ class LeaseStoriesTest extends Stories {
   @Test
   void aNodeThatMissedARevocationRenewsOnlyOnceItsClusterHasToldIt() {
     start(3, 3);
+    moveOurTopic();
     scenario.runFor(1_000);
     Machine absent = realm.cluster(NEW).getLast();
     absent.kill();
@@ -90,15 +93,33 @@ class LeaseStoriesTest extends Stories {
     assertThat(realm.cluster(OLD)).noneMatch(this::renews);
   }
 
+  @Test
+  void aClusterThatWasRetiredDuringTheCutRenewsNothing() {
+    start(3, 3);
+    cutTheClustersApart();
+
+    assertThat(start(new MoveRequest(NEW, OLD, List.of(), 0, 0)).getReason()).isEmpty();
+    scenario.runFor(5_000);
+    assertThat(retire(NEW).getReason()).isEmpty();
+    assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
+
+    assertThat(realm.cluster(NEW)).isNotEmpty().noneMatch(this::renews);
+  }
+
   /** A build of that level acknowledges a revocation at once, and any node may go back to one. */
   @Test
   void belowLevel5OnlyTheCatalogRenewsALease() {
     start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.FENCES));
+    moveOurTopic();
 
     cutTheClustersApart();
 
     assertThat(add(DENIAL).getStatus()).isEqualTo(Status.OK);
     assertThat(realm.cluster(NEW)).noneMatch(this::renews);
+  }
+
+  private void moveOurTopic() {
+    finish(start(new MoveRequest(OLD, NEW, List.of("orders"), 0, 0)));
   }
 
   private Wires.Mend cutTheClustersApart() {
