@@ -29,7 +29,7 @@ public final class HealthGate {
     NodeDirectory directory = host.directory();
     String target = move.getTo();
     IntPredicate isUp = node -> directory.participant(node, PartitionId.CATALOG) != null;
-    List<Integer> nodes = directory.nodesOf(target).stream().map(NodeInfo::getId).toList();
+    List<Integer> nodes = directory.keepersOf(target).stream().map(NodeInfo::getId).toList();
     List<Integer> down = nodes.stream().filter(node -> !isUp.test(node)).toList();
     List<Integer> full = nodes.stream().filter(node -> isDiskLow(directory, node)).toList();
     int replicas = Math.min(Placer.DEFAULT_REPLICAS, nodes.size());
@@ -77,7 +77,7 @@ public final class HealthGate {
   /** Why a cluster cannot seat so many replicas. */
   public static Closure unseated(NodeDirectory directory, String cluster, int replicas) {
     List<Integer> unfit =
-        directory.nodesOf(cluster).stream()
+        directory.keepersOf(cluster).stream()
             .map(NodeInfo::getId)
             .filter(node -> !Placer.takesSeats(directory, node, PartitionId.CATALOG))
             .toList();

@@ -178,6 +178,9 @@ public final class NodeMaintenance implements Maintenance {
         item -> {
           int replicas = item.topic().getReplicas();
           widest.merge(item.route().getLeg().getCluster(), replicas, Math::max);
+          if (item.route().hasStandbys() && scope.move().getHold()) {
+            widest.merge(item.route().getStandbys().getCluster(), replicas, Math::max);
+          }
           if (scope.isToTake(item) && scope.move().getState() != Move.State.CANCELLED) {
             widest.merge(scope.move().getTo(), replicas, Math::max);
           }

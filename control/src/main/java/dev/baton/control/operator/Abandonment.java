@@ -273,7 +273,7 @@ final class Abandonment {
   /** The lost nodes count too, if their cluster can retire only after its losses. */
   private boolean supportsGaps(boolean retiresLast) {
     return Stream.concat(heirs.stream(), retiresLast ? Stream.of(lost) : Stream.empty())
-        .flatMap(cluster -> host.directory().nodesOf(cluster).stream())
+        .flatMap(cluster -> host.directory().keepersOf(cluster).stream())
         .allMatch(node -> node.getMaxFeatureLevel() >= FeatureLevel.FENCES);
   }
 
@@ -405,6 +405,6 @@ final class Abandonment {
   }
 
   private Stream<Integer> nodesOf(String cluster) {
-    return host.directory().nodesOf(cluster).stream().map(NodeInfo::getId);
+    return host.directory().keepersOf(cluster).stream().map(NodeInfo::getId);
   }
 }

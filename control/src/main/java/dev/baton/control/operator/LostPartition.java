@@ -53,7 +53,7 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
       best = inventory.bestStray(route).orElse(best);
     }
     if (best == null) {
-      int node = directory.nodesOf(route.getLeg().getCluster()).getFirst().getId();
+      int node = directory.keepersOf(route.getLeg().getCluster()).getFirst().getId();
       best = Copy.newBuilder().setNode(node).setRoute(route).build();
     }
     long end = best.getCommittedOffset();

@@ -58,7 +58,7 @@ final class Preflight {
     this.accepted = accepted;
     this.counts = counts;
     scope = new MoveScope(move);
-    targets = host.directory().nodesOf(move.getTo());
+    targets = host.directory().keepersOf(move.getTo());
     room = new TargetRoom(move.getTo(), targets, counts);
     placer = new Placer(move.getTo(), host.directory());
   }
@@ -174,7 +174,7 @@ final class Preflight {
   }
 
   private Set<String> buildsOf(String cluster) {
-    return host.directory().nodesOf(cluster).stream()
+    return host.directory().keepersOf(cluster).stream()
         .map(NodeInfo::getBuild)
         .collect(toCollection(TreeSet::new));
   }
@@ -205,7 +205,10 @@ final class Preflight {
                   first.route().getLeg().getMembersCount()));
     }
     long sourceZones =
-        host.directory().nodesOf(move.getFrom()).stream().map(NodeInfo::getZone).distinct().count();
+        host.directory().keepersOf(move.getFrom()).stream()
+            .map(NodeInfo::getZone)
+            .distinct()
+            .count();
     return room.zones() < Math.min(sourceZones, TargetRoom.ZONES_OF_A_LEG)
         ? new Check(
             "replication",

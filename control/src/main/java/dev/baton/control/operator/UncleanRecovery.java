@@ -410,7 +410,7 @@ final class UncleanRecovery {
   }
 
   private Stream<NodeInfo> nodes() {
-    return clusters.stream().flatMap(cluster -> directory.nodesOf(cluster).stream());
+    return clusters.stream().flatMap(cluster -> directory.keepersOf(cluster).stream());
   }
 
   private void notYet(String reason) {

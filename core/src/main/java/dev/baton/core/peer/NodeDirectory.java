@@ -247,6 +247,13 @@ public final class NodeDirectory {
     return nodesByCluster.getOrDefault(cluster, List.of());
   }
 
+  /** Without those that are removed: one that is up is only a signpost, and takes no part. */
+  public List<NodeInfo> keepersOf(String cluster) {
+    return nodesOf(cluster).stream()
+        .filter(node -> duties.of(node.getId()) != Duty.REMOVED)
+        .toList();
+  }
+
   public @Nullable NodeInfo info(int node) {
     Link link = links.get(node);
     return node == self.getNode() ? selfInfo : link == null ? null : link.info;

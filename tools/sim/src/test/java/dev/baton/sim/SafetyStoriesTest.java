@@ -293,6 +293,21 @@ class SafetyStoriesTest extends MaintenanceStories {
   }
 
   @Test
+  void soDoesOneThatHasStandbysOnTheCluster() {
+    start(4, 4);
+    var admin = new TopicAdmin(scenario.clients());
+    scenario.<Reply>insist(
+        "create", (via, next) -> admin.create(via, "wide", 1, 4, next), Replies::isOk);
+    var held = new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, true, List.of());
+    scenario.order("start move", (operator, done) -> operator.startMove(held, done));
+    new Recovery(scenario).demandThatTheMoveEnds();
+    Machine standby = realm.cluster(OLD).getLast();
+
+    assertThat(order((core, done) -> core.decommission(ids(standby), done)).getReason())
+        .contains("its partitions need 4");
+  }
+
+  @Test
   void aSignalWaitsForTheSeatsThatMinInSyncReplicasCannotSpare() {
     start(4, 0, 4);
     requireInSync(3);

@@ -40,6 +40,7 @@ public final class Realm {
   private final List<Witness> witnesses = new ArrayList<>();
   private final Set<String> askedToRetire = new HashSet<>();
   private final Set<String> retired = new HashSet<>();
+  private boolean keepsRemovedNodes;
   private ProducerLimits producerLimits = ProducerLimits.forHeap(1 << 30);
   private long heapBytes = 1 << 30;
   private Consumer<Machine> preparation = _ -> {};
@@ -173,8 +174,16 @@ public final class Realm {
     return retired.contains(cluster);
   }
 
+  /** Leaves decommissioned nodes running, as an operator does who wants them as signposts. */
+  public void keepRemovedNodes() {
+    keepsRemovedNodes = true;
+  }
+
   /** Some node has said that this one may be switched off for good, so it is, disk and all. */
   public void removed(int node) {
+    if (keepsRemovedNodes) {
+      return;
+    }
     timeline.afterMicros(
         0,
         () -> {
