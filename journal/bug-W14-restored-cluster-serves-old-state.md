@@ -18,7 +18,8 @@ minority, more stop the partition, `status` says why, and `recover` goes on from
 
 **Cost.** Two restored members of three now wait for `recover`. They used to follow the third, which may have lagged. So does
 a cluster whose folders were all copied back in place with nothing lost, unless `origin` is deleted. Members that restart together
-wait up to 2 s for any node that is down.
+wait up to 2 s each for any node that is down. An earlier release knows a restored folder by its first id. So a cluster that has
+been restored can go back to one node by node, but not all at once: it then waits until this build starts again.
 
 **What cannot be detected**, if no such node is in reach. A volume's snapshot keeps the times, and is what a power loss at that instant leaves. A copy on
 another disk is what a move to new machines leaves. After both, a cluster must start by itself, and every input of every node

@@ -22,22 +22,27 @@ final class Origin {
   private static final String FILE = "origin";
   private static final String RESTORED = "restored";
 
+  /** It is not in the origin, which an operator deletes from a copy that is up to date. */
+  private static final String RESTORE_ID = "restore-id";
+
   private final Disk disk;
   private Birth birth = Birth.UNKNOWN;
   private long restoreId;
 
   Origin(Disk disk, RandomGenerator random) throws IOException {
     this.disk = disk;
+    restoreId =
+        FileKind.RESTORE_ID.loadIfSound(disk, RESTORE_ID).map(ByteBuffer::getLong).orElse(0L);
     Birth actual = Birth.UNKNOWN;
     ByteBuffer fields = FileKind.ORIGIN.loadIfSound(disk, FILE).orElse(null);
     if (fields != null) {
       birth = new Birth(fields.getLong(), fields.getLong());
-      restoreId = fields.getLong();
       actual = disk.birth(FILE);
     }
     if (disk.list().contains(RESTORED) || actual.isCopyInPlaceOf(birth)) {
       LOG.warn("{} has been restored from a backup, so it counts as another disk", disk);
       restoreId = random.nextLong(1, Long.MAX_VALUE);
+      FileKind.save(disk, RESTORE_ID, FileKind.RESTORE_ID.header(restoreId));
       save();
       disk.delete(RESTORED);
       disk.syncNames();
@@ -52,8 +57,8 @@ final class Origin {
   }
 
   synchronized void mend() throws IOException {
-    if (restoreId != 0 && FileKind.ORIGIN.loadIfSound(disk, FILE).isEmpty()) {
-      save();
+    if (restoreId != 0) {
+      FileKind.mend(disk, RESTORE_ID, FileKind.RESTORE_ID.header(restoreId));
     }
   }
 
@@ -71,6 +76,6 @@ final class Origin {
   }
 
   private void write() throws IOException {
-    FileKind.save(disk, FILE, FileKind.ORIGIN.header(birth.placeMs(), birth.fileMs(), restoreId));
+    FileKind.save(disk, FILE, FileKind.ORIGIN.header(birth.place(), birth.fileMs()));
   }
 }

@@ -8,6 +8,7 @@ import dev.baton.core.proto.Batch;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.storage.disk.Checksums;
 import dev.baton.storage.disk.LocalDisk;
+import dev.baton.storage.disk.Place;
 import dev.baton.storage.journal.FileJournal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -109,6 +110,33 @@ class RealFilesTest {
     Files.createFile(data.resolve("restored"));
 
     assertThat(memberDiskId(data)).isNotEqualTo(id).isEqualTo(memberDiskId(data));
+  }
+
+  @Test
+  void aCopyWithoutItsOriginIsTheSameDiskThoughThatWasOnceRestored() throws Exception {
+    Path data = dir.resolve("data");
+    memberDiskId(data);
+    Files.createFile(data.resolve("restored"));
+    long id = memberDiskId(data);
+    Files.move(data, dir.resolve("latest"));
+    copy(dir.resolve("latest"), data);
+
+    Files.delete(data.resolve("origin"));
+
+    assertThat(memberDiskId(data)).isEqualTo(id);
+  }
+
+  @Test
+  void machinesFromOneImageAreDifferentPlaces() throws IOException {
+    Path data = Files.createDirectory(dir.resolve("data"));
+    Path machineId = dir.resolve("machine-id");
+    long withoutId = Place.of(data, machineId);
+    long first = Place.of(data, Files.writeString(machineId, "first"));
+    assertThat(Place.of(data, machineId)).isEqualTo(first);
+
+    long second = Place.of(data, Files.writeString(machineId, "second"));
+
+    assertThat(List.of(withoutId, first, second)).doesNotHaveDuplicates();
   }
 
   @Test

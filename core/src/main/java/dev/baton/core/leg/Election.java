@@ -234,7 +234,7 @@ final class Election {
       }
       return false;
     }
-    if (logOrder < 0 || request.getTerm() <= persistent.term()) {
+    if (logOrder < 0 || request.getTerm() <= persistent.term() || awaitsWitnesses()) {
       return false;
     }
     if (logOrder > 0 || rank(from.getNode()) < rank(host.node())) {
@@ -308,14 +308,12 @@ final class Election {
 
   /** Members that have restarted together may have been restored, which only others can know. */
   private boolean awaitsWitnesses() {
-    NodeDirectory directory = host.directory();
     List<Member> members = persistent.leg().getMembersList();
     List<Member> restarted =
         members.stream().filter(it -> !it.equals(replica.participant(it.getNode()))).toList();
     return restarted.size() > members.size() / 2
-        && directory.upForMs(host.node()) < WITNESSES_MS
-        && directory.nodes().stream()
-            .anyMatch(it -> !directory.isUp(it.getId()) && !directory.isRetired(it.getCluster()));
+        && host.peers().reachableForMs() < WITNESSES_MS
+        && host.peers().missesAnyNode();
   }
 
   private void canvass(Campaign next) {
@@ -340,6 +338,10 @@ final class Election {
     if (supported != campaign
         || !supported.supporters.containsKey(host.node())
         || !Quorum.isReached(persistent.leg(), supported.supporters::get)) {
+      return;
+    }
+    // A voter may have been told only after this campaign began.
+    if (Quorum.isTurnedBack(persistent.leg(), host.directory())) {
       return;
     }
     if (supported.preVote && supported.term > persistent.term()) {

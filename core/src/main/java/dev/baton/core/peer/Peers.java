@@ -66,6 +66,7 @@ public final class Peers {
   private final List<Link> unflushed = new ArrayList<>();
   private IntPredicate needed = _ -> false;
   private long beats;
+  private long startedAtMs = Long.MAX_VALUE;
   private long startPosition = Long.MAX_VALUE;
 
   private boolean aside;
@@ -88,8 +89,19 @@ public final class Peers {
   }
 
   public void start() {
-    heartbeatLag.start(scheduler.nowMs());
+    startedAtMs = scheduler.nowMs();
+    heartbeatLag.start(startedAtMs);
     beat();
+  }
+
+  /** Unlike the node's uptime, it leaves out the replay of the journal. */
+  public long reachableForMs() {
+    return Math.max(0, scheduler.nowMs() - startedAtMs);
+  }
+
+  /** Whether any node may still come up, even one that is known only by hearsay. */
+  public boolean missesAnyNode() {
+    return directory.links().stream().anyMatch(link -> !link.up && !directory.isGoneForGood(link));
   }
 
   /** Names the nodes whose silence must be noticed at once, even while their links are idle. */

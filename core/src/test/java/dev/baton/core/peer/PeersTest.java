@@ -68,6 +68,18 @@ class PeersTest {
   }
 
   @Test
+  void aNodeThatIsKnownOnlyByHearsayIsMissed() {
+    NodeDirectory directory = one.host.directory();
+    directory.markEnlisted(1);
+    assertThat(one.host.peers().missesAnyNode()).isFalse();
+
+    one.host.peers().introduce(directory.selfInfo().toBuilder().setId(9).build());
+
+    assertThat(directory.nodes()).noneMatch(it -> it.getId() == 9);
+    assertThat(one.host.peers().missesAnyNode()).isTrue();
+  }
+
+  @Test
   void duplicatesCauseNoReset() {
     realm.setWeather((_, _) -> List.of(1, 1, 200));
     one.host.peers().send(2, numbered(1));

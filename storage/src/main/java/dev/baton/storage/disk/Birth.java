@@ -1,15 +1,16 @@
 package dev.baton.storage.disk;
 
 /**
- * Times of creation, since the epoch.
+ * Where and when a file was created.
  *
- * @param placeMs of what outlasts the file's folder: the one above, or itself if it is mounted
+ * @param place the {@link Place} of its folder
+ * @param fileMs since the epoch
  */
-public record Birth(long placeMs, long fileMs) {
+public record Birth(long place, long fileMs) {
   public static final Birth UNKNOWN = new Birth(-1, -1);
 
   /** Whether this is another file than that one, in the same place. */
   public boolean isCopyInPlaceOf(Birth original) {
-    return placeMs == original.placeMs && fileMs != original.fileMs;
+    return place == original.place && fileMs != original.fileMs;
   }
 }

@@ -15,7 +15,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -117,11 +116,8 @@ public final class LocalDisk implements Disk {
 
   @Override
   public Birth birth(String name) throws IOException {
-    Path folder = path.toRealPath();
-    Path above = folder.resolve("..");
-    boolean isMounted =
-        !Files.getAttribute(above, "unix:dev").equals(Files.getAttribute(folder, "unix:dev"));
-    return new Birth(createdMs(isMounted ? folder : above), createdMs(folder.resolve(name)));
+    return new Birth(
+        Place.of(path, Path.of("/etc/machine-id")), Place.createdMs(path.resolve(name)));
   }
 
   @Override
@@ -153,10 +149,6 @@ public final class LocalDisk implements Disk {
   @Override
   public String toString() {
     return path.toString();
-  }
-
-  private static long createdMs(Path file) throws IOException {
-    return Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis();
   }
 
   /** Tells a failure of the disk from a file that is missing or forbidden. */

@@ -622,6 +622,33 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  void noMemberVotesBeforeSuchANodeHasHadTimeToTellIt() {
+    begin(3, 3);
+    write(2);
+    scenario.runFor(1_000);
+    List<Machine> restored = members();
+    List<Machine> late = restored.subList(1, 3);
+    restored.forEach(it -> lostDisks.put(it, it.drive().backup()));
+    write(10);
+    scenario.runFor(3_000);
+    restored.forEach(Machine::powerOff);
+    restored.forEach(it -> check.diskLost(it.id()));
+    restored.forEach(this::restore);
+
+    restored.getFirst().start();
+    scenario.runFor(3_000);
+    Mend slowLinks = wires.cut(late, realm.allBut(restored));
+    late.forEach(Machine::start);
+    scenario.runFor(1_000);
+    slowLinks.mend();
+    scenario.runFor(10_000);
+
+    assertThat(restored.getFirst().process().status().problems())
+        .isNotEmpty()
+        .allMatch(it -> it.cause().contains("restored"));
+  }
+
+  @Test
   @ExpectedToFail("No disk that is left knows of the first recovery, so the second leaps as far")
   void aSecondRecoveryFromTheSameBackupPassesTheFirst() throws IOException {
     MemoryDisk backup = recoverFromABackupAndWrite();
