@@ -39,6 +39,9 @@ public final class Limits {
   /** How often the keys in one array may repeat, where Kafka's classes keep it in a table. */
   public static final int REPEATED_KEYS = 100;
 
+  /** Pairs of different keys there that share a hash, as short codes such as "0n" and "20" do. */
+  public static final int COLLIDING_KEYS = 2_000;
+
   /** A listing of groups goes whole to every shard, and its filters need only a few words. */
   public static final int LIST_GROUPS_BYTES = 64 << 10;
 

@@ -2,8 +2,10 @@ package dev.baton.kafka.wire;
 
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Int2IntCounterMap;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.types.Schema;
@@ -68,16 +70,29 @@ final class RepeatedKeys {
   }
 
   private void checkArray(Type element, int length) {
-    IntHashSet hashes = length > Limits.REPEATED_KEYS ? new IntHashSet() : null;
+    if (length <= Limits.REPEATED_KEYS) {
+      for (int i = 0; i < length; i++) {
+        keyOf(element);
+      }
+      return;
+    }
+    var keys = new HashSet<@Nullable Object>();
+    var keysByHash = new Int2IntCounterMap(0);
+    int collisions = 0;
     for (int read = 1; read <= length; read++) {
       Object key = keyOf(element);
-      if (hashes != null) {
-        hashes.add(key == null ? 0 : key.hashCode());
-        if (read - hashes.size() > Limits.REPEATED_KEYS) {
-          throw new InvalidRequestException(
-              "its " + api.name + " has over " + Limits.REPEATED_KEYS + " repeats in one array");
-        }
+      if (keys.add(key)) {
+        collisions += keysByHash.getAndIncrement(Objects.hashCode(key));
+      }
+      if (read - keys.size() > Limits.REPEATED_KEYS) {
+        throw refusal(Limits.REPEATED_KEYS + " repeats");
+      } else if (collisions > Limits.COLLIDING_KEYS) {
+        throw refusal(Limits.COLLIDING_KEYS + " pairs of names with equal hashes");
       }
     }
+  }
+
+  private InvalidRequestException refusal(String excess) {
+    return new InvalidRequestException("its " + api.name + " has over " + excess + " in one array");
   }
 }

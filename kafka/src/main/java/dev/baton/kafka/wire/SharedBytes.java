@@ -95,6 +95,7 @@ final class SharedBytes {
     private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
     private final AtomicBoolean woken = new AtomicBoolean();
     private boolean headMayPass;
+    private boolean claimantHasAsked;
     private long unshared;
 
     private Line(Executor loop) {
@@ -137,6 +138,7 @@ final class SharedBytes {
           return false;
         }
       }
+      claimantHasAsked = true;
       if (used.get() > requireNonNull(claim.get()).mostUsed()) {
         return false;
       }
@@ -187,7 +189,12 @@ final class SharedBytes {
       woken.set(false);
       Claim first = claim.get();
       if (first != null && first.line().equals(this)) {
+        claimantHasAsked = false;
         first.resume().run();
+        if (!claimantHasAsked) {
+          // It now waits for something else, such as its client, and others must not wait for that.
+          leave(first.resume());
+        }
       }
       for (int left = waiting.size(); left > 0 && !waiting.isEmpty() && !isFull(); left--) {
         Runnable head = waiting.getFirst();

@@ -34,6 +34,15 @@ class RequestReaderTest {
     assertThatThrownBy(() -> creationOf(500, _ -> "same")).hasMessageContaining("repeats");
   }
 
+  @Test
+  void differentNamesMayShareTheirHashesUnlessThatMakesALongRun() {
+    assertThat(creationOf(36 * 36, i -> "cell-" + Integer.toString(i, 36)).topics())
+        .hasSize(36 * 36);
+    IntFunction<String> ofOneHash =
+        i -> Integer.toBinaryString(512 + i).replace("0", "Aa").replace("1", "BB");
+    assertThatThrownBy(() -> creationOf(500, ofOneHash)).hasMessageContaining("hashes");
+  }
+
   private static CreateTopicsRequestData creationOf(int topics, IntFunction<String> name) {
     var asked = new CreatableTopicCollection(topics + 1);
     IntStream.range(0, topics).forEach(i -> asked.add(new CreatableTopic().setName(name.apply(i))));

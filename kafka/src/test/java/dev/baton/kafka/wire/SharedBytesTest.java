@@ -85,6 +85,21 @@ class SharedBytesTest {
     assertThat(granted).containsExactly(60, 1);
   }
 
+  @Test
+  void aLargeTakerThatCannotUseItsTurnLetsTheOthersIn() {
+    take(line, 60);
+    assertThat(line.takeOrJoin(45, () -> {})).isFalse();
+    take(line, 1);
+
+    room.add(-60);
+    while (!loop.isEmpty()) {
+      loop.remove().run();
+    }
+
+    assertThat(granted).containsExactly(60, 1);
+    assertThat(room.isAwaited()).isFalse();
+  }
+
   private Runnable take(SharedBytes.Line via, int bytes) {
     var taker =
         new Runnable() {
