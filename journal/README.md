@@ -99,13 +99,16 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [After a recovery, an offset may hold another record](bug-W12-recover.md)
 - [After a recovery, the retry of a batch from the store was stored again](bug-W12-store-retry-twice.md)
 - [Abandon gave lost offsets to new records](bug-W13-abandon-skips.md)
-- [A cluster that is restored from backups serves its old state](bug-W14-restored-cluster-serves-old-state.md)
+- [A cluster that was restored from backups served its old state](bug-W14-restored-cluster-serves-old-state.md)
 - [A direct batch overtook forwarded ones when the old leader paused](bug-W5-pause-reorders.md)
 - [A drain made kafkajs report success for dropped messages](bug-W6-kafkajs-drain.md)
 - [Stopping a node fails the sends of idempotent Sarama 1.45](bug-W7-sarama-stop.md)
 - [Other records under a used sequence were acknowledged and dropped](bug-W8-other-records-dropped.md)
+- [`abandon` of a third cluster and a held move waited for each other](bug-abandon-and-held-move-wait-for-each-other.md)
+- [Through a blank survivor, `abandon` said that there was no such cluster](bug-abandon-by-blank-node-denies-cluster.md)
 - [Abandoning a third cluster ended the hold of another move](bug-abandon-ends-other-hold.md)
 - [After abandon, a disk that turned up served records that were given up](bug-abandon-found-disk-splits.md)
+- [`abandon` took a cluster that was only cut off for lost](bug-abandon-of-a-cut-off-cluster.md)
 - [Abandon started a partition at offsets that a recovery had given out](bug-abandon-reuses-recovered-offsets.md)
 - [`abandon` took a blank node's empty replica for a copy](bug-abandon-takes-blank-for-copy.md)
 - [`abandon` waited for a move that was waiting for it](bug-abandon-waits-for-move-that-waits.md)
@@ -118,26 +121,37 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Consumers that read a backlog killed every node](bug-backlog-readers-kill-cluster.md)
 - [Consumers with a backlog killed the source of a move](bug-backlog-readers-kill-source.md)
 - [A bad journal stopped writes on a disk that had room](bug-bad-journal-refuses-writes.md)
+- [All budgets together exceed a heap of 128 MiB](bug-budgets-exceed-tiny-heap.md)
 - [`move cancel` sent new topics to the cluster that everything had left](bug-cancel-sends-new-topics-to-left-cluster.md)
 - [Fetches with small limits read whole batches without bound](bug-catch-up-fetches-fill-heap.md)
 - [A deposed leader held its clients for as long as a cut lasted](bug-clients-stuck-on-deposed-leader.md)
 - [A clock that was ahead stopped retention](bug-clock-ahead-stops-retention.md)
+- [One clock that was far behind refused valid scheduled messages](bug-clock-behind-refuses-scheduled.md)
+- [Different names with equal hashes counted as repeats](bug-colliding-names-close-connection.md)
+- [Of two `move limit` commands at once, one was acknowledged and lost](bug-concurrent-limits-lost.md)
+- [One congested source slowed a whole move to a tenth](bug-congested-source-slows-move.md)
 - [Offsets that were copied with their leader epochs were refused, or stopped a Java group](bug-copied-offsets-refused.md)
-- [With logins on, a cluster that is cut from the catalog stops after 30 s](bug-cut-cluster-loses-lease.md)
+- [With logins on, a cluster that was cut from the catalog stopped after 30 s](bug-cut-cluster-loses-lease.md)
 - [A cut-off node served a deleted topic as its successor](bug-cut-node-serves-deleted-topic.md)
 - [A partition without a quorum slowed its node's healthy partitions](bug-dead-partition-stalls-node.md)
 - [With TLS, a decommissioned node made new Java clients fail for good](bug-decommission-breaks-tls-clients.md)
 - [Nodes were decommissioned by routes that were out of date](bug-decommission-by-stale-routes.md)
+- [`decommission` counted the topics of other clusters](bug-decommission-counts-other-cluster.md)
+- [decommission took a held source below a topic's replicas](bug-decommission-thins-held-standbys.md)
 - [A node with an old catalog said that a deleted topic already exists](bug-deleted-topic-already-exists.md)
 - [A few descriptions at once filled the coordinators' heaps](bug-describe-groups-kills-coordinators.md)
+- [A move reordered producers that were 35 ms away](bug-distant-producers-reorder.md)
 - [A move just after a group's last KIP-848 member left gave its partitions no owner](bug-downgrade-then-move-orphans-partitions.md)
 - [Scheduled messages that fell due together killed every node](bug-due-together-fills-heap.md)
 - [A group whose offsets had been deleted was never swept](bug-emptied-group-never-swept.md)
+- [An OffsetFetch with an epoch but no member logged an error](bug-epoch-without-member-logs-error.md)
 - [Errors and long waits that planned steps still cause](bug-errors-in-planned-steps.md)
+- [A user's text in an exception could start a line of the log](bug-exception-forges-log-line.md)
 - [A failed fsync during a start exited with 1](bug-failed-fsync-at-start-exits-1.md)
 - [A restart trusted pages that had never reached the disk](bug-failed-writeback-then-restart.md)
 - [One large message killed the leader when many consumers waited for it](bug-fanout-heap.md)
 - [A Fetch answer passed its limit though no batch did](bug-fetch-over-max-bytes.md)
+- [A forced refresh made idempotent librdkafka store records twice](bug-forced-refresh-doubles-librdkafka.md)
 - [A forgotten kafkajs producer never wrote again](bug-forgotten-producer-fails.md)
 - [A forgotten producer's new scheduled message failed](bug-forgotten-producer-scheduled-fails.md)
 - [A forgotten producer's retry was stored twice](bug-forgotten-retry-stored-twice.md)
@@ -147,12 +161,15 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Members took the heap long before their budget refused one](bug-group-budget-undercounts.md)
 - [A halting upgrade killed its restart command](bug-halt-kills-restart-command.md)
 - [One Heartbeat halted its coordinator](bug-heartbeat-halts-coordinator.md)
+- [A change that the network held back undid later ones](bug-held-back-change.md)
 - [Partitions that were created during a hold had no standbys](bug-hold-misses-new-partitions.md)
+- [A topic that was created during a later wave of a hold had no standbys](bug-hold-misses-topic-of-partial-wave.md)
 - [An admin client that hung up could halt its node](bug-hung-up-admin-client-halts-node.md)
 - [A repeated init founded a second realm](bug-init-founds-second-realm.md)
 - [A Java admin client that purged records was never sent on in a move](bug-java-41-delete-records-stranded.md)
 - [kafka-go reported "Rebalance In Progress" in planned steps](bug-kafka-go-sync-refused.md)
 - [A drain gave up on kafka-python 2.0.2 before it had followed](bug-kafka-python-202-never-sent-on.md)
+- [A kafkajs retry rewound a committed offset](bug-kafkajs-retry-rewinds-commit.md)
 - [A broker left out of Metadata broke idempotent kafkajs](bug-kafkajs-unlisted-broker-fails-sends.md)
 - [A follower that kept stalling killed both healthy nodes](bug-lagging-follower-kills-majority.md)
 - [One very large batch stopped all but the smallest writes of its node](bug-large-batch-starves.md)
@@ -160,7 +177,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Produce requests of 98 MB killed nodes with small heaps](bug-large-produce-fills-heap.md)
 - [One large record on a slow link made healthy nodes call each other down](bug-large-record-flaps-links-for-ever.md)
 - [After one large record, a link's queue took a hundred times its size](bug-large-record-inflates-link-buffers.md)
-- [Records of 16 MB can fill a heap of 256 MiB](bug-largest-batches-fill-heap.md)
+- [Records of 16 MB, or two requests of 31 MB, filled a small heap](bug-largest-batches-fill-heap.md)
 - [Reading the largest batches leaked native memory](bug-largest-batches-leak-native-memory.md)
 - [The only holder of a history was called safe to stop](bug-last-copy-called-safe.md)
 - [A node that woke from a pause brought back a deleted ACL and a replaced password](bug-late-acl-undoes-revocation.md)
@@ -168,9 +185,11 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A commit that its client had given up brought a deleted group back](bug-late-commit-undoes-group-deletion.md)
 - [An abandoned DeleteRecords trimmed a topic that was created since](bug-late-delete-records-hits-new-topic.md)
 - [An abandoned heartbeat took its member's assignment](bug-late-heartbeat-swallows-assignment.md)
+- [A join that had waited at a paused node gave librdkafka an error](bug-late-join-displaces-live-one.md)
 - [A node that woke from a pause deleted a recreated topic](bug-late-topic-deletion.md)
 - [A batch that went wrong in one node was stored by all](bug-leader-damage-spreads.md)
 - [A target that kept the source's name became part of it](bug-linked-cluster-merges-by-name.md)
+- [A listing of groups was short when a node came back in the middle of it](bug-listing-short-as-node-returns.md)
 - [With one link down, a listing of groups was silently short](bug-listing-silently-short.md)
 - [A kept admin client's resets and deletions were all refused](bug-long-lived-admin-refused.md)
 - [Lowering `max.message.bytes` stored a retried batch twice](bug-lowered-max-bytes-doubles-retry.md)
@@ -188,10 +207,11 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A planned move made a group forget its members' other assignors](bug-move-forgets-assignors.md)
 - [A planned move in mid-rebalance cost cooperative members their partitions](bug-move-loses-cooperative-partitions.md)
 - [Partitions were seated on nodes that had been called safe to stop](bug-move-seats-drained-nodes.md)
-- [A move makes Sarama and kafkajs groups skip messages on partitions with no commit](bug-move-skips-uncommitted-partitions.md)
+- [A move made Sarama and kafkajs groups skip messages on partitions with no commit](bug-move-skips-uncommitted-partitions.md)
 - [Java members that closed during a planned move lost their leave](bug-move-swallows-leave.md)
 - [The new command could not slow or undo a move through nodes of 0.1.0](bug-new-command-cannot-steer-old-nodes.md)
 - [A node with an empty disk killed the nodes that filled it](bug-new-disk-kills-its-teachers.md)
+- [A node's own stall closed clients as too slow](bug-node-stall-closes-large-request.md)
 - [One OffsetFetch filled its coordinator's heap](bug-offset-fetch-fills-heap.md)
 - [Look-ups by time killed every node](bug-offsets-for-times-fills-heap.md)
 - [With one link down in mid-upgrade, leaders changed without end](bug-old-controller-hands-leads-back.md)
@@ -199,6 +219,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [PLAIN took the old password after a new one was set](bug-old-password-works-with-plain.md)
 - [A store outlived its journal, and was believed](bug-old-records-in-new-topic.md)
 - [One dead node in a target of five hung a move](bug-one-dead-target-node-hangs-move.md)
+- [One member that stayed behind put healthy ones out of sync](bug-one-laggard-puts-others-out-of-sync.md)
 - [With one link to the controller down, a topic could not be deleted](bug-one-link-blocks-deletion.md)
 - [One cut link hid a node's clients from `retire`](bug-one-link-hides-clients-from-retire.md)
 - [With one link to the controller down, a restarted node never served](bug-one-link-keeps-restarted-node-out.md)
@@ -211,8 +232,10 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Two oversized records stalled idempotent librdkafka for 10 s](bug-oversize-records-stall-producer.md)
 - [No check read a pack's directory](bug-pack-directory-never-checked.md)
 - [Deleting a small topic freed nothing on a full disk](bug-packs-delete-frees-nothing.md)
-- [Deleting a credential gives PLAIN the replaced password back](bug-password-comes-back-to-plain.md)
-- [Relaying records that were once scheduled reorders them (open)](bug-past-header-reorders.md)
+- [Creating partitions filled the heap](bug-partitions-fill-heap.md)
+- [Deleting a credential gave PLAIN the replaced password back](bug-password-comes-back-to-plain.md)
+- [Relaying records that were once scheduled reordered them](bug-past-header-reorders.md)
+- [One paused client stopped all larger requests on its node](bug-paused-client-holds-request-room.md)
 - [A paused move halted an upgrade of its target](bug-paused-move-halts-upgrade.md)
 - [Listing what abandon would do deleted the last copy](bug-plain-abandon-deletes-last-copy.md)
 - [Listing what recover would do deleted the best copy](bug-plain-recover-deletes-last-copy.md)
@@ -223,26 +246,33 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A recovery that was cut short listed nothing](bug-recover-cut-short-lists-nothing.md)
 - [Recover told waiting consumers that they were out of range](bug-recover-gives-false-out-of-range.md)
 - [Recover gave up records that every store still had](bug-recover-gives-up-whole-stores.md)
+- [`recover` gave up records that stores with bad journals still had](bug-recover-ignores-set-aside-stores.md)
 - [Recover did not list the scheduled messages that it gave up](bug-recover-omits-scheduled-losses.md)
 - [Members differed after a recovery from bad journals](bug-recover-splits-after-bad-journals.md)
 - [After a recovery, an upgrade could not go back](bug-recovery-gap-halts-rollback.md)
 - [A running consumer skipped the first records of a recreated topic](bug-recreated-topic-silently-skipped.md)
 - [Creating a topic anew under a running Java group stopped the group for good](bug-recreated-topic-stalls-group.md)
-- [A running librdkafka consumer stops, or skips, when its topic is created anew](bug-recreated-topic-stalls-librdkafka.md)
+- [A running librdkafka consumer stopped, or skipped, when its topic was created anew](bug-recreated-topic-stalls-librdkafka.md)
 - [One regular expression halted one node after another](bug-regex-halts-every-node.md)
 - [`recover` gave up the whole stores of a partition that had started with a leap](bug-regrown-partition-gives-up-stores.md)
 - [A lost disk replaced the records of a partition that was added again](bug-regrown-partition-loses-records.md)
 - [A partition that was added again shared its identity with a lost one](bug-regrown-partition-splits.md)
 - [A restarted node released a hold while the target was down](bug-release-by-restarted-node.md)
+- [A decommissioned node that still ran held up recover, abandon and moves](bug-removed-node-blocks-recover.md)
 - [A renewed node vouched for records that nobody had checked](bug-renewed-node-vouches-unchecked.md)
 - [A repair was kept only in memory](bug-repair-undone-by-kill.md)
+- [A repeated deletion called a credential gone while a cut-off cluster took it](bug-repeated-credential-deletion-says-gone.md)
+- [A request that repeats one name froze a node for minutes](bug-repeated-names-freeze-node.md)
 - [Repeating `move start` undid `move limit`](bug-repeated-start-lifts-limit.md)
 - [Each start of a full standby ate its reserve](bug-replay-eats-the-reserve.md)
 - [A node that restarted in a cut expired records by its old config](bug-restarted-node-expires-by-old-config.md)
+- [Restored members voted before a witness had told them](bug-restored-members-vote-before-witness.md)
 - [A resumed upgrade skipped a node that ran the old build](bug-resumed-upgrade-skips-node.md)
 - [`retire` left a consumer behind that polls rarely](bug-retire-strands-rare-poller.md)
+- [A cluster that was retired during a cut took a removed user for ever](bug-retired-in-cut-keeps-revoked-user.md)
 - [`retire` called nodes of 0.1.0 signposts](bug-retired-old-build-is-no-signpost.md)
 - [Clients that asked for the same change at once were refused](bug-same-change-crowd-refused.md)
+- [Folders that moved to machines from the same image were taken for backups](bug-same-image-move-taken-for-restore.md)
 - [A refusal made Sarama 1.45 reorder messages](bug-sarama-145-refusal-reorders.md)
 - [Idempotent Sarama 1.45 failed sends in a move if `Version` was set](bug-sarama-145-version-refused.md)
 - [A backlog made Sarama exceed the size of a request](bug-sarama-burst-over-request-limit.md)
@@ -250,14 +280,23 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Scheduled messages filled a modest heap before their limit refused any](bug-scheduled-limit-ignores-heap.md)
 - [Scheduled messages for one time changed places when a clock stepped back](bug-scheduled-order-after-clock-step.md)
 - [A partition that is sealed as the clusters are cut apart waits out the cut](bug-seal-waits-out-a-cut.md)
+- [Deleting `origin` made a folder that was ever restored a lost disk](bug-second-copy-loses-restore-id.md)
+- [A second recovery from the same backup uses the same offsets](bug-second-restore-reuses-offsets.md)
+- [A true seek back was refused just after a change of coordinator](bug-seek-back-refused.md)
+- [Broken links stopped a move where no source member reached every target](bug-several-links-stop-move.md)
 - [A dead member stayed while its coordinator kept changing](bug-short-terms-keep-dead-members.md)
 - [ACLs by host saw a signpost's address, and not its client's](bug-signpost-hides-address.md)
 - [One slow node kept an upgrade by zones from ever stopping a zone](bug-slow-node-halts-upgrade-by-zones.md)
+- [Another client's slow upload stalled writes in a move](bug-slow-upload-stalls-moved-writes.md)
 - [Verdicts of slowness cascaded](bug-slow-verdicts-cascade.md)
 - [A clock that was 100 s ahead expired records at once](bug-small-clock-error-expires.md)
+- [A late retry of an ended epoch was stored again](bug-stale-epoch-retry-stored-twice.md)
+- [An overloaded move stored plain batches twice](bug-starved-node-doubles-plain-batches.md)
 - [A static member with no rebalance timeout flooded the log](bug-static-member-floods-log.md)
 - [The retry of a stored batch was called not stored](bug-stored-retry-called-not-stored.md)
+- [A node that already holds more than its heap can carry does not start](bug-stored-state-exceeds-heap.md)
 - [A third recovery used lost offsets again](bug-third-recovery-reuses-offsets.md)
+- [A look-up by time could search again for ever](bug-time-search-repeats-for-ever.md)
 - [A large record on one node's slow link stalled all the partitions that it led](bug-trickling-leader-stalls-partitions.md)
 - [A second process with a live node's id left the real node cut off](bug-twin-leaves-node-unreachable.md)
 - [Two faults among three members stall a partition](bug-two-faults-stall-a-partition.md)
@@ -267,7 +306,10 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A group with an odd id halted its coordinator at every sweep](bug-unwritable-group-halts-every-sweep.md)
 - [A store of an earlier release stayed set aside for ever](bug-upgrade-bad-journal-fills-disk.md)
 - [Clocks that differ halted an upgrade](bug-upgrade-subtracts-wall-clocks.md)
-- [`verify` does not read a journal that was checked just before](bug-verify-skips-journal.md)
+- [`verify` did not read a journal that was checked just before](bug-verify-skips-journal.md)
+- [`verify` waited for good on a damaged pack](bug-verify-waits-for-room.md)
+- [A batch that waited in its leader was called not stored](bug-waiting-batch-called-not-stored.md)
 - [Look-ups of offsets failed after a planned move](bug-watermarks-refused-after-move.md)
+- [A wide classic group reached the limit on groups](bug-wide-classic-group-refused.md)
 - [Emptied source nodes counted as holders of a history](bug-wiped-source-counts-as-holder.md)
 - [One wrong clock expired records, and delivered scheduled messages early](bug-wrong-clock-expires.md)

@@ -68,10 +68,11 @@ class SheddingTest extends OnFakeRealm {
     client.send(produce(0, idempotentBatch(0)), 10);
     realm.await(() -> replies.size() == 1);
 
-    realm.skipMs(2_100);
+    // The one instant at which it is due and not yet overdue, whatever its random turn.
+    realm.skipMs(2_099);
     client.send(produce(0, idempotentBatch(1)), 10);
     realm.await(() -> replies.size() == 2);
-    realm.skipMs(2_000);
+    realm.skipMs(2_001);
     int calls = realm.get(() -> realm.old.calls);
     client.send(produce(0, idempotentBatch(2)), 10);
     realm.run(() -> replies.forEach(Runnable::run));
