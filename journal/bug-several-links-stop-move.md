@@ -15,7 +15,7 @@ another stands in and hands over to it. A controller that is cut from the only m
 that is not.
 
 **Cost.** Such a partition waits 1.5 s longer in `shadowing`, and needs both named members until the renewal. A plan
-with `--copy-first` still waits for such links, as each planned node reports its copy to the leader.
+with `--copy-first` needed [more](bug-copy-first-waits-for-links.md).
 
 **Test.** `BrokenLinkStoriesTest.aMoveGoesOnThoughEverySourceIsCutFromAnotherTarget` and
 `aMoveGoesOnFromAClusterOfOneNodeThatIsCutFromANodeOfItsTarget`. A thousand random seeds never reached such a seal, so

@@ -7,7 +7,10 @@ import dev.baton.cli.operate.Admin;
 import dev.baton.server.AdminAccess;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -55,9 +58,22 @@ public final class Target {
     return Admin.connect(addresses, AdminAccess.read(secretFile, caFile));
   }
 
-  /** The newest cluster comes first, as the one least likely to be on its way out. */
   public static Admin connect(RealmFolder realm) throws IOException {
-    return Admin.connect(
-        realm.awakeNodes().reversed().stream().map(LocalNode::admin).toList(), realm.access());
+    return Admin.connect(inOrderOfAsking(realm.awakeNodes()), realm.access());
+  }
+
+  /**
+   * The newest cluster comes first, as the one least likely to be on its way out. Only a few nodes
+   * are asked, and a cluster that is cut from the catalog can do little, so the clusters take
+   * turns.
+   */
+  static List<String> inOrderOfAsking(List<LocalNode> oldestFirst) {
+    var turns = new TreeMap<Integer, List<String>>();
+    var counts = new HashMap<String, Integer>();
+    for (LocalNode node : oldestFirst.reversed()) {
+      int turn = counts.merge(node.cluster(), 1, Integer::sum);
+      turns.computeIfAbsent(turn, _ -> new ArrayList<>()).add(node.admin());
+    }
+    return turns.values().stream().flatMap(List::stream).toList();
   }
 }

@@ -429,7 +429,8 @@ public final class Node {
             historyPeers.onRequest(from, partition, message.getHistoryRequest());
         case HISTORY_REPLY -> historyPeers.onReply(from, message.getHistoryReply());
         case HISTORY_HELD -> releases.onHeld(from, partition, message.getLeg());
-        case HISTORY_COPIED -> earlyCopies.onCopied(from, partition, message.getHistoryCopied());
+        case HISTORY_COPIED ->
+            earlyCopies.onCopied(host, from, partition, message.getHistoryCopied());
         case INTRODUCTION -> host.peers().introduce(message.getIntroduction());
         case PROBE -> probes.onProbe(from, message.getProbe());
         case PROBE_REPLY -> probes.onReply(from, message.getProbeReply());

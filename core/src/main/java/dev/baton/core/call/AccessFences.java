@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a cluster that is cut from the catalog confirm its users and ACLs by itself.
@@ -97,17 +96,19 @@ public record AccessFences(
         witness,
         Requests.BARRIER,
         Replies.then(
-            _ ->
-                done.accept(
-                    isKeptHere(host.routes().get(witness))
-                        ? Replies.OK
-                        : Replies.of(Status.NOT_YET)),
+            reply ->
+                done.accept(cameFromHere(witness, reply) ? Replies.OK : Replies.of(Status.NOT_YET)),
             done));
   }
 
-  private boolean isKeptHere(@Nullable Route route) {
-    return route != null
-        && route.getLeg().getCluster().equals(host.cluster())
+  /** A former leader forwards the call, so a route older than the answer proves nothing. */
+  private boolean cameFromHere(PartitionId witness, Reply reply) {
+    Route route = host.routes().get(witness);
+    return route != null && route.getVersion() >= reply.getRouteVersion() && isKeptHere(route);
+  }
+
+  private boolean isKeptHere(Route route) {
+    return route.getLeg().getCluster().equals(host.cluster())
         && !route.getDeleted()
         && !Routes.partition(route).isControl();
   }

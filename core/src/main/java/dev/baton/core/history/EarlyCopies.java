@@ -3,14 +3,17 @@ package dev.baton.core.history;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Requests;
 import dev.baton.core.proto.HistoryCopied;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -32,13 +35,21 @@ public final class EarlyCopies {
         && route.getPlanned().getNodesList().contains(host.node());
   }
 
-  static void report(Host host, Replica replica) {
+  /**
+   * Returns false if the leader is out of reach. The other planned nodes are then asked to pass the
+   * report on, and nothing tells this one whether they could.
+   */
+  static boolean report(Host host, Replica replica) {
     Route route = replica.route();
-    Member leader = host.directory().incarnation(route.getLeader());
-    if (leader != null) {
-      var copied = HistoryCopied.newBuilder().setPlacementVersion(route.getPlacementVersion());
-      replica.send(leader, PeerMessage.newBuilder().setHistoryCopied(copied));
+    boolean direct = host.directory().isUp(route.getLeader());
+    var copied = HistoryCopied.newBuilder().setPlacementVersion(route.getPlacementVersion());
+    for (int node : direct ? List.of(route.getLeader()) : route.getPlanned().getNodesList()) {
+      Member receiver = host.directory().incarnation(node);
+      if (receiver != null && node != host.node()) {
+        replica.send(receiver, PeerMessage.newBuilder().setHistoryCopied(copied));
+      }
     }
+    return direct;
   }
 
   public void onLeading(Replica replica, Leadership term) {
@@ -46,13 +57,17 @@ public final class EarlyCopies {
     term.whenEnded(() -> reports.remove(replica.id()));
   }
 
-  public void onCopied(Member from, PartitionId partition, HistoryCopied copied) {
+  public void onCopied(Host host, Member from, PartitionId partition, HistoryCopied copied) {
     Reports tally = reports.get(partition);
     if (tally == null) {
+      if (copied.getForNode() == 0) {
+        passOn(host, partition, copied.toBuilder().setForNode(from.getNode()));
+      }
       return;
     }
     Route route = tally.replica().route();
-    tally.versions().put(from.getNode(), copied.getPlacementVersion());
+    int reporter = copied.getForNode() == 0 ? from.getNode() : copied.getForNode();
+    tally.versions().put(reporter, copied.getPlacementVersion());
     if (route.getCopyFirst()
         && route.getPlanned().getNodesList().stream()
             .allMatch(
@@ -64,6 +79,18 @@ public final class EarlyCopies {
               .setPlacementVersion(route.getPlacementVersion())
               .setTarget(route.getPlanned());
       tally.term().propose(Requests.plan(plan.setHold(route.getHold())), _ -> {});
+    }
+  }
+
+  /** An earlier build would take the report for this node's own. */
+  private static void passOn(Host host, PartitionId partition, HistoryCopied.Builder copied) {
+    Route route = host.routes().get(partition);
+    NodeInfo leader = route == null ? null : host.directory().info(route.getLeader());
+    if (leader != null
+        && leader.getId() != host.node()
+        && leader.getMaxFeatureLevel() >= FeatureLevel.CLUSTER_LEASES) {
+      var message = PeerMessage.newBuilder().setPartition(partition.packed());
+      host.peers().send(leader.getId(), message.setHistoryCopied(copied).build());
     }
   }
 }

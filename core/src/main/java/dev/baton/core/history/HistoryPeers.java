@@ -330,6 +330,9 @@ public final class HistoryPeers {
     holders.addAll(Routes.formerNodes(route));
     holders.addAll(Routes.nodes(route.getLeg()));
     holders.addAll(route.getStandbys().getNodesList());
+    if (EarlyCopies.isDue(host, replica) && !host.directory().isUp(route.getLeader())) {
+      holders.addAll(route.getPlanned().getNodesList());
+    }
     holders.remove(host.node());
     for (int slow : host.directory().slowNodes().all()) {
       if (holders.contains(slow)) {

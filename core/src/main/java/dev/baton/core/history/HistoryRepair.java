@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class HistoryRepair {
+  private static final long REPORT_AGAIN_MS = 500;
+
   /** One chunk of one history. */
   record Piece(PartitionId key, Chunk chunk) {}
 
@@ -146,8 +148,8 @@ public final class HistoryRepair {
     } else if (!state.unchecked.isEmpty()) {
       checkCopy(replica, state, occupy(replica, state));
     } else if (!replica.mayTakePart()) {
-      if (EarlyCopies.isDue(host, replica)) {
-        EarlyCopies.report(host, replica);
+      if (EarlyCopies.isDue(host, replica) && !EarlyCopies.report(host, replica)) {
+        host.scheduler().after(REPORT_AGAIN_MS, occupy(replica, state));
       }
     } else if (route.getUnreleased() && route.getOpen()) {
       if (state.heldInLeg == leg) {

@@ -49,7 +49,7 @@ final class ReplicationTargets {
         continue;
       }
       if (replica.participant(node) == null) {
-        if (isEveryone(replica.id()) && !host.directory().isUp(node)) {
+        if (isFedRoundCuts(replica, node) && !host.directory().isUp(node)) {
           unreached.add(info);
         }
       } else if (info.getCluster().equals(host.cluster())) {
@@ -77,6 +77,13 @@ final class ReplicationTargets {
   /** Whether every node has a copy of the partition, whatever its route says. */
   static boolean isEveryone(PartitionId partition) {
     return partition.isControl() || partition.equals(PartitionId.CATALOG);
+  }
+
+  /** A plan that copies first waits for every node. Any other leaves the rest to the next leg. */
+  private static boolean isFedRoundCuts(Replica replica, int node) {
+    Route route = replica.route();
+    return isEveryone(replica.id())
+        || (route.getCopyFirst() && route.getPlanned().getNodesList().contains(node));
   }
 
   /** Planned nodes come before other shadows, so the next leg's first leader is the relay. */

@@ -27,9 +27,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link stays down. That is a minority's fault, so everything goes on meanwhile. */
 class BrokenLinkStoriesTest extends OperatorStories {
@@ -179,36 +179,43 @@ class BrokenLinkStoriesTest extends OperatorStories {
     assertThat(scenario.readAll(partition).subList(0, 3)).isEqualTo(written);
   }
 
-  @Test
-  @ExpectedToFail("each planned node must tell the leader itself that it has the history")
-  void aMoveThatCopiesFirstGoesOnToo() {
-    copyFirstAcrossACut();
+  @ParameterizedTest
+  @CsvSource({"1,0", "1,1", "1,2", "3,0", "3,1", "3,2"})
+  void aMoveThatCopiesFirstGoesOnTooOnceEveryTargetHasTheHistory(int sources, int shift) {
+    start(sources, 3);
+    scenario.write(partition, 20);
+    scenario.runFor(2_000);
+    for (int i = 0; i < sources; i++) {
+      cut(realm.cluster(OLD).get(i), realm.cluster(NEW).get((i + shift) % 3));
+    }
+    scenario.runFor(2_000);
 
-    assertThat(isOn(NEW)).isTrue();
+    start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, true, false, List.of()));
+
+    scenario.runUntil("the seal", () -> isOn(NEW));
+    long copies = count(Event.HISTORY_COPIED);
+    new Recovery(scenario).demandThatTheMoveEnds();
+    assertThat(count(Event.HISTORY_COPIED)).isEqualTo(copies);
+    scenario.recover();
   }
 
   @Test
   void aMoveThatHasNoWayRoundNamesTheLink() {
-    Machine far = copyFirstAcrossACut();
+    start(1, 3);
+    scenario.runFor(2_000);
     Machine controller = scenario.leader(PartitionId.control(NEW));
+    List<Machine> far = realm.allBut(List.of(leader(), controller));
+    wires.cut(List.of(leader()), far);
+    scenario.startMove(OLD, NEW);
+    scenario.runFor(20_000);
 
     var seen = new ArrayList<Optional<MoveStatus>>();
     controller.process().run(() -> controller.process().operator().moveStatus(seen::add));
     scenario.runUntil("an answer", () -> !seen.isEmpty());
     assertThat(seen.getFirst().orElseThrow().stuck())
         .map(MoveStatus.Stuck::cause)
-        .containsOnly("its leader, node 1, has no link with nodes [" + far.id() + "]");
-  }
-
-  /** Gives the target that the only source does not reach. */
-  private Machine copyFirstAcrossACut() {
-    start(1, 3);
-    scenario.runFor(2_000);
-    Machine far = realm.allBut(List.of(scenario.leader(PartitionId.control(NEW)))).getLast();
-    cut(leader(), far);
-    start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, true, false, List.of()));
-    scenario.runFor(20_000);
-    return far;
+        .containsOnly(
+            "its leader, node 1, has no link with nodes " + far.stream().map(Machine::id).toList());
   }
 
   private void cut(Machine one, Machine other) {

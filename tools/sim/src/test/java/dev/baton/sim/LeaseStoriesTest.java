@@ -106,6 +106,29 @@ class LeaseStoriesTest extends OperatorStories {
     assertThat(realm.cluster(NEW)).isNotEmpty().noneMatch(this::renews);
   }
 
+  @Test
+  void aPartitionThatAnswersFromAnotherClusterIsNoProofThatThisOneIsInUse() {
+    start(3, 3);
+    moveOurTopic();
+    Machine uninformed =
+        realm.cluster(NEW).stream()
+            .filter(it -> it != leader() && it != scenario.leader(PartitionId.control(NEW)))
+            .findFirst()
+            .orElseThrow();
+    wires.drop(
+        (_, to, message) ->
+            to == uninformed.id()
+                && (message.hasRoute()
+                    || (message.hasAppend()
+                        && message.getPartition() != PartitionId.control(NEW).packed())));
+    wires.cut(List.of(uninformed), realm.cluster(OLD));
+    assertThat(start(new MoveRequest(NEW, OLD, List.of(), 0, 0)).getReason()).isEmpty();
+    scenario.runFor(20_000);
+    assertThat(isOn(OLD)).isTrue();
+
+    assertThat(renews(uninformed)).isFalse();
+  }
+
   /** A build of that level acknowledges a revocation at once, and any node may go back to one. */
   @Test
   void belowLevel5OnlyTheCatalogRenewsALease() {
