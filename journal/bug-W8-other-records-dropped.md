@@ -11,12 +11,12 @@ that, the port believed every client but the libraries that it knew to reuse seq
 **Fix.** The default is turned round (`OldRetries`). Without the search's proof a client gets error 7 if another node or a
 later try can look, and -1, "perhaps stored", if nobody can. Codes 6 and 19 would say "not stored".
 
-Java and librdkafka are still believed, as they never give a stored batch's sequences to other records. Refusing them too
-was considered, and would do harm: their retries are always true, and a failed batch makes them start a new epoch, in
-which they send their other unanswered batches again. So a client that calls itself one of those, and reuses sequences,
-is still misled.
+Java and librdkafka were at first still acknowledged, as they never give a stored batch's sequences to other records. So a client that only called
+itself one of those was misled. Failing their batches would do harm: they would start a new epoch, and send their other unanswered batches again.
+They now get code 46, which says just what the table knows: that the sequence is taken. Against a mock broker that gave it for every second batch,
+Java 2.8 and 4.4 and librdkafka 1.9 and 2.14 each reported success with no offset, and went on in the same epoch. Sarama takes it for success
+too, and does reuse sequences, so no other library gets it.
 
 **Cost.** A true retry by another library fails if it is that old and scheduled, or lies behind 32 MiB of search.
 
-**Test.** `ProduceTest.believesARetryThatItCannotFindOnlyOfALibraryThatNeverReusesASequence`. What is left has
-`dropsNoRecordsOfAClientThatOnlyCallsItselfJava`, expected to fail.
+**Test.** `ProduceTest.acknowledgesNoRetryThatItCannotFind` and `dropsNoRecordsOfAClientThatOnlyCallsItselfJava`.

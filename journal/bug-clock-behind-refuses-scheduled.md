@@ -9,7 +9,8 @@
 **Fix.** The port only marks the batch (`Records.too_far`). The leader acknowledges a retry first, and refuses the batch only if most members'
 clocks agree.
 
-**Cost.** A time beyond the limit is taken if the port's clock is ahead by the excess, or the leader runs an earlier release.
+**Cost.** A time beyond the limit is taken if the port's clock is ahead by the excess. A leader of an earlier release
+[took it too](bug-upgrade-takes-time-beyond-limit.md), at first.
 
 **Test.** `PastRecordStoriesTest.aTimeIsTooFarAheadOnlyIfMostClocksFindItSo` and
 `ScheduledTest.leavesItToTheLeadersClocksToRefuseATimeThatIsTooFarAhead`.

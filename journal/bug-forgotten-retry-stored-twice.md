@@ -12,12 +12,17 @@ was let through whenever the search gave up or never ran.
 leader now says (`retained_since_ms`). Otherwise the answer is -1. A batch that looks new is searched for through
 256 MiB, and on a node that cannot search it gets a retriable error.
 
-**What is left.** A batch that looks new, as its producer's clock is over half an hour ahead, passes for new if its first
-copy is gone, scheduled, or further away than that. Nothing tells it from the new batch that every woken producer sends,
-and refusing those would fail an ordinary send after each idle hour.
+That still trusted two clocks: a retry looked new if its producer's was over half an hour ahead, or its node's as far behind. So a partition now
+notes the producers that store timestamps over 25 minutes ahead, and the latest such timestamp (`StampedAhead`). The leader says after which
+timestamp a batch is new (`new_after_ms`): half an hour ago by most members' clocks, or that latest one if the producer is among those.
 
-**Cost.** A forgotten producer's new batch with old timestamps fails if the partition has since removed records of that age.
+**What is left.** A retry that its client has given new timestamps, as kafkajs does and Sarama can, after the process has stood still for an hour.
+It is byte for byte the new batch that every woken producer sends, and refusing those would fail an ordinary send after each idle hour. Kafka
+takes any batch of a producer that it has forgotten, by default after a day. And no earlier release notes whose clock is ahead.
 
-**Tests.** `ProduceTest.startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved` and
-`searchesFarForAForgottenProducersBatchThatOnlySeemsNew`. What is left has `norForOneThatSeemsNewAsItsProducersClockIsAhead`,
-expected to fail.
+**Cost.** A forgotten producer's new batch with old timestamps fails if the partition has since removed records of that age. So does that of a
+producer whose clock is ahead, while it is behind the latest timestamp of any other such producer.
+
+**Tests.** `ProduceTest.startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved`, `searchesFarForAForgottenProducersBatchThatOnlySeemsNew`
+and `norForOneThatSeemsNewAsItsProducersClockIsAhead`, and `ProducerStoriesTest.aForgottenProducersRetryDoesNotSeemNewThoughItsClockIsAhead`.
+What is left has `ProduceTest.norForOneThatItsProducerHasStampedAnew`, expected to fail.

@@ -13,6 +13,7 @@ asks for its id with no transaction timeout, starts at epoch 1, so it is never l
 
 **Rejected.** Lending epochs that no client reaches. Ranges of forgotten producers are joined, and would make others climb that far one by one.
 
-**Cost.** A forgotten Sarama 1.45 fails one send, as before the lending.
+**Cost.** A forgotten Sarama 1.45 fails one send, as before the lending. A leader of an earlier release does not say who was forgotten, so
+kafkajs goes on failing there, as it does in that release.
 
 **Test.** `ProduceTest.lendsNoEpochToALateBatchOfOneThatItsProducerHasEnded` and `OldSaramaTest.itDoesNotGetTheEpochByWhichKafkajsIsLentOthers`.

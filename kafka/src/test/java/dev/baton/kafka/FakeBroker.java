@@ -77,6 +77,7 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   Status callStatus = Status.OK;
   boolean wasForgotten;
+  long newAfterMs;
   Intake intake;
 
   /** While it is set, replies to calls wait here. */
@@ -276,7 +277,10 @@ final class FakeBroker implements Broker, Broker.Topics {
     Reply reply =
         callStatus == Status.OK
             ? realm.apply(partition, request)
-            : Replies.of(callStatus).toBuilder().setWasForgotten(wasForgotten).build();
+            : Replies.of(callStatus).toBuilder()
+                .setWasForgotten(wasForgotten)
+                .setNewAfterMs(newAfterMs)
+                .build();
     if (heldReplies == null) {
       realm.soon(() -> done.accept(reply));
     } else {

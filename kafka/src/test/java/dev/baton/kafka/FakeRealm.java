@@ -287,6 +287,8 @@ final class FakeRealm implements Catalog, Scheduler, AutoCloseable {
           .setOffset(-1)
           .setPresumedRetry(true)
           .setStoredBefore(log.endOffset); // As from a partition that has forgotten where.
+    } else if (request.getWrite().getRecords().getTooFar().getUntilMs() > wallClockMs()) {
+      return Replies.refused(request.getWrite().getRecords().getTooFar().getRefusal());
     } else if (request.hasWrite() && !append(log, request.getWrite().getRecords())) {
       return Replies.of(Status.SEQUENCE_GAP);
     }

@@ -124,7 +124,7 @@ class ProduceTest extends OnFakeRealm {
   }
 
   @Test
-  void believesARetryThatItCannotFindOnlyOfALibraryThatNeverReusesASequence() throws IOException {
+  void acknowledgesNoRetryThatItCannotFind() throws IOException {
     for (int i = 0; i < 20; i++) {
       var later = new SimpleRecord(2, new byte[1_000_000]);
       write(client, 0, MemoryRecords.withRecords(Compression.NONE, later));
@@ -139,16 +139,12 @@ class ProduceTest extends OnFakeRealm {
     try (var java = new RawClient(realm.old)) {
       java.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
       var answer = write(java, 0, sentAt(1, 7, 0));
-      assertThat(answer.errorCode()).isZero();
+      assertThat(answer.errorCode()).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER.code());
       assertThat(answer.baseOffset()).isEqualTo(-1);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "it is believed for its name, as a refusal would make the true Java store batches twice",
-      withExceptions = AssertionError.class)
   void dropsNoRecordsOfAClientThatOnlyCallsItselfJava() throws IOException {
     client.call(Samples.hello("apache-kafka-java"), 3, ApiVersionsResponseData.class);
     write(client, 0, sentAt(1, 7, 0));
@@ -210,27 +206,40 @@ class ProduceTest extends OnFakeRealm {
 
   @Test
   void startsNoNewEpochForAForgottenProducersBatchThatMayHaveBeenRemoved() throws IOException {
-    write(client, 0, sentAt(1, 7, 0));
-    realm.run(() -> realm.log(Samples.TOPIC, 0).startOffset = 1);
-    realm.run(() -> realm.log(Samples.TOPIC, 0).batches.clear());
-    realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
+    storeRemoveAndForget(sentAt(1, 7, 0));
 
     assertThat(write(client, 0, sentAt(1, 7, 0)).errorCode())
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing tells it from the new batch of any producer that wakes",
-      withExceptions = AssertionError.class)
   void norForOneThatSeemsNewAsItsProducersClockIsAhead() throws IOException {
-    MemoryRecords batch = sentAt(realm.wallClockMs(), 7, 0);
+    long stampMs = realm.wallClockMs();
+    MemoryRecords batch = sentAt(stampMs, 7, 0);
+    storeRemoveAndForget(batch);
+    realm.run(() -> realm.old.newAfterMs = stampMs);
+
+    assertThat(write(client, 0, batch).errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+    assertThat(write(client, 0, sentAt(stampMs + 1, 7, 1)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_PRODUCER_ID.code());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it is byte for byte the new batch of a producer that wakes",
+      withExceptions = AssertionError.class)
+  void norForOneThatItsProducerHasStampedAnew() throws IOException {
+    storeRemoveAndForget(sentAt(1, 7, 0));
+
+    assertThat(write(client, 0, sentAt(realm.wallClockMs(), 7, 0)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
+  }
+
+  private void storeRemoveAndForget(MemoryRecords batch) throws IOException {
     write(client, 0, batch);
     realm.run(() -> realm.log(Samples.TOPIC, 0).startOffset = 1);
     realm.run(() -> realm.log(Samples.TOPIC, 0).batches.clear());
     realm.run(() -> realm.old.callStatus = Status.PRODUCER_FORGOTTEN);
-
-    assertThat(write(client, 0, batch).errorCode()).isEqualTo(Errors.UNKNOWN_SERVER_ERROR.code());
   }
 
   @Test

@@ -95,13 +95,15 @@ class ScheduledTest extends OnFakeRealm {
   }
 
   static Stream<Arguments> badTimes() {
+    String tooLate = Long.toString(System.currentTimeMillis() + 367 * 86_400_000L);
     return Stream.of(
         Arguments.of(List.of(due("soon")), "\"soon\" must be"),
         Arguments.of(List.of(due("-1")), "\"-1\" must be"),
         Arguments.of(List.of(due("1\n\u00e9")), "\"1???\" must be"),
         Arguments.of(List.of(due("9".repeat(9_000))), '"' + "9".repeat(40) + "...\" must be"),
         Arguments.of(List.of(new RecordHeader("baton-deliver-at", null)), "\"\" must be"),
-        Arguments.of(List.of(due("1"), due("2")), "\"2\" is the second"));
+        Arguments.of(List.of(due("1"), due("2")), "\"2\" is the second"),
+        Arguments.of(List.of(due(tooLate)), '"' + tooLate + "\" is more than 366 days ahead"));
   }
 
   @ParameterizedTest(name = "{1}")

@@ -65,13 +65,12 @@ final class GroupRequests {
               new OffsetCommitRequestPartition()
                   .setPartitionIndex(topics.anyPartition())
                   .setCommittedOffset(++offset)
-                  // An epoch that the partition has not reached may be refused, and then all
-                  // later reads would differ.
-                  .setCommittedLeaderEpoch(Math.min(session.below(3) - 1, 0))
+                  .setCommittedLeaderEpoch(session.below(3) - 1)
                   .setCommittedMetadata(
                       session.oneIn(3) ? null : session.pick(List.of("", "note"))));
     }
-    if (session.odd("long metadata")) {
+    boolean longMetadata = session.odd("long metadata");
+    if (longMetadata) {
       topic
           .partitions()
           .add(
@@ -92,7 +91,19 @@ final class GroupRequests {
       // Every seed shares the group without a name, so it commits only what is refused.
       topic.partitions().forEach(partition -> partition.setPartitionIndex(99));
     }
+    boolean future = topic.partitions().stream().anyMatch(it -> it.committedLeaderEpoch() > 0);
+    if (future) {
+      session.mark("future epoch");
+    }
     session.compare(request, version, OffsetCommitResponseData.class);
+    if (future) {
+      // Whatever became of it, both brokers must hold the same for later reads.
+      topic.partitions().forEach(it -> it.setCommittedLeaderEpoch(0));
+      if (longMetadata) {
+        session.mark("long metadata");
+      }
+      session.compare(request, version, OffsetCommitResponseData.class);
+    }
   }
 
   void fetchOffsets() {

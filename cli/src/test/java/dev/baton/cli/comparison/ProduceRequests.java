@@ -50,16 +50,16 @@ final class ProduceRequests {
   void initProducerId() {
     short version = session.nextVersion(ApiKeys.INIT_PRODUCER_ID);
     var request = new InitProducerIdRequestData().setTransactionalId(null);
-    if (version < 2) {
-      // With no timeout it passes for an old Sarama, whose first epoch is a listed difference.
-      request.setTransactionTimeoutMs(60_000);
-    }
     if (session.odd("transaction")) {
       request.setTransactionalId(session.name("transaction")).setTransactionTimeoutMs(60_000);
     } else if (session.odd("empty transactional id")) {
       request.setTransactionalId("");
     } else if (version >= 3 && session.oneIn(2)) {
       request.setProducerId(session.below(2) - 1).setProducerEpoch((short) (session.below(2) - 1));
+    } else if (version < 2 && session.oneIn(2)) {
+      request.setTransactionTimeoutMs(60_000);
+    } else if (version < 2) {
+      session.mark("no timeout");
     }
     session.compare(request, version, InitProducerIdResponseData.class);
   }

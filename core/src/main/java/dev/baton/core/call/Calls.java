@@ -4,6 +4,7 @@ import dev.baton.core.api.Sender;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.model.BrokenInvariant;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.PartitionMap;
 import dev.baton.core.model.Replies;
@@ -17,6 +18,7 @@ import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.PeerMessage;
+import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -308,8 +310,18 @@ public final class Calls {
   }
 
   private void forward(Pending pending, Route route, int node) {
+    Records batch = pending.request.getWrite().getRecords();
+    boolean ignoresTimes = (batch.hasTooFar() || batch.hasPast()) && !settlesTimes(node);
+    if (ignoresTimes && batch.hasTooFar()) {
+      // As in that node's release, the port's clock alone decides.
+      finish(
+          pending,
+          pending.mayHaveRun
+              ? Replies.of(Status.OUTCOME_UNKNOWN)
+              : Replies.refused(batch.getTooFar().getRefusal()));
+      return;
+    }
     host.observer().on(Observer.Event.CALL_FORWARDED, pending.partition);
-
     forwarded.computeIfAbsent(node, _ -> new LinkedHashMap<>()).put(pending.id, pending);
     Call.Builder call =
         Call.newBuilder()
@@ -317,10 +329,14 @@ public final class Calls {
             .setRouteVersion(route.getVersion())
             .setHoldMs((int) pending.holdLeftMs)
             .setRequest(pending.request);
+    if (ignoresTimes) {
+      // It would log both forms of the batch.
+      call.getRequestBuilder().getWriteBuilder().getRecordsBuilder().clearPast();
+    }
     if (Requests.isProduce(pending.request)) {
       host.observer().on(Observer.Event.WRITE_FORWARDED, pending.partition);
       // A batch that is served where it arrived gets this from its leader, which copies it anyway.
-      if (pending.request.getWrite().getRecords().getReceivedBy() == 0) {
+      if (batch.getReceivedBy() == 0) {
         call.getRequestBuilder().getWriteBuilder().getRecordsBuilder().setReceivedBy(host.node());
       }
     }
@@ -328,6 +344,12 @@ public final class Calls {
         .send(
             node,
             PeerMessage.newBuilder().setPartition(route.getPartition()).setCall(call).build());
+  }
+
+  /** Whether the node's build reads what a port notes of a batch's scheduled times. */
+  private boolean settlesTimes(int node) {
+    NodeInfo info = host.directory().info(node);
+    return info != null && info.getMaxFeatureLevel() >= FeatureLevel.CLUSTER_LEASES;
   }
 
   /** Tries the next leader if this one has gone, and if a second try can do no harm. */

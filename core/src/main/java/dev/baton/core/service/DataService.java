@@ -26,6 +26,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CommitTable;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.ProducerTable;
+import dev.baton.core.state.StampedAhead;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -230,7 +231,7 @@ final class DataService implements Service {
         stamp(records),
         reply -> {
           writes.giveBack(records.getSerializedSize());
-          outOfOrder.answerOrPark(records, withRetention(reply), done);
+          outOfOrder.answerOrPark(records, withEvidence(records, reply), done);
           retention.onAppended();
           if (records.getScheduledCount() > 0) {
             scheduledDelivery.onScheduled(records);
@@ -252,21 +253,27 @@ final class DataService implements Service {
   /** Only after a barrier: another leader, which did not see the producer go, may have taken it. */
   private void refuseIfStillLost(Records records, Consumer<Reply> done) {
     if (hasUnrecordedLoss(records)) {
-      done.accept(withRetention(ProducerTable.FORGOTTEN));
+      done.accept(withEvidence(records, ProducerTable.FORGOTTEN));
     } else {
       append(records, done);
     }
   }
 
-  /** The port searches the log for a forgotten producer's batch, and must know what it can miss. */
-  private Reply withRetention(Reply reply) {
-    Chunk oldest =
-        reply.getStatus() == Status.PRODUCER_FORGOTTEN
-            ? replica.state().data().records().first()
-            : null;
-    return oldest == null
-        ? reply
-        : reply.toBuilder().setRetainedSinceMs(oldest.getLastAppendMs()).build();
+  /**
+   * The port searches the log for a forgotten producer's batch. It must know what it can miss, and
+   * what the batch's timestamps prove.
+   */
+  private Reply withEvidence(Records records, Reply reply) {
+    if (reply.getStatus() != Status.PRODUCER_FORGOTTEN) {
+      return reply;
+    }
+    DataContent data = replica.state().data();
+    long aheadUntilMs = data.stampedAhead().untilMs(records.getProducerId());
+    Chunk oldest = data.records().first();
+    return reply.toBuilder()
+        .setNewAfterMs(Math.max(aheadUntilMs, clocks.appendMs() - StampedAhead.SURELY_NEW_MS))
+        .setRetainedSinceMs(oldest == null || aheadUntilMs > 0 ? 0 : oldest.getLastAppendMs())
+        .build();
   }
 
   private Stamp stamp(Records records) {

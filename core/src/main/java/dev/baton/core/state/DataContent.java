@@ -29,6 +29,7 @@ public final class DataContent implements Content {
   private final History records;
   private final Schedule schedule;
   private final ProducerTable producers;
+  private final StampedAhead stampedAhead;
   private final CommitTable commits;
   private final Crossings crossings;
   private long startOffset;
@@ -38,6 +39,7 @@ public final class DataContent implements Content {
         new History(partition, state.getChunksList(), state.getEndOffset(), state.getGapsList());
     schedule = new Schedule(partition, state.getLanesList());
     producers = new ProducerTable(state);
+    stampedAhead = new StampedAhead(state);
     commits = new CommitTable(state.getCommitsList(), state.getFencesList());
     crossings = new Crossings(state.getCrossingsList());
     startOffset = state.getStartOffset();
@@ -52,6 +54,7 @@ public final class DataContent implements Content {
         .addAllCrossings(crossings.all());
     schedule.writeTo(state);
     producers.writeTo(state);
+    stampedAhead.writeTo(state);
     commits.writeTo(state);
     snapshot.setData(state);
   }
@@ -85,6 +88,10 @@ public final class DataContent implements Content {
 
   public ProducerTable producers() {
     return producers;
+  }
+
+  public StampedAhead stampedAhead() {
+    return stampedAhead;
   }
 
   public CommitTable commits() {
@@ -139,6 +146,10 @@ public final class DataContent implements Content {
             ? verdict.toBuilder().setStartOffset(startOffset).build()
             : verdict;
       }
+      stampedAhead.note(sent.producerId, sent.maxTimestamp, sent.appendTimeMs);
+      for (int i = 0; i < sent.scheduled.size(); i++) {
+        stampedAhead.note(sent.producerId, sent.scheduled.get(i).getTimestamp(), sent.appendTimeMs);
+      }
     }
     if (sent.closesChunk != Stamp.ABSENT) {
       records.closeChunkAt(sent.closesChunk);
@@ -191,6 +202,7 @@ public final class DataContent implements Content {
         sent.getReceivedBy(),
         offset,
         producers.advance(0, sent.getAppendTimeMs()));
+    stampedAhead.note(sent.getProducerId(), sent.getMaxTimestamp(), sent.getAppendTimeMs());
   }
 
   /** One entry both gives a message its offset and ends its wait, so it appears exactly once. */

@@ -119,7 +119,8 @@ final class FirstOffsets {
       this.done = done;
       this.verdict = verdict;
       before = verdict.getStoredBefore();
-      if (!Replies.isOk(verdict) && OldRetries.seemsNew(retry, broker.scheduler().wallClockMs())) {
+      if (!Replies.isOk(verdict)
+          && OldRetries.seemsNew(verdict, retry, broker.scheduler().wallClockMs())) {
         bytesLeft = MAX_SEARCHED_BYTES_IF_NEW;
       }
     }

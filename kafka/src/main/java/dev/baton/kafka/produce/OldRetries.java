@@ -1,5 +1,7 @@
 package dev.baton.kafka.produce;
 
+import static dev.baton.core.state.StampedAhead.SURELY_NEW_MS;
+
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
@@ -23,18 +25,18 @@ final class OldRetries {
     NOT_SEARCHED
   }
 
-  /** A producer is forgotten after an idle hour. The other half is for its clock to be wrong. */
-  private static final long SURELY_NEW_MS = 30 * 60_000;
-
   private OldRetries() {}
 
   /**
-   * The table knows only that something is stored under the batch's sequences. That is this batch
-   * if the client's library is known never to give a sequence to other records.
+   * The table knows only that something is stored under the batch's sequences. A library that never
+   * gives a sequence to other records is told just that, and draws its own conclusion.
    */
   static Reply ofPresumed(Reply verdict, Miss miss, boolean numbersRecordsOnce) {
-    if (numbersRecordsOnce || !verdict.getPresumedRetry()) {
+    if (!verdict.getPresumedRetry()) {
       return verdict;
+    }
+    if (numbersRecordsOnce) {
+      return Replies.of(Status.SEQUENCE_TAKEN, "records are stored under this batch's sequences");
     }
     return miss == Miss.NOT_SEARCHED
         ? Replies.of(Status.OUTCOME_UNKNOWN, "this node cannot look for the batch's first copy now")
@@ -57,20 +59,21 @@ final class OldRetries {
             && verdict.getRetainedSinceMs() < batch.getMaxTimestamp() - SURELY_NEW_MS;
     return miss == Miss.NEVER_STORED
             || (miss == Miss.ABSENT && wouldBeRetained)
-            || seemsNew(batch, nowMs)
+            || seemsNew(verdict, batch, nowMs)
         ? verdict
         : Replies.of(
             Status.MAY_BE_STORED,
-            "the partition may have forgotten this idle producer, and this batch is so old that it"
+            "the partition may have forgotten this idle producer, and by its timestamps this batch"
                 + " may be stored already");
   }
 
-  /** By its producer's clock, which may be ahead. */
-  static boolean seemsNew(Records batch, long nowMs) {
+  /** Whether its timestamps are later than any that its producer has stored. */
+  static boolean seemsNew(Reply verdict, Records batch, long nowMs) {
     long latestMs =
         batch.getScheduledList().stream()
             .mapToLong(Scheduled::getTimestamp)
             .reduce(batch.getMaxTimestamp(), Math::max);
-    return latestMs > nowMs - SURELY_NEW_MS;
+    return latestMs
+        > (verdict.getNewAfterMs() > 0 ? verdict.getNewAfterMs() : nowMs - SURELY_NEW_MS);
   }
 }

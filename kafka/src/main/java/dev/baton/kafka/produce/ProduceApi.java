@@ -102,6 +102,7 @@ public final class ProduceApi {
       case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
       case PRODUCER_FORGOTTEN -> Errors.UNKNOWN_PRODUCER_ID;
       case MAY_BE_STORED -> Errors.UNKNOWN_SERVER_ERROR;
+      case SEQUENCE_TAKEN -> Errors.DUPLICATE_SEQUENCE_NUMBER;
       case REFUSED -> Errors.INVALID_RECORD;
       case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
       case TOO_FEW_COPIES -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
@@ -351,6 +352,9 @@ public final class ProduceApi {
         refused.onStored(partition, write.records());
         write.baseOffset = reply.getOffset();
         write.logStartOffset = reply.getStartOffset();
+      } else if (reply.getStatus() == Status.SEQUENCE_TAKEN) {
+        refused.onStored(partition, write.records());
+        write.fail(errorOf(reply.getStatus()), reply.getReason());
       } else if (reply.getTooLarge()) {
         if (!leavesGaps(write.records())) {
           refused.onRefused(partition, write.records());

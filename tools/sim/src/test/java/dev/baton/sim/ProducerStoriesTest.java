@@ -238,6 +238,35 @@ class ProducerStoriesTest extends Stories {
     assertThat(scenario.readAll(partition)).hasSize(4);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aForgottenProducersRetryDoesNotSeemNewThoughItsClockIsAhead(Change change) {
+    start(Layout.of(3, 3), 1, it -> it.limitProducers(new ProducerLimits(2, 100, KEPT_MS)));
+    var ahead = new ScriptedProducer(scenario, partition);
+    var punctual = new ScriptedProducer(scenario, partition);
+    long stampMs = leader().wallClockMs() + 86_400_000;
+    ahead.setClockAhead(stampMs);
+    ahead.store(0);
+    punctual.store(0);
+    changeLeader(change);
+    for (int round = 0; round < 2; round++) {
+      scenario.runFor(2 * KEPT_MS);
+      var newcomer = new ScriptedProducer(scenario, partition);
+      statusOf(newcomer, 0);
+      scenario.runFor(100);
+      newcomer.store(0);
+    }
+
+    Reply doubted = ahead.send(0, leader()).orElseThrow();
+    Reply believed = punctual.send(0, leader()).orElseThrow();
+
+    assertThat(List.of(doubted, believed))
+        .allMatch(it -> it.getStatus() == Status.PRODUCER_FORGOTTEN);
+    assertThat(doubted.getNewAfterMs()).isGreaterThan(stampMs);
+    assertThat(doubted.getRetainedSinceMs()).isZero();
+    assertThat(believed.getNewAfterMs()).isBetween(1L, leader().wallClockMs());
+  }
+
   @Test
   void aFullNodeHoldsPartitionsToTheirSharesAndTakesBackWhatAnIdleOneHasTooMuch() {
     start(Layout.of(3, 0), 1, it -> it.limitProducers(new ProducerLimits(100, 6, KEPT_MS)));

@@ -49,6 +49,7 @@ final class Batches {
   private final boolean ordered;
   private final int writer;
   private int nextSerial;
+  private long clockAheadMs;
 
   /** The batches of one new client. */
   Batches(Clients clients, PartitionId partition, boolean ordered) {
@@ -57,6 +58,11 @@ final class Batches {
     this.ordered = ordered;
     dice = clients.dice();
     writer = clients.nextSerial();
+  }
+
+  /** Puts the client's clock so far ahead of simulated time. */
+  void setClockAhead(long ms) {
+    clockAheadMs = ms;
   }
 
   int made() {
@@ -94,7 +100,8 @@ final class Batches {
   }
 
   private Sent sent(int by, int serial, boolean inOrder, int count) {
-    long timestamp = clients.realm().timeline().nowMs() + dice.spread(1, MAX_TIMESTAMP_LEAD_MS);
+    long timestamp =
+        clients.realm().timeline().nowMs() + clockAheadMs + dice.spread(1, MAX_TIMESTAMP_LEAD_MS);
     Sent batch = Sent.of(partition, by, serial, inOrder, count, timestamp, clients.nextPadding());
     clients.checks().sent(batch);
     return batch;

@@ -33,6 +33,11 @@ public final class ScriptedProducer {
     return id;
   }
 
+  /** For the batches that it has yet to make. */
+  public void setClockAhead(long ms) {
+    batches.setClockAhead(ms);
+  }
+
   /** Keeps its id, as a client does whose topic was deleted and created again. */
   public void turnTo(PartitionId successor) {
     partition = successor;
