@@ -24,6 +24,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionTest extends OnFakeRealm {
@@ -117,9 +118,18 @@ class ConnectionTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-1, 0, 3, (100 << 20) + 1})
+  @ValueSource(ints = {-1, 0, 3})
   void closesOnAFrameOfSize(int size) throws IOException {
     client.sendBytes(ByteBuffer.allocate(7).putInt(size).array());
+
+    assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PRODUCE", "METADATA"})
+  void closesOnAFrameOneByteOverTheLimitOf(ApiKeys api) throws IOException {
+    int limit = api == ApiKeys.PRODUCE ? Limits.PRODUCE_BYTES : Limits.REQUEST_BYTES;
+    client.sendBytes(ByteBuffer.allocate(7).putInt(limit + 1).putShort(api.id).array());
 
     assertThat(client.isClosedByBroker()).isTrue();
   }

@@ -149,7 +149,7 @@ class DismissalTest extends OnFakeRealm {
 
       assertThat(other.isClosedByBroker()).isTrue();
     }
-    awaitNoDependents();
+    awaitNoDependents(1);
     assertThat(client.call(metadata(), 7, MetadataResponseData.class).brokers()).hasSize(2);
   }
 
@@ -238,7 +238,7 @@ class DismissalTest extends OnFakeRealm {
     Thread.sleep(2_500);
     assertThat(stats().getDependentClients()).isOne();
     client.close();
-    awaitNoDependents();
+    awaitNoDependents(0);
   }
 
   @ParameterizedTest
@@ -256,7 +256,7 @@ class DismissalTest extends OnFakeRealm {
 
     assertThat(stats().getDependentClients()).isEqualTo(awaited);
     realm.skipMs(200_000);
-    awaitNoDependents();
+    awaitNoDependents(1);
   }
 
   @ParameterizedTest
@@ -303,11 +303,15 @@ class DismissalTest extends OnFakeRealm {
     Thread.sleep(300);
   }
 
-  private void awaitNoDependents() throws InterruptedException {
-    while (realm.get(() -> realm.old.dependentClients) > 0) {
-      realm.skipMs(500);
+  /** Within 2 s of the node's clock, from when no more than so many connections are left. */
+  private void awaitNoDependents(int connections) throws InterruptedException {
+    realm.awaitConnections(realm.old, connections);
+    for (int ms = 0; ms < 2_000; ms += 100) {
+      realm.skipMs(100);
       Thread.sleep(60);
+      stats();
     }
+    realm.await(() -> realm.old.dependentClients == 0);
   }
 
   private void vacate() {

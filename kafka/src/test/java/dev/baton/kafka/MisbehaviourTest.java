@@ -96,6 +96,22 @@ class MisbehaviourTest extends OnFakeRealm {
   }
 
   @Test
+  void pollsThatWaitForMoreTakeNothingFromOthers() throws Exception {
+    int batches = 7;
+    int batchBytes = 1_000_000;
+    for (int i = 0; i < batches; i++) {
+      write(client, 0, batch(batchBytes));
+    }
+    int earlierReads = realm.get(() -> realm.old.reads);
+    for (int i = 0; i <= Limits.CROWDED_ANSWER_BYTES / (batches * batchBytes); i++) {
+      offender().send(fetchAll().setMinBytes(Limits.FETCH_BYTES).setMaxWaitMs(30_000), BY_NAME);
+    }
+    realm.await(() -> realm.old.reads >= earlierReads + offenders.size());
+
+    awaitBatchesInAFetch(batches);
+  }
+
+  @Test
   void aRequestOfTooManyFieldsIsNotParsed() throws IOException {
     String[] names = new String[Limits.REQUEST_FIELDS / 10];
     Arrays.fill(names, "");

@@ -24,10 +24,7 @@ final class TestRealm implements BeforeEachCallback, AfterEachCallback {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int LOG_LINES = 30;
   private static final int FLOOD_LINES = 3_000;
-
-  /** Kafka's coordinator throws at some odd requests, which are then only refused. */
-  private static final Pattern HARM =
-      Pattern.compile("^\\S+ ERROR (?!KafkaShard: A group operation failed)|OutOf\\w*MemoryError");
+  private static final Pattern HARM = Pattern.compile("^\\S+ ERROR |OutOf\\w*MemoryError");
 
   private final int basePort = TestPorts.nextBlock();
   private Path dir;

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The liveness half of a run: what a healed realm must achieve, each part in bounded time. */
@@ -73,15 +74,28 @@ final class Recovery {
         "every node is in service or removed",
         () -> {
           Incarnation server = scenario.anyServer();
-          // A leaving node's seats may have nowhere to go but a node that is drained.
           return server.status().clusters().stream()
               .filter(cluster -> !cluster.retired())
-              .flatMap(cluster -> cluster.nodes().stream())
-              .filter(node -> !node.duty().isEmpty())
-              .min(Comparator.comparing(node -> !node.duty().startsWith("drain")))
+              .flatMap(cluster -> nextToEnd(cluster).stream())
+              .findFirst()
               .map(node -> node + " after " + endDuty(admin, server, node))
               .orElse(null);
         });
+  }
+
+  /** A drained node goes first only where a leaving node's seats may have no other place. */
+  private Optional<RealmStatus.NodeStatus> nextToEnd(RealmStatus.ClusterStatus cluster) {
+    int widestLeg =
+        Stream.concat(Stream.of(PartitionId.control(cluster.name())), clients.partitions().stream())
+            .map(scenario::route)
+            .mapToInt(route -> route.getLeg().getMembersCount())
+            .max()
+            .orElseThrow();
+    boolean cramped =
+        cluster.nodes().stream().filter(node -> node.duty().isEmpty()).count() < widestLeg;
+    return cluster.nodes().stream()
+        .filter(node -> !node.duty().isEmpty())
+        .min(Comparator.comparing(node -> cramped && !node.duty().startsWith("drain")));
   }
 
   private Optional<Reply> endDuty(

@@ -612,14 +612,26 @@ class AbandonStoriesTest extends Stories {
   }
 
   private List<Losses.Loss> abandonThrough(List<Machine> asked, String lost) {
-    scenario.checks().allowLeaps();
     var rounds = new ArrayList<Losses>();
+    Consumer<Losses> record =
+        losses -> {
+          rounds.add(losses);
+          allowLeapsIn(losses);
+        };
     for (int ms = 0; rounds.isEmpty() || !rounds.getLast().abandoned(); ms += 200) {
       assertThat(ms).as("simulated ms, with %s", rounds).isLessThan(20_000);
       assertThat(ms >= 10_000 || rounds.isEmpty()).as("a short silence is not a loss").isTrue();
-      asked.forEach(machine -> abandonOnce(machine, lost, rounds::add));
+      asked.forEach(machine -> abandonOnce(machine, lost, record));
       scenario.runFor(200);
     }
     return rounds.getFirst().partitions();
+  }
+
+  private void allowLeapsIn(Losses losses) {
+    var listed = losses.partitions().stream().map(Losses.Loss::partition).toList();
+    var clients = scenario.clients();
+    clients.partitions().stream()
+        .filter(it -> listed.contains(clients.topicName(it) + "-" + it.index()))
+        .forEach(scenario.checks()::allowLeap);
   }
 }

@@ -94,9 +94,9 @@ public final class Checks {
     }
   }
 
-  /** From now on a read may cross the gap that an abandon leaves, if no batch was ever in it. */
-  public void allowLeaps() {
-    order.allowLeaps();
+  /** An abandon has listed the partition, so a read may cross a gap that never held a batch. */
+  public void allowLeap(PartitionId partition) {
+    order.allowLeap(partition);
   }
 
   /** A consumer was given a batch. */

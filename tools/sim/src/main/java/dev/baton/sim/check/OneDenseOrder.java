@@ -7,9 +7,11 @@ import dev.baton.sim.world.Garbling;
 import dev.baton.sim.world.Trace;
 import dev.baton.sim.world.Violation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -20,10 +22,10 @@ final class OneDenseOrder {
   private final Map<ByteString, Sent> sent = new HashMap<>();
   private final Map<ByteString, Long> offsets = new HashMap<>();
   private final Map<PartitionId, TreeMap<Long, Sent>> logs = new HashMap<>();
-  private boolean allowsLeaps;
+  private final Set<PartitionId> mayLeap = new HashSet<>();
 
-  void allowLeaps() {
-    allowsLeaps = true;
+  void allowLeap(PartitionId partition) {
+    mayLeap.add(partition);
   }
 
   void sent(Sent batch) {
@@ -78,7 +80,9 @@ final class OneDenseOrder {
   }
 
   private boolean isLeap(PartitionId partition, long from, long to) {
-    return allowsLeaps && to % 1_000_000_000_000L == 0 && log(partition).subMap(from, to).isEmpty();
+    return mayLeap.contains(partition)
+        && to % 1_000_000_000_000L == 0
+        && log(partition).subMap(from, to).isEmpty();
   }
 
   void intact(PartitionId partition, Batch batch) {
