@@ -3,6 +3,7 @@ package dev.baton.kafka.access;
 import dev.baton.core.model.Rights;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Topic;
+import dev.baton.groups.request.FetchErrors;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
@@ -219,10 +220,9 @@ final class Authorization {
   private ApiMessage errorResponse(Errors error) {
     try {
       var bytes = MessageUtil.toByteBufferAccessor((ApiMessage) request, version());
-      return AbstractRequest.parseRequest(exchange.header().apiKey(), version(), bytes)
-          .request
-          .getErrorResponse(error.exception())
-          .data();
+      var parsed =
+          AbstractRequest.parseRequest(exchange.header().apiKey(), version(), bytes).request;
+      return FetchErrors.spread(parsed.data(), parsed.getErrorResponse(error.exception()).data());
     } catch (RuntimeException malformed) {
       // Whatever Kafka's own checks throw, it must not pass for a broken invariant.
       throw new InvalidRequestException("The request is malformed", malformed);
