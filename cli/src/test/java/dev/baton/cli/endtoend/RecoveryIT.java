@@ -23,7 +23,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Two of three disks are lost under stock clients that keep running. */
 class RecoveryIT {
   private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
-  private static final long GAP_END = 1_000_000_000_000L;
 
   @RegisterExtension final TestRealm realm = new TestRealm();
 
@@ -61,10 +60,11 @@ class RecoveryIT {
       realm.local("start", 1001, 1002, 1003, "--no-wait");
       Program.await("status names the command", () -> attempt("status").contains("baton recover"));
       assertThat(attempt("recover"))
-          .containsPattern("orders-0 +node 1001 +offsets from 3000 on.* " + GAP_END)
+          .containsPattern("orders-0 +node 1001 +offsets from 3000 on.* \\d{13,} or later")
           .contains("nothing was changed");
 
-      assertThat(attempt("recover", "--accept-loss", "--json"))
+      String recovered = attempt("recover", "--accept-loss", "--json");
+      assertThat(recovered)
           .as("the list comes before the result, in case the command is cut short")
           .containsPattern("(?s)orders-0 +node 1001 +offsets from 3000 on.*\"done\"")
           .contains("\"done\":true", "\"atRiskFrom\":3000");
@@ -72,7 +72,7 @@ class RecoveryIT {
       assertThat(consumer.committed(Set.of(ORDERS)).get(ORDERS).offset()).isEqualTo(3_000);
       send(producer, 4_000, 4_100);
       assertThat(read(consumer, 100)).isEqualTo(numbers(4_000, 4_100));
-      assertThat(consumer.position(ORDERS)).isEqualTo(GAP_END + 100);
+      assertThat(recovered).contains("\"resumesAt\":" + (consumer.position(ORDERS) - 100) + ",");
       assertThat(realm.baton("audit")).contains("acceptLoss", "orders-0 at offset 3000");
 
       realm.awaitHealthy();

@@ -13,6 +13,8 @@ public final class ProducerIds {
   private static final int COUNTER_BITS = 28;
   private static final int BLOCK_BITS = 24;
 
+  private static final long STARTS = 1L << 26;
+
   private long next;
   private long end;
 
@@ -20,9 +22,11 @@ public final class ProducerIds {
     return next == end ? OptionalLong.empty() : OptionalLong.of(next++);
   }
 
-  void startBlock(int clusterNumber, long block) {
+  /** A restored cluster may give a block out again, so the counter starts by the clock. */
+  void startBlock(int clusterNumber, long block, long wallClockMs) {
     check(block < 1L << BLOCK_BITS, "a cluster has producer id blocks left");
     next = ((long) clusterNumber << BLOCK_BITS | block) << COUNTER_BITS;
     end = next + (1L << COUNTER_BITS);
+    next += Math.floorMod(wallClockMs, STARTS);
   }
 }

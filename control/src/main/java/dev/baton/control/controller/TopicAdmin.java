@@ -84,13 +84,13 @@ public final class TopicAdmin implements Broker.Topics {
 
   @Override
   public void grow(Topic topic, int partitions, Consumer<Reply> done) {
-    long number = Leaps.firstLeg(topic, catalog.content());
-    if (number > 1 && catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES) {
+    Leg first = Leaps.firstLeg(topic, catalog.content());
+    if (first.getNumber() > 1 && catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES) {
       done.accept(
           Replies.refused("a topic from before a recovery can grow only from feature level 4"));
       return;
     }
-    if (number > 1 && hasMixedBuilds()) {
+    if (first.getNumber() > 1 && hasMixedBuilds()) {
       done.accept(
           Replies.of(
               Status.NOT_YET,
@@ -105,7 +105,7 @@ public final class TopicAdmin implements Broker.Topics {
         partitions - topic.getFirstLegsCount(),
         topic.getReplicas(),
         legs -> {
-          legs.forEach(leg -> grow.addFirstLegs(leg.toBuilder().setNumber(number)));
+          legs.forEach(leg -> grow.addFirstLegs(leg.toBuilder().mergeFrom(first)));
           return CatalogChange.newBuilder().setGrowTopic(grow);
         },
         done);

@@ -72,8 +72,10 @@ final class Abandonment {
 
   private final Inquiry.Round round;
 
-  /** Gaps need feature level 4. Data partitions wait for it, unless a node's build rules it out. */
+  /** Gaps need feature level 4. Data partitions wait for it. */
   private boolean leavesGaps;
+
+  private long clockMs;
 
   /** The round ends with its orders, as the next one would void them. */
   private final Gather orders = new Gather();
@@ -146,17 +148,17 @@ final class Abandonment {
     boolean retired = catalog.content().isRetired(lost);
     Move move = catalog.content().move();
     boolean keepsMove = !retired && wouldEnd(move, heirs, items);
-    leavesGaps = hasLevel() || supportsGaps(keepsMove);
-    boolean awaitsLevel = leavesGaps && !hasLevel();
-    List<Integer> earlier = inventory.nodesThatLeaveNoGaps();
-    if (leavesGaps
-        && !earlier.isEmpty()
-        && items.stream().anyMatch(it -> needsGap(it, inventory))) {
-      failed.accept(
-          Replies.refused(
-              "nodes " + earlier + " would use lost offsets again: start them with this build"));
+    List<PartitionId> leaping =
+        items.stream().filter(it -> isStranded(it, inventory)).map(Survey.Item::id).toList();
+    Reply obstacle = obstacleToLeaps(leaping, inventory, keepsMove);
+    if (!Replies.isOk(obstacle)) {
+      failed.accept(obstacle);
       return;
     }
+    leavesGaps =
+        hasLevel() || supportsGaps(keepsMove) || leaping.stream().anyMatch(PartitionId::isData);
+    boolean awaitsLevel = leavesGaps && !hasLevel();
+    clockMs = inventory.agreedClockMs().orElse(0);
     boolean raisesLevel = false;
     for (Survey.Item item : items) {
       int noted = losses.size();
@@ -260,9 +262,28 @@ final class Abandonment {
     return inventory.copies(item.id()).stream().sorted(BEST_FIRST).toList();
   }
 
-  private boolean needsGap(Survey.Item item, Inventory inventory) {
-    return item.id().isData()
-        && !item.route().getDeleted()
+  /** No partition goes on without a gap, as consumers would skip its new records. */
+  private Reply obstacleToLeaps(List<PartitionId> leaping, Inventory inventory, boolean keepsMove) {
+    if (leaping.isEmpty()) {
+      return Replies.OK;
+    }
+    var earlier = new TreeSet<>(inventory.nodesThatLeaveNoGaps());
+    heirs.stream().flatMap(this::nodesWithoutGaps).forEach(earlier::add);
+    if (!earlier.isEmpty() && leaping.stream().anyMatch(PartitionId::isData)) {
+      return Replies.refused(
+          "nodes " + earlier + " would use lost offsets again: start them with this build");
+    }
+    // Internal partitions go first, since nothing can be done about a move without them.
+    if (!hasLevel() && !supportsGaps(keepsMove) && leaping.stream().allMatch(PartitionId::isData)) {
+      return Replies.refused(
+          "a gap needs feature level 4, for which %s must retire: finish or cancel the move first"
+              .formatted(lost));
+    }
+    return inventory.agreedClockMs().isEmpty() ? HoldingsPoll.noAgreedClock() : Replies.OK;
+  }
+
+  private boolean isStranded(Survey.Item item, Inventory inventory) {
+    return !item.route().getDeleted()
         && Stranding.lostRoute(lost, item.route(), bestFirst(item, inventory)).isPresent();
   }
 
@@ -273,8 +294,15 @@ final class Abandonment {
   /** The lost nodes count too, if their cluster can retire only after its losses. */
   private boolean supportsGaps(boolean retiresLast) {
     return Stream.concat(heirs.stream(), retiresLast ? Stream.of(lost) : Stream.empty())
-        .flatMap(cluster -> host.directory().keepersOf(cluster).stream())
-        .allMatch(node -> node.getMaxFeatureLevel() >= FeatureLevel.FENCES);
+        .flatMap(this::nodesWithoutGaps)
+        .findAny()
+        .isEmpty();
+  }
+
+  private Stream<Integer> nodesWithoutGaps(String cluster) {
+    return host.directory().keepersOf(cluster).stream()
+        .filter(node -> node.getMaxFeatureLevel() < FeatureLevel.FENCES)
+        .map(NodeInfo::getId);
   }
 
   private void salvage(
@@ -285,7 +313,9 @@ final class Abandonment {
             .setLost(route)
             .setIndex(-1)
             .setHighestLeg(Leaps.highestLeg(route, catalog.content()))
+            .setLeapTimeS(Leaps.timeS(route, catalog.content(), clockMs))
             .setLeavesGap(leavesGaps);
+    String later = now ? "" : " or later";
     int chosen;
     if (copies.isEmpty()) {
       List<Integer> nodes = nodesOf(heirs.getFirst()).toList();
@@ -294,7 +324,7 @@ final class Abandonment {
           item,
           Kind.EVERYTHING,
           item.id().isData()
-              ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(order)
+              ? "starts empty at offset " + SalvagedState.offsetAfterTotalLoss(order) + later
               : "its groups and their committed offsets are forgotten");
     } else {
       Copy best = copies.getFirst();
@@ -305,7 +335,7 @@ final class Abandonment {
           Kind.LATEST_WRITES,
           "goes on from the copy on node "
               + chosen
-              + (item.id().isData() ? offsets(order, best) : ""));
+              + (item.id().isData() ? offsets(order, best, later) : ""));
     }
     if (now) {
       List<Integer> holders = copies.stream().map(Copy::getNode).toList();
@@ -321,13 +351,13 @@ final class Abandonment {
     }
   }
 
-  private static String offsets(Inquiry.Salvage.Builder order, Copy best) {
+  private static String offsets(Inquiry.Salvage.Builder order, Copy best, String later) {
     long end = best.getSpansList().getLast().getEnd();
     long next = SalvagedState.resumeOffset(order, end);
     return ", at offset "
         + end
         + ", without the latest commits and scheduled messages"
-        + (next == end ? "" : "; next offset " + next);
+        + (next == end ? "" : "; next offset " + next + later);
   }
 
   /** No offset is used again until all the others have erased what they had there. */

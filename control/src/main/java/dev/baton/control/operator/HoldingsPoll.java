@@ -42,6 +42,11 @@ record HoldingsPoll(
         Status.NOT_YET, "node " + node + " has no copy of the catalog: ask one that kept its disk");
   }
 
+  /** A leap goes by the time, so it could fall short of one that no disk remembers. */
+  static Reply noAgreedClock() {
+    return Replies.of(Status.NOT_YET, "the nodes' clocks differ by over a minute: set them right");
+  }
+
   static Reply waitFor(List<Integer> nodes) {
     return Replies.of(
         Status.NOT_YET,

@@ -31,8 +31,9 @@ import java.util.stream.Stream;
  * @param best the best copy, or else one without entries on a node that can start it empty
  * @param strayNode one whose records have outlived its journal and go further, or zero
  * @param leg the number of the leg in which it will go on
+ * @param timeS that of its leap
  */
-record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> holders, long leg) {
+record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> holders, long leg, long timeS) {
   static Optional<LostPartition> of(
       Survey.Item item, Inventory inventory, NodeDirectory directory, CatalogContent catalog) {
     Route route = item.route();
@@ -68,7 +69,8 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
                     inventory.copies(item.id()).stream().map(Copy::getNode), strayNode.stream())
                 .distinct()
                 .toList(),
-            Math.max(floor, Leaps.highestLeg(route, catalog)) + Leaps.LEG));
+            Math.max(floor, Leaps.highestLeg(route, catalog)) + Leaps.LEG,
+ Leaps.timeS(route, catalog, inventory.agreedClockMs().orElse(0))));
   }
 
   PartitionId id() {
@@ -76,7 +78,7 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
   }
 
   LostPartition into(long fencedLeg) {
-    return new LostPartition(item, best, strayNode, holders, fencedLeg);
+    return new LostPartition(item, best, strayNode, holders, fencedLeg, timeS);
   }
 
   /**
@@ -97,7 +99,7 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
         Inquiry.Recover.newBuilder()
             .setLost(item.route())
             .setCopy(best)
-            .setStrayNode(strayNode)
+            .setStrayNode(strayNode).setLeapTimeS(timeS)
             .setNext(Placer.firstLeg(seats, directory::incarnation).toBuilder().setNumber(leg));
     // Every node shadows control and the catalog, whatever their routes say.
     boolean shared = id().isControl() || id().equals(PartitionId.CATALOG);
@@ -133,7 +135,7 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
         item.name(),
         hasCopy ? best.getNode() : 0,
         id().isData() ? end : -1,
-        id().isData() ? Leaps.resumeOffset(end, leg) : -1,
+        id().isData() ? Leaps.resumeOffset(end, leg, timeS) : -1,
         atRisk,
         recovered);
   }

@@ -130,7 +130,7 @@ final class UncleanRecovery {
             .map(NodeInfo::getId)
             .toList();
     if (clusters.isEmpty()) {
-      notYet("node " + host.node() + " has no copy of the catalog: ask one that kept its disk");
+      failed.accept(HoldingsPoll.noCatalog(host.node()));
     } else if (!old.isEmpty()) {
       failed.accept(
           Replies.refused("nodes " + old + " cannot recover: start them with this build"));
@@ -177,7 +177,9 @@ final class UncleanRecovery {
                       .sorted(Comparator.comparing(LostPartition::id))
                       .toList();
               List<Integer> unfit = unfitToLeap(lost, inventory);
-              if (unfit.isEmpty()) {
+              if (!lost.isEmpty() && inventory.agreedClockMs().isEmpty()) {
+                failed.accept(HoldingsPoll.noAgreedClock());
+              } else if (unfit.isEmpty()) {
                 next.accept(inventory, lost);
               } else {
                 failed.accept(
@@ -190,7 +192,7 @@ final class UncleanRecovery {
             failed);
   }
 
-  /** The best copy's node works out the gap, and earlier releases agree only on the first. */
+  /** The best copy's node works out the gap, which earlier releases do not take by the clock. */
   private static List<Integer> unfitToLeap(List<LostPartition> lost, Inventory inventory) {
     return inventory.nodesThatLeaveNoGaps().stream()
         .filter(
@@ -199,8 +201,7 @@ final class UncleanRecovery {
                     .anyMatch(
                         it ->
                             it.best().getNode() == node
-                                && it.id().isData()
-                                && it.leg() >= 2 * Leaps.LEG))
+                                && it.id().isData()))
         .toList();
   }
 

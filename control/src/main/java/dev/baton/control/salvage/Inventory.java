@@ -1,5 +1,7 @@
 package dev.baton.control.salvage;
 
+import java.util.OptionalLong;
+import java.util.Arrays;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
@@ -24,6 +26,8 @@ public final class Inventory {
           .thenComparingLong(copy -> copy.getLast().getIndex())
           .thenComparingLong(Copy::getIndex)
           .thenComparing(copy -> Routes.member(copy.getRoute().getLeg(), copy.getNode()) != null);
+
+  private static final long MAX_SKEW_MS = 60_000;
 
   private final Map<Integer, Holdings> holdings;
   private final RouteTable routes;
@@ -100,12 +104,28 @@ public final class Inventory {
     return copies(partition).stream().max(BEST_LAST);
   }
 
-  /** Those of an earlier release, which would go on from a copy at its next offset. */
+  /** Those of an earlier release, which would not leap as far as they are told. */
   public List<Integer> nodesThatLeaveNoGaps() {
     return holdings.entrySet().stream()
-        .filter(it -> !it.getValue().getLeavesGaps())
+        .filter(it -> !it.getValue().hasWallClockMs())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** The middle of the nodes' clocks, unless most are far from it. */
+  public OptionalLong agreedClockMs() {
+    long[] clocks =
+        holdings.values().stream()
+            .filter(Holdings::hasWallClockMs)
+            .mapToLong(Holdings::getWallClockMs)
+            .sorted()
+            .toArray();
+    if (clocks.length == 0) {
+      return OptionalLong.empty();
+    }
+    long middle = clocks[clocks.length / 2];
+    long near = Arrays.stream(clocks).filter(it -> Math.abs(it - middle) <= MAX_SKEW_MS).count();
+    return 2 * near > clocks.length ? OptionalLong.of(middle) : OptionalLong.empty();
   }
 
   /** Each node's floor, or zero where that is not above the leg that the node knows. */

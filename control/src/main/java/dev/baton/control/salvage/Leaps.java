@@ -1,5 +1,6 @@
 package dev.baton.control.salvage;
 
+import dev.baton.core.proto.Leg;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
@@ -12,33 +13,71 @@ import java.util.Optional;
 /**
  * How far a partition's counters leap when it goes on without disks that may have gone further.
  *
- * <p>All of them leap in step with the leg's number, so a later leap passes an earlier one of which
- * no copy is left. Every node may have forgotten that leg too, so the catalog remembers the
- * highest. It does so in configs of the group shards' topic, which no client sees and every release
- * keeps.
+ * <p>A leap must pass every earlier one, even if all disks have gone back to before it. Only the
+ * clock does not go back with them. So each leap has a time, and the counters that clients see go
+ * to where they would be had they risen with the clock, faster than they ever do. A clock that is
+ * not past every leap that the disks know of is wrong or was, so the time then leaps by itself.
+ *
+ * <p>Legs leap by a fixed step, since earlier releases work out their gaps from the leg's number.
+ *
+ * <p>Every node may have forgotten a partition's last leap, so the catalog remembers the highest
+ * leg and time. It does so in configs of the group shards' topic, which no client sees and every
+ * release keeps.
  */
 public final class Leaps {
   /** How far the next leg's number lies beyond every leg and floor that is known. */
   public static final int LEG = 1_000;
 
-  static final long INDEX = 1L << 40;
-  static final int COUNT = 1_000;
+  /** At this rate offsets stay below 2^53, which JavaScript clients need, until 2082. */
+  public static final long OFFSETS_PER_SECOND = 5_000_000;
 
   private static final long OFFSET = 1_000_000_000_000L;
+  private static final long INDEX = 1L << 40;
+  private static final int COUNT = 1_000;
+
+  /** An index begins with the time of its partition's last leap. */
+  private static final int TIME_SHIFT = 32;
+
+  /** Times count from 2025. A clock that is not within 50 years from then is not believed. */
+  private static final long EPOCH_S = 1_735_689_600;
+
+  private static final long MAX_TIME_S = 50L * 365 * 24 * 3_600;
+
+  /** Every start of a node takes a block. */
+  private static final int PRODUCER_BLOCKS = 10_000;
+
+  /** Blocks are too few to count seconds, so ids also start by the clock within their block. */
+  private static final int SECONDS_PER_BLOCK = 128;
+
+  /** Each topic number costs every node a bit, so those only differ with the time of day. */
+  private static final int TOPIC_CYCLE_S = 50_000;
 
   private static final String HIGHEST_LEG = "leaps.highest.leg";
+  private static final String HIGHEST_TIME = "leaps.highest.time";
 
   /** Topics below this number may have had partitions that the catalog has forgotten. */
   private static final String FORGETFUL_BELOW = "leaps.topics.below";
 
   private static final String REGROWN_LEG = "leaps.first.leg";
 
+  private static final String REGROWN_TIME = "leaps.first.time";
+
   private Leaps() {}
 
-  /** The n-th leap adds n times 10^12, the most that any release has added. */
-  public static long resumeOffset(long endOffset, long leg) {
+  /** The time of a leap that the partition makes now. */
+  public static long timeS(Route route, CatalogContent catalog, long wallClockMs) {
+    long knownS = Math.max(timeOf(route), mark(catalog, HIGHEST_TIME));
+    long nowS = wallClockMs / 1_000 - EPOCH_S;
+    return knownS < nowS && nowS < MAX_TIME_S ? nowS : knownS + OFFSET / OFFSETS_PER_SECOND;
+  }
+
+  /** Earlier releases have added up to n times 10^12 in their n-th leap, so it passes that too. */
+  public static long resumeOffset(long endOffset, long leg, long timeS) {
     long leaps = leg / LEG;
-    return Math.multiplyExact(Math.max(leaps * (leaps + 1) / 2, endOffset / OFFSET + 1), OFFSET);
+    long byTime = timeS * OFFSETS_PER_SECOND;
+    return Math.max(
+        Math.multiplyExact(leaps * (leaps + 1) / 2, OFFSET),
+        byTime > endOffset ? byTime : (endOffset / OFFSET + 1) * OFFSET);
   }
 
   /** The partition's leg, or a later one that it may have leapt to and that nobody remembers. */
@@ -50,24 +89,45 @@ public final class Leaps {
   /** The change by which the catalog comes to remember these routes' leaps, unless it does. */
   public static Optional<CatalogChange.Builder> unrecorded(
       Collection<Route> routes, CatalogContent catalog) {
-    long highest =
-        routes.stream()
-            .filter(it -> !isEverywhere(it))
-            .mapToLong(it -> it.getLeg().getNumber() / LEG * LEG)
-            .max()
-            .orElse(0);
-    var configure =
-        CatalogChange.Configure.newBuilder()
-            .setTopic(PartitionId.GROUPS_TOPIC)
-            .putSet(HIGHEST_LEG, Long.toString(highest));
-    return highest > mark(catalog, HIGHEST_LEG)
+    long leg = 0;
+    long timeS = 0;
+    for (Route route : routes) {
+      if (!isEverywhere(route)) {
+        leg = Math.max(leg, route.getLeg().getNumber() / LEG * LEG);
+        timeS = Math.max(timeS, timeOf(route));
+      }
+    }
+    var configure = CatalogChange.Configure.newBuilder().setTopic(PartitionId.GROUPS_TOPIC);
+    if (leg > mark(catalog, HIGHEST_LEG)) {
+      configure.putSet(HIGHEST_LEG, Long.toString(leg));
+    }
+    if (timeS > mark(catalog, HIGHEST_TIME)) {
+      configure.putSet(HIGHEST_TIME, Long.toString(timeS));
+    }
+    return configure.getSetCount() > 0
         ? Optional.of(CatalogChange.newBuilder().setConfigureTopic(configure))
         : Optional.empty();
   }
 
-  /** The leg in which a partition starts that is added to this topic. */
-  public static long firstLeg(Topic topic, CatalogContent catalog) {
-    return topic.getNumber() < mark(catalog, FORGETFUL_BELOW) ? mark(catalog, REGROWN_LEG) : 1;
+  /** The number and time of the leg in which a partition starts that is added to this topic. */
+  public static Leg firstLeg(Topic topic, CatalogContent catalog) {
+    Leg.Builder first = Leg.newBuilder().setNumber(1);
+    if (topic.getNumber() < mark(catalog, FORGETFUL_BELOW)) {
+      first.setNumber(mark(catalog, REGROWN_LEG)).setLeapTimeS(mark(catalog, REGROWN_TIME));
+    }
+    return first.build();
+  }
+
+  static long index(long index, long leaps, long timeS) {
+    return timeS << TIME_SHIFT > index ? timeS << TIME_SHIFT : index + leaps * INDEX;
+  }
+
+  static int epoch(int epoch, long leaps, long timeS) {
+    return Math.toIntExact(Math.max(epoch, timeS) + leaps * COUNT);
+  }
+
+  static long producerBlock(long block, long leaps, long timeS) {
+    return Math.max(block, timeS / SECONDS_PER_BLOCK) + leaps * PRODUCER_BLOCKS;
   }
 
   static long between(Route copy, long leg) {
@@ -78,19 +138,25 @@ public final class Leaps {
    * Lost topics keep their numbers to themselves. A partition that a lost change added to an older
    * topic will be added again under the same id, so that must start with a leap.
    */
-  static void leap(CatalogState.Builder catalog, long leaps) {
+  static void leap(CatalogState.Builder catalog, long leaps, long timeS) {
     for (Topic.Builder topic : catalog.getTopicsBuilderList()) {
       if (topic.getNumber() == PartitionId.GROUPS_TOPIC) {
         long highest = Math.max(mark(topic.build(), HIGHEST_LEG), mark(topic.build(), REGROWN_LEG));
         topic.putConfigs(REGROWN_LEG, Long.toString((highest / LEG + leaps) * LEG + 1));
+        topic.putConfigs(REGROWN_TIME, Long.toString(timeS));
         topic.putConfigs(FORGETFUL_BELOW, Integer.toString(catalog.getNextTopic()));
       }
     }
     int leap = Math.toIntExact(leaps * COUNT);
-    catalog.setVersion(catalog.getVersion() + leap).setNextTopic(catalog.getNextTopic() + leap);
+    catalog.setVersion(catalog.getVersion() + leap);
+    catalog.setNextTopic(catalog.getNextTopic() + leap + (int) (timeS % TOPIC_CYCLE_S));
     if (catalog.getMove().getId() != 0) {
       catalog.getMoveBuilder().setId(catalog.getMove().getId() + leap);
     }
+  }
+
+  private static long timeOf(Route route) {
+    return route.getVersion() >> TIME_SHIFT;
   }
 
   /** Every survivor has a copy of these, so their legs are never forgotten. */

@@ -27,19 +27,18 @@ import java.util.List;
  * is never given to another record. See {@link Leaps}.
  */
 public final class RecoveredState {
-  /** Every start of a node takes a block. */
-  private static final int PRODUCER_BLOCK_LEAP = 10_000;
-
   private final Inquiry.Recover order;
   private final Snapshot committed;
   private final Snapshot.Builder next;
   private final long leaps;
+  private final long timeS;
 
   private RecoveredState(Snapshot committed, Snapshot kept, Inquiry.Recover order) {
     this.order = order;
     this.committed = committed;
     this.next = kept.toBuilder();
     this.leaps = Leaps.between(committed.getRoute(), order.getNext().getNumber());
+    this.timeS = order.getLeapTimeS();
   }
 
   /** Whether a recovery has raised the floor over this leg, and then failed to start the next. */
@@ -56,13 +55,14 @@ public final class RecoveredState {
     Snapshot.Builder first = blank(route);
     long leaps = leg.getNumber() / Leaps.LEG;
     if (leaps > 0) {
-      leaveGaps(first.getDataBuilder(), first.build(), leg.getNumber());
+      leaveGaps(first.getDataBuilder(), first.build(), leg.getNumber(), leg.getLeapTimeS());
+      long index = Leaps.index(0, leaps, leg.getLeapTimeS());
       first.addTermsBuilder().setLeg(leg.getNumber() - 1).setTerm(Ballot.FIRST_TERM).setIndex(1);
       first
-          .setIndex(leaps * Leaps.INDEX)
+          .setIndex(index)
           .getRouteBuilder()
-          .setVersion(leaps * Leaps.INDEX)
-          .setLeaderEpoch(Math.toIntExact(leaps * Leaps.COUNT))
+          .setVersion(index)
+          .setLeaderEpoch(Leaps.epoch(0, leaps, leg.getLeapTimeS()))
           .setRecovered(true);
     }
     return first.build();
@@ -94,13 +94,14 @@ public final class RecoveredState {
 
   private Snapshot build() {
     if (next.hasData()) {
-      leaveGaps(next.getDataBuilder(), committed, order.getNext().getNumber());
+      leaveGaps(next.getDataBuilder(), committed, order.getNext().getNumber(), timeS);
     } else if (next.hasCatalog()) {
-      Leaps.leap(next.getCatalogBuilder(), leaps);
+      Leaps.leap(next.getCatalogBuilder(), leaps, timeS);
     } else if (next.hasControl()) {
       ControlState.Builder control = next.getControlBuilder();
-      control.setNextProducerBlock(control.getNextProducerBlock() + leaps * PRODUCER_BLOCK_LEAP);
+      control.setNextProducerBlock(Leaps.producerBlock(control.getNextProducerBlock(), leaps, timeS));
     }
+    long reached = Math.max(next.getIndex(), order.getLost().getVersion());
     // No entry has this ballot, so no replica takes its own tail to have committed.
     next.clearTerms()
         .addAllTerms(committed.getTermsList())
@@ -108,7 +109,7 @@ public final class RecoveredState {
         .setLeg(order.getNext().getNumber() - 1)
         .setTerm(Ballot.FIRST_TERM)
         .setIndex(committed.getIndex() + 1);
-    long index = Math.max(next.getIndex(), order.getLost().getVersion()) + leaps * Leaps.INDEX;
+    long index = Leaps.index(reached, leaps, timeS);
     return next.setRoute(route().setVersion(index)).setIndex(index).build();
   }
 
@@ -122,22 +123,22 @@ public final class RecoveredState {
         .setRecovered(next.hasData())
         .clearFormer()
         .addAllFormer(order.getFormerList())
-        .setLeaderEpoch(Math.toIntExact(epoch + leaps * Leaps.COUNT))
+        .setLeaderEpoch(Leaps.epoch(epoch, leaps, timeS))
         .setSealOffset(next.getData().getEndOffset());
   }
 
   /** The lost disks may have used lanes that the survivor never did, so every lane gets a gap. */
-  static void leaveGaps(DataState.Builder data, Snapshot committed, long leg) {
+  static void leaveGaps(DataState.Builder data, Snapshot committed, long leg, long timeS) {
     DataState before = committed.getData();
     var blank =
         Gap.newBuilder().setLeg(leg).setLeaderEpoch(committed.getRoute().getLeaderEpoch()).build();
     data.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
-    data.addGaps(gap(blank, data.getEndOffset(), before.getEndOffset()));
+    data.addGaps(gap(blank, timeS, data.getEndOffset(), before.getEndOffset()));
     for (int number = 0; number < PartitionId.LANES; number++) {
       ScheduleLane.Builder lane = laneOf(data, number);
       lane.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
       lane.addGaps(
-          gap(blank, lane.getEndOffset(), laneOf(before.toBuilder(), number).getEndOffset()));
+          gap(blank, timeS, lane.getEndOffset(), laneOf(before.toBuilder(), number).getEndOffset()));
     }
   }
 
@@ -158,10 +159,10 @@ public final class RecoveredState {
         .orElseGet(() -> data.addLanesBuilder().setNumber(number));
   }
 
-  private static Gap.Builder gap(Gap blank, long endOffset, long committedEndOffset) {
+  private static Gap.Builder gap(Gap blank, long timeS, long endOffset, long committedEndOffset) {
     return blank.toBuilder()
         .setFrom(endOffset)
-        .setTo(Leaps.resumeOffset(endOffset, blank.getLeg()))
+        .setTo(Leaps.resumeOffset(endOffset, blank.getLeg(), timeS))
         .setUnconfirmedFrom(committedEndOffset);
   }
 }

@@ -23,14 +23,14 @@ public final class SalvagedState {
 
   /** Where new records begin, given the end of the copy. */
   public static long resumeOffset(Inquiry.SalvageOrBuilder order, long endOffset) {
-    return order.getLeavesGap() ? Leaps.resumeOffset(endOffset, nextLeg(order)) : endOffset;
+    return order.getLeavesGap() ? Leaps.resumeOffset(endOffset, nextLeg(order), order.getLeapTimeS()) : endOffset;
   }
 
   /**
    * An empty partition starts far on, so that no consumer takes new records for ones it has read.
    */
   public static long offsetAfterTotalLoss(Inquiry.SalvageOrBuilder order) {
-    return Leaps.resumeOffset(order.getLost().getSealOffset(), nextLeg(order));
+    return Leaps.resumeOffset(order.getLost().getSealOffset(), nextLeg(order), order.getLeapTimeS());
   }
 
   private static long nextLeg(Inquiry.SalvageOrBuilder order) {
@@ -66,20 +66,21 @@ public final class SalvagedState {
   private static Snapshot leap(Snapshot copy, Snapshot sealed, Inquiry.Salvage order) {
     long leg = nextLeg(order);
     long leaps = Leaps.between(order.getLost(), leg);
-    long index = Math.max(sealed.getIndex(), order.getLost().getVersion()) + leaps * Leaps.INDEX;
+    long timeS = order.getLeapTimeS();
+    long index = Leaps.index(Math.max(sealed.getIndex(), order.getLost().getVersion()), leaps, timeS);
     Snapshot.Builder next = sealed.toBuilder().setIndex(index);
     Route.Builder route = next.getRouteBuilder().setVersion(index).clearPlanned().clearCopyFirst();
-    route.setLeaderEpoch(Math.toIntExact(route.getLeaderEpoch() + leaps * Leaps.COUNT));
+    route.setLeaderEpoch(Leaps.epoch(route.getLeaderEpoch(), leaps, timeS));
     route.getLegBuilder().setNumber(leg);
     if (next.hasData()) {
       DataState.Builder data = next.getDataBuilder();
       data.getCrossingsBuilder(data.getCrossingsCount() - 1).setSalvaged(true);
       route.setRecovered(route.getRecovered() || order.getLeavesGap());
       if (order.getLeavesGap() && order.getIndex() >= 0) {
-        RecoveredState.leaveGaps(data, copy, leg);
+        RecoveredState.leaveGaps(data, copy, leg, timeS);
       }
     } else if (next.hasCatalog()) {
-      Leaps.leap(next.getCatalogBuilder(), leaps);
+      Leaps.leap(next.getCatalogBuilder(), leaps, timeS);
     }
     return next.build();
   }

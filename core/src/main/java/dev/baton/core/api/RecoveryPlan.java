@@ -11,8 +11,8 @@ import java.util.List;
 public record RecoveryPlan(boolean done, boolean raisesFeatureLevel, List<Partition> partitions) {
   /**
    * For a user's partition, all before {@code atRiskFrom} is kept. Whatever the lost disks held
-   * from there on may be lost, and new records begin at {@code resumesAt}. Both are -1 for the
-   * others.
+   * from there on may be lost, and new records begin at {@code resumesAt}. That rises with the
+   * clock until the partition is recovered. Both are -1 for the others.
    *
    * <p>Earlier records that no disk holds have an entry of their own, with the offsets around them.
    *

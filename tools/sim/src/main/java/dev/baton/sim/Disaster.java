@@ -109,7 +109,10 @@ final class Disaster {
               lists.roundEnded(losses);
               abandoned |= losses.abandoned();
             },
-            _ -> lists.roundFailed());
+            refusal -> {
+              lists.roundFailed();
+              scenario.setClocksIfTold(refusal.getReason());
+            });
   }
 
   private void acknowledged(PartitionId partition, long offset, ByteString payload) {

@@ -279,9 +279,18 @@ public final class Scenario {
                 .forEach(recovered::add);
             return plan.done() ? null : plan;
           }
+          setClocksIfTold(answer.toString());
           return answer;
         });
     return recovered;
+  }
+
+  /** What an operator does whom {@code recover} or {@code abandon} has refused. */
+  void setClocksIfTold(String refusal) {
+    if (refusal.contains("clocks differ")) {
+      realm.trace().count("run: a leap waits for the clocks");
+      realm.machines().forEach(machine -> machine.skewWallClock(0));
+    }
   }
 
   /** One round, through a node that need not serve. Gives its plan, or else why there is none. */

@@ -1,5 +1,6 @@
 package dev.baton.sim;
 
+import dev.baton.control.salvage.Leaps;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static java.util.function.Predicate.not;
@@ -51,7 +52,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most of a partition's disks are lost, and an operator has it go on from the best copy left. */
 class RecoveryStoriesTest extends Stories {
-  private static final long GAP_END = 1_000_000_000_000L;
+  private static final long LEAST_GAP_END = 1_000_000_000_000L;
+  private static final long HOUR_MS = 3_600_000;
 
   private final RecoveryKeepsWhatIsLeft check = new RecoveryKeepsWhatIsLeft();
   private final Map<Machine, MemoryDisk> lostDisks = new LinkedHashMap<>();
@@ -76,7 +78,7 @@ class RecoveryStoriesTest extends Stories {
                 "orders-0",
                 survivor.id(),
                 endOf(before),
-                GAP_END,
+                gapEnd(plan.partitions()),
                 "offsets from "
                     + endOf(before)
                     + " on, and the latest commits and scheduled messages",
@@ -121,11 +123,11 @@ class RecoveryStoriesTest extends Stories {
     assertThat(survivor.process().broker().endOffset(partition)).isZero();
     lose(others);
 
-    scenario.recoverLostDisks();
+    long gapEnd = recover();
 
     assertThat(clients.readFrom(partition, 0)).hasSize(1);
     assertThat(produce(0).getOffset()).isZero();
-    assertThat(produce(1).getOffset()).isEqualTo(GAP_END);
+    assertThat(produce(1).getOffset()).isEqualTo(gapEnd);
   }
 
   @Test
@@ -137,12 +139,12 @@ class RecoveryStoriesTest extends Stories {
     follower(0).powerOff();
     produce(1);
     lose(others);
-    scenario.recoverLostDisks();
+    long gapEnd = recover();
 
     assertThat(route().getRecovered()).isTrue();
-    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(GAP_END);
-    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(GAP_END);
-    assertThat(produce(3).getOffset()).isEqualTo(GAP_END + 1);
+    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(gapEnd);
+    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(gapEnd);
+    assertThat(produce(3).getOffset()).isEqualTo(gapEnd + 1);
   }
 
   @Test
@@ -150,12 +152,12 @@ class RecoveryStoriesTest extends Stories {
     begin(3, 0);
     produce(0);
     lose(scenario.followers(partition));
-    scenario.recoverLostDisks();
+    long gapEnd = recover();
     produce(1, Records.Predecessor.LOST);
 
     assertThat(produce(3, Records.Predecessor.LOST, it -> it.getStatus() != Status.NO_LEADER))
         .matches(not(Replies::isOk));
-    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(GAP_END + 1);
+    assertThat(produce(2, Records.Predecessor.LOST).getOffset()).isEqualTo(gapEnd + 1);
   }
 
   @Test
@@ -230,7 +232,7 @@ class RecoveryStoriesTest extends Stories {
     write(20);
     scenario.runFor(1_000);
     lose(others);
-    scenario.recoverLostDisks();
+    long gapEnd = recover();
 
     addPartition();
     write(3);
@@ -239,7 +241,7 @@ class RecoveryStoriesTest extends Stories {
     realm.heal();
     scenario.runFor(5_000);
 
-    assertThat(written.getFirst().getBaseOffset()).isEqualTo(GAP_END);
+    assertThat(written.getFirst().getBaseOffset()).isBetween(gapEnd - 5 * Leaps.OFFSETS_PER_SECOND, gapEnd);
     assertThat(clients.readFrom(partition, 0)).isEqualTo(written);
     demandThatAllIsWhole();
   }
@@ -250,8 +252,6 @@ class RecoveryStoriesTest extends Stories {
     write(3);
     Machine survivor = leader();
     List<Machine> others = realm.allBut(List.of(survivor));
-    lose(others);
-    scenario.recoverLostDisks();
     lose(others);
     answerAsAnEarlierRelease(survivor);
     // The others can be asked only once they have the catalog.
@@ -292,7 +292,7 @@ class RecoveryStoriesTest extends Stories {
 
     recoverThrough(realm.allBut(members).getFirst());
 
-    assertThat(written.getFirst().getBaseOffset()).isEqualTo(GAP_END);
+    assertThat(written.getFirst().getBaseOffset()).isGreaterThanOrEqualTo(LEAST_GAP_END);
     assertThat(clients.readFrom(partition, 0)).isEqualTo(written);
   }
 
@@ -385,11 +385,11 @@ class RecoveryStoriesTest extends Stories {
     long position = endOf(clients.readFrom(partition, 0));
     lose(others);
 
-    scenario.recoverLostDisks();
+    long gapEnd = recover();
 
     assertThat(clients.readFrom(partition, position)).isEmpty();
     write(20);
-    assertThat(clients.readFrom(partition, position).getFirst().getBaseOffset()).isEqualTo(GAP_END);
+    assertThat(clients.readFrom(partition, position).getFirst().getBaseOffset()).isEqualTo(gapEnd);
     demandThatAllIsWhole();
   }
 
@@ -432,8 +432,8 @@ class RecoveryStoriesTest extends Stories {
     write(3);
     List<Machine> members = members();
     lose(members);
-    assertThat(scenario.recoverLostDisks())
-        .anyMatch(it -> it.partition().equals("orders-0") && it.node() == 0);
+    List<RecoveryPlan.Partition> first = scenario.recoverLostDisks();
+    assertThat(first).anyMatch(it -> it.partition().equals("orders-0") && it.node() == 0);
     write(3);
     scenario.runFor(1_000);
 
@@ -443,8 +443,7 @@ class RecoveryStoriesTest extends Stories {
     scenario.runFor(10_000);
     realm.heal();
 
-    assertThat(scenario.recoverLostDisks())
-        .anyMatch(it -> it.partition().equals("orders-0") && it.resumesAt() == 3 * GAP_END);
+    assertThat(recover()).isGreaterThan(gapEnd(first) + 10 * Leaps.OFFSETS_PER_SECOND);
     demandThatAllIsWhole();
   }
 
@@ -648,33 +647,83 @@ class RecoveryStoriesTest extends Stories {
         .allMatch(it -> it.cause().contains("restored"));
   }
 
-  @Test
-  @ExpectedToFail("No disk that is left knows of the first recovery, so the second leaps as far")
-  void aSecondRecoveryFromTheSameBackupPassesTheFirst() throws IOException {
-    MemoryDisk backup = recoverFromABackupAndWrite();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aRecoveryFromABackupPassesThoseThatTheBackupLacks(int forgotten) throws IOException {
+    MemoryDisk backup = beginWithABackup();
+    goBackTo(backup);
+    for (int more = 1; more < forgotten; more++) {
+      lose(scenario.followers(partition));
+      scenario.recoverLostDisks();
+    }
+    long offset = produce(0).getOffset();
+    int topic = scenario.createTopic("lost", 1).topic();
+    List<Long> producerIds = newProducerIds();
 
     goBackTo(backup);
 
-    assertThat(nextOffset()).isGreaterThan(GAP_END);
+    assertThat(produce(0).getOffset()).isGreaterThan(offset + Leaps.OFFSETS_PER_SECOND);
+    assertThat(scenario.createTopic("other", 1).topic()).isNotEqualTo(topic);
+    assertThat(newProducerIds()).doesNotContainAnyElementsOf(producerIds);
   }
 
   @Test
-  void itDoesIfItIsRepeatedOnceForTheRecoveryThatTheBackupLacks() throws IOException {
-    MemoryDisk backup = recoverFromABackupAndWrite();
+  void soDoesItsLeaderEpochThoughOneClockIsBehind() throws IOException {
+    MemoryDisk backup = beginWithABackup();
+    goBackTo(backup);
+    long offset = produce(0).getOffset();
+    int epoch = route().getLeaderEpoch();
+    scenario.runFor(10_000);
+    realm.machines().getFirst().skewWallClock(-HOUR_MS);
 
     goBackTo(backup);
-    for (Machine machine : realm.machines()) {
-      machine.kill();
-      machine.drive().contents().openOrCreate("restored").close();
-    }
-    realm.heal();
-    scenario.runFor(3_000);
+
+    assertThat(produce(0).getOffset()).isGreaterThan(offset);
+    assertThat(route().getLeaderEpoch()).isGreaterThan(epoch);
+  }
+
+  @Test
+  @ExpectedToFail("Nothing that is left knows of the first recovery, not even a clock")
+  void soDoesOneForWhichTheClocksHaveGoneBackToo() throws IOException {
+    MemoryDisk backup = beginWithABackup();
+    goBackTo(backup);
+    long offset = produce(0).getOffset();
+    realm.machines().forEach(it -> it.skewWallClock(-HOUR_MS));
+
+    goBackTo(backup);
+
+    assertThat(produce(0).getOffset()).isGreaterThan(offset);
+  }
+
+  /** The last is beyond what a leader epoch can count. */
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, -90_000 * HOUR_MS, 900_000 * HOUR_MS})
+  void aRecoveryWithNoCopyPassesTheLastWhateverAllClocksSay(long skewMs) {
+    begin(9, 0);
+    lose(members().subList(0, 2));
+    scenario.recoverLostDisks();
+    long offset = produce(0).getOffset();
+    awaitRelease();
+    lose(members());
+    realm.machines().forEach(it -> it.skewWallClock(skewMs));
+
     scenario.recoverLostDisks();
 
-    assertThat(nextOffset()).isEqualTo(3 * GAP_END);
+    assertThat(produce(0).getOffset()).isEqualTo(offset + 1_000_000_000_000L);
   }
 
-  private MemoryDisk recoverFromABackupAndWrite() throws IOException {
+  @Test
+  void nothingIsRecoveredWhileMostClocksDiffer() {
+    begin(3, 0);
+    Machine survivor = leader();
+    follower(0).skewWallClock(-HOUR_MS);
+    follower(1).skewWallClock(HOUR_MS);
+    lose(scenario.followers(partition));
+
+    assertThat(scenario.askToRecover(survivor, true)).asString().contains("clocks differ");
+  }
+
+  private MemoryDisk beginWithABackup() throws IOException {
     begin(3, 0);
     write(2);
     scenario.runFor(1_000);
@@ -683,8 +732,6 @@ class RecoveryStoriesTest extends Stories {
     realm.removeWitness(check);
     MemoryDisk backup = realm.machines().getFirst().drive().backup();
     backup.openOrCreate("restored").close();
-    goBackTo(backup);
-    assertThat(nextOffset()).isEqualTo(GAP_END);
     return backup;
   }
 
@@ -695,8 +742,26 @@ class RecoveryStoriesTest extends Stories {
     scenario.recoverLostDisks();
   }
 
-  private long nextOffset() {
-    return produce(0).getOffset();
+  private List<Long> newProducerIds() {
+    return realm.serving().stream()
+        .map(it -> it.broker().nextProducerId().orElseThrow())
+        .toList();
+  }
+
+  /** Gives the offset at which the list says that the partition goes on. */
+  private long recover() {
+    return gapEnd(scenario.recoverLostDisks());
+  }
+
+  private static long gapEnd(List<RecoveryPlan.Partition> recovered) {
+    long end =
+        recovered.stream()
+            .filter(it -> it.partition().equals("orders-0"))
+            .mapToLong(RecoveryPlan.Partition::resumesAt)
+            .max()
+            .orElseThrow();
+    assertThat(end).isGreaterThanOrEqualTo(LEAST_GAP_END);
+    return end;
   }
 
   private void demandThatARestoreWaitsForARecovery(List<Machine> restored, List<Batch> saved) {
@@ -708,11 +773,11 @@ class RecoveryStoriesTest extends Stories {
     assertThat(restored.getFirst().process().status().problems())
         .isNotEmpty()
         .allMatch(it -> it.cause().contains("restored") && it.remedy().contains("baton recover"));
-    scenario.recoverLostDisks();
+    long gapEnd = recover();
     write(1);
     assertThat(clients.readFrom(partition, 0)).startsWith(saved.toArray(Batch[]::new));
     assertThat(clients.readFrom(partition, endOf(saved)).getFirst().getBaseOffset())
-        .isEqualTo(GAP_END);
+        .isEqualTo(gapEnd);
     demandThatAllIsWhole();
   }
 
@@ -727,7 +792,7 @@ class RecoveryStoriesTest extends Stories {
     recoverThrough(realm.cluster(NEW).getFirst());
 
     assertThat(clients.readFrom(partition, 0))
-        .filteredOn(it -> it.getBaseOffset() < GAP_END)
+        .filteredOn(it -> it.getBaseOffset() < LEAST_GAP_END)
         .allMatch(it -> it.getBaseOffset() < endOf(confirmed));
     demandThatAllIsWhole();
   }

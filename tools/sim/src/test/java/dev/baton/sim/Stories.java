@@ -140,7 +140,7 @@ abstract class Stories {
         (from, _, message) -> from == earlier.id() && message.getFinding().hasHoldings(),
         message -> {
           PeerMessage.Builder altered = message.toBuilder();
-          altered.getFindingBuilder().getHoldingsBuilder().clearLeavesGaps();
+          altered.getFindingBuilder().getHoldingsBuilder().clearWallClockMs();
           return altered.build();
         });
   }

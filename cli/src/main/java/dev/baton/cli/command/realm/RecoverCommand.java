@@ -49,7 +49,7 @@ public final class RecoverCommand extends RealmCommand {
         // It comes out before the round that acts on it, as a signal would skip any later print.
         var news =
             plan.partitions().stream()
-                .filter(it -> shown.add(it.partition() + " " + it.atRisk() + " " + it.resumesAt()))
+                .filter(it -> shown.add(it.partition() + " " + it.atRisk() + " " + it.recovered()))
                 .toList();
         if (!news.isEmpty()) {
           output
@@ -84,7 +84,7 @@ public final class RecoverCommand extends RealmCommand {
           lost.partition(),
           lost.node() == 0 ? "none" : "node " + lost.node(),
           lost.atRisk(),
-          lost.resumesAt() < 0 ? "" : lost.resumesAt());
+          lost.resumesAt() < 0 ? "" : lost.resumesAt() + (lost.recovered() ? "" : " or later"));
     }
     String level =
         plan.raisesFeatureLevel()
