@@ -49,7 +49,7 @@ record Recovery(
     Member self =
         Member.newBuilder()
             .setNode(config.nodeId())
-            .setDisk(storage.memberDiskId())
+            .setDisk(storage.diskId())
             .setIncarnation(entropy.nextLong(1, Long.MAX_VALUE))
             .build();
     var node =

@@ -33,10 +33,13 @@ public final class NodeStorage implements AutoCloseable {
   private final RandomGenerator random;
   private final Workers workers;
   private final StoreFormat format;
-  private final Origin origin;
   private Stores stores;
   private Identity identity;
   private FileJournal journal;
+
+  /** It is a backup, and still has the original's id. */
+  private boolean restored;
+
   private Closeable resources = () -> {};
 
   private NodeStorage(
@@ -48,7 +51,10 @@ public final class NodeStorage implements AutoCloseable {
     random = host.random();
     workers = new Workers(host);
     this.format = format;
-    origin = new Origin(disk, random);
+    restored = Origin.isRestored(disk) && !takeNewId();
+    if (!restored) {
+      Origin.settle(disk);
+    }
     stores = openStores();
     journal = openJournal();
   }
@@ -100,17 +106,9 @@ public final class NodeStorage implements AutoCloseable {
     return new NodeStorage(disk, identity, format, settings, host);
   }
 
-  /** Random and never zero. It stays the same for as long as the journal does. */
+  /** Random and never zero. It stays the same until the journal is lost or restored from a backup. */
   public long diskId() {
     return identity.diskId();
-  }
-
-  /**
-   * The id by which legs name this disk. A restored one may lack what it had acknowledged, so it
-   * gets another, and quorums count it as lost.
-   */
-  public long memberDiskId() {
-    return identity.diskId() ^ origin.restoreId();
   }
 
   /**
@@ -126,13 +124,16 @@ public final class NodeStorage implements AutoCloseable {
             consumer.accept(record);
             stores.current().spillIfFull();
           });
+      if (restored) {
+        throw new DamagedFileException("it could not be copied");
+      }
     } catch (DamagedFileException damage) {
       throw new DamagedJournalException(
           "%s in %s is damaged: %s".formatted(identity.journalFolder(), disk, damage.getMessage()),
           damage);
     }
     stores.start(journal::resume);
-    stores.current().alsoCheck(this::mendSmallFiles);
+    stores.current().alsoCheck(() -> identity.mend(disk));
   }
 
   /**
@@ -145,6 +146,10 @@ public final class NodeStorage implements AutoCloseable {
     journal.close();
     stores.current().spillDurably();
     identity = startBlank(disk, identity, settings, random);
+    if (restored) {
+      Origin.settle(disk);
+      restored = false;
+    }
     stores = openStores();
     journal = openJournal();
     LOG.warn("Starting as a blank disk. {} in {} is unused now and may be deleted", setAside, disk);
@@ -200,9 +205,15 @@ public final class NodeStorage implements AutoCloseable {
     }
   }
 
-  private void mendSmallFiles() throws IOException {
-    identity.mend(disk);
-    origin.mend();
+  /** A damaged journal is left to the replay, which first saves what it can. */
+  private boolean takeNewId() throws IOException {
+    LOG.warn("{} has been restored from a backup, so it counts as another disk", disk);
+    try {
+      identity = Restore.giveNewId(disk, identity, random.nextLong(1, Long.MAX_VALUE));
+      return true;
+    } catch (DamagedFileException _) {
+      return false;
+    }
   }
 
   private void tidyIfLow(DiskSpace space) {

@@ -90,40 +90,39 @@ class RealFilesTest {
   @Test
   void aCopyThatTakesAFoldersPlaceIsAnotherDiskToLegs() throws Exception {
     Path data = dir.resolve("data");
-    long id = memberDiskId(data);
-    assertThat(memberDiskId(data)).isEqualTo(id);
+    long id = diskId(data);
+    assertThat(diskId(data)).isEqualTo(id);
     Files.move(data, dir.resolve("backup"));
 
     copy(dir.resolve("backup"), data);
 
-    assertThat(memberDiskId(data)).isNotEqualTo(id).isEqualTo(memberDiskId(data));
-    assertThat(diskId(data)).as("its journal and its store stay").isEqualTo(id);
+    assertThat(diskId(data)).isNotEqualTo(id).isEqualTo(diskId(data));
   }
 
   @Test
   void aCopyElsewhereIsTheSameDiskUnlessItIsMarkedAsRestored() throws Exception {
-    long id = memberDiskId(dir.resolve("a/data"));
+    long id = diskId(dir.resolve("a/data"));
     copy(dir.resolve("a"), dir.resolve("b"));
     Path data = dir.resolve("b/data");
-    assertThat(memberDiskId(data)).isEqualTo(id);
+    assertThat(diskId(data)).isEqualTo(id);
 
     Files.createFile(data.resolve("restored"));
 
-    assertThat(memberDiskId(data)).isNotEqualTo(id).isEqualTo(memberDiskId(data));
+    assertThat(diskId(data)).isNotEqualTo(id).isEqualTo(diskId(data));
   }
 
   @Test
   void aCopyWithoutItsOriginIsTheSameDiskThoughThatWasOnceRestored() throws Exception {
     Path data = dir.resolve("data");
-    memberDiskId(data);
+    diskId(data);
     Files.createFile(data.resolve("restored"));
-    long id = memberDiskId(data);
+    long id = diskId(data);
     Files.move(data, dir.resolve("latest"));
     copy(dir.resolve("latest"), data);
 
     Files.delete(data.resolve("origin"));
 
-    assertThat(memberDiskId(data)).isEqualTo(id);
+    assertThat(diskId(data)).isEqualTo(id);
   }
 
   @Test
@@ -192,12 +191,6 @@ class RealFilesTest {
     Thread.sleep(20);
     var copying = new ProcessBuilder("cp", "-a", from.toString(), to.toString()).start();
     assertThat(copying.waitFor()).isZero();
-  }
-
-  private static long memberDiskId(Path dataDir) throws IOException {
-    try (var storage = open(dataDir, 1, "old", StoreFormat.PACKS)) {
-      return storage.memberDiskId();
-    }
   }
 
   private static long diskId(Path dataDir) throws IOException {

@@ -27,8 +27,7 @@ public enum FileKind {
   ERASURES("BTER", 1),
   STORE_OWNER("BTOW", 1),
   SCRUB_MARK("BTSC", 1),
-  ORIGIN("BTOR", 1),
-  RESTORE_ID("BTRI", 1);
+  ORIGIN("BTOR", 1);
 
   private static final Logger LOG = LoggerFactory.getLogger(FileKind.class);
   private static final int PREFIX_BYTES = 16;
@@ -131,13 +130,16 @@ public enum FileKind {
 
   /** Replaces a file that is nothing but a header, atomically and durably. */
   public static void save(Disk folder, String name, ByteBuffer header) throws IOException {
-    String draft = draftOf(name);
-    try (DiskFile file = folder.openOrCreate(draft)) {
+    saveDraft(folder, name, header);
+    folder.rename(draftOf(name), name);
+    folder.syncNames();
+  }
+
+  public static void saveDraft(Disk folder, String name, ByteBuffer header) throws IOException {
+    try (DiskFile file = folder.openOrCreate(draftOf(name))) {
       file.truncate(0);
       file.write(0, header);
       file.sync();
     }
-    folder.rename(draft, name);
-    folder.syncNames();
   }
 }

@@ -40,9 +40,13 @@ record Frame(long position, int bodyBytes, int bodyChecksum) {
     out.position(HEADER_BYTES);
     parts.forEach(part -> out.put(part.array(), 0, part.size()));
     ByteBuffer body = out.slice(HEADER_BYTES, out.position() - HEADER_BYTES);
-    ByteBuffer header = out.slice(0, HEADER_BYTES);
-    header.putInt(MAGIC).putLong(position).putInt(body.limit()).putInt(Checksums.of(body));
-    Checksums.seal(header, salt);
+    new Frame(position, body.limit(), Checksums.of(body)).seal(out.slice(0, HEADER_BYTES), salt);
+  }
+
+  /** Fills an empty buffer with this header. */
+  ByteBuffer seal(ByteBuffer header, long salt) {
+    header.putInt(MAGIC).putLong(position).putInt(bodyBytes).putInt(bodyChecksum);
+    return Checksums.seal(header, salt);
   }
 
   static @Nullable Frame decode(ByteBuffer header, long salt) {

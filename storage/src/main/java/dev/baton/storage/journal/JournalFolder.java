@@ -116,17 +116,22 @@ final class JournalFolder {
     if (!recycled.isEmpty()) {
       folder.rename(recycled.remove(), next.name());
     }
-    try (DiskFile file = folder.openOrCreate(next.name())) {
-      file.truncate(size);
-      fillWithZeros(file, size);
-      file.write(0, FileKind.JOURNAL.header(diskId, number, size));
-      file.sync();
-    }
-    folder.syncNames();
+    prepare(next);
     save(
         new Manifest(
             manifest.firstFile(), number, manifest.firstFilePosition(), manifest.startPosition()));
     return next;
+  }
+
+  void prepare(JournalFile next) throws IOException {
+    long size = next.preparedBytes();
+    try (DiskFile file = folder.openOrCreate(next.name())) {
+      file.truncate(size);
+      fillWithZeros(file, size);
+      file.write(0, FileKind.JOURNAL.header(diskId, next.number(), size));
+      file.sync();
+    }
+    folder.syncNames();
   }
 
   /** Moves the start of replay to a durable position, and frees the files wholly before it. */
@@ -188,7 +193,7 @@ final class JournalFolder {
     }
   }
 
-  private void save(Manifest next) throws IOException {
+  void save(Manifest next) throws IOException {
     FileKind.save(folder, MANIFEST, next.encode());
     manifest = next;
   }

@@ -23,14 +23,25 @@ final class Replay {
    */
   record Tail(List<JournalFile> files, long filePosition, long position) {}
 
+  /** Takes each whole frame, and its place in its file. */
+  interface Frames {
+    void accept(JournalFile file, long at, Frame frame, ByteBuffer body) throws IOException;
+  }
+
   private final JournalFolder folder;
   private final FileJournal.Reader reader;
+  private Frames frames = (_, _, _, _) -> {};
   private long startPosition;
   private long position;
 
   Replay(JournalFolder folder, FileJournal.Reader reader) {
     this.folder = folder;
     this.reader = reader;
+  }
+
+  Tail run(Frames each) throws IOException {
+    frames = each;
+    return run();
   }
 
   Tail run() throws IOException {
@@ -98,6 +109,7 @@ final class Replay {
       if (!frame.matches(body)) {
         return at;
       }
+      frames.accept(source, at, frame, body.duplicate());
       replayRecords(body);
       at += Frame.HEADER_BYTES + frame.bodyBytes();
     }

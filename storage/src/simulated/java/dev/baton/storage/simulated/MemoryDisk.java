@@ -1,5 +1,6 @@
 package dev.baton.storage.simulated;
 
+import dev.baton.storage.disk.Birth;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
@@ -30,6 +31,13 @@ import java.util.stream.Stream;
 public final class MemoryDisk implements Disk {
   private static final int SECTOR_BYTES = 64;
 
+  /** What a file system gives as a file's time of birth. */
+  public enum Births {
+    NONE,
+    CREATION,
+    LAST_WRITE
+  }
+
   private final Device device;
   private final SortedMap<String, MemoryDisk> folders = new TreeMap<>();
   private final SortedMap<String, MemoryFile> files = new TreeMap<>();
@@ -43,12 +51,15 @@ public final class MemoryDisk implements Disk {
     long capacityBytes = Long.MAX_VALUE;
     long totalBytes = Long.MAX_VALUE;
     boolean failNextSync;
+    Births births = Births.NONE;
+    long changes;
 
     Device(long seed) {
       random = new SplittableRandom(seed);
     }
 
     void beforeChange() throws IOException {
+      changes++;
       if (changesLeft-- <= 0) {
         throw new IOException("the disk has failed");
       }
@@ -128,8 +139,21 @@ public final class MemoryDisk implements Disk {
   /** An independent disk that durably holds what this one shows now: a backup, or an old disk. */
   public MemoryDisk copy() {
     var copy = new MemoryDisk(device.random.nextLong());
+    copy.device.births = device.births;
+    copy.device.changes = device.changes;
     copyTo(copy);
     return copy;
+  }
+
+  /** The same, but made file by file as by {@code cp}, so that each is newly born. */
+  public MemoryDisk copyOfFiles() {
+    MemoryDisk copy = copy();
+    copy.filesByPath("").forEach(file -> file.getValue().created = ++copy.device.changes);
+    return copy;
+  }
+
+  public void keepBirths(Births births) {
+    device.births = births;
   }
 
   /** Flips a random bit of a random file whose path passes the filter, and gives that path. */
@@ -177,6 +201,7 @@ public final class MemoryDisk implements Disk {
   public DiskFile openOrCreate(String name) throws IOException {
     if (!files.containsKey(name)) {
       var file = new MemoryFile();
+      file.created = device.changes;
       changeNames(names -> names.put(name, file));
     }
     return open(name);
@@ -204,6 +229,20 @@ public final class MemoryDisk implements Disk {
     }
     changeNames(names -> names.remove(name));
     folders.remove(name);
+  }
+
+  @Override
+  public boolean keepsBirths() {
+    return device.births != Births.NONE;
+  }
+
+  @Override
+  public Birth birth(String name) throws IOException {
+    return switch (device.births) {
+      case NONE -> Birth.UNKNOWN;
+      case CREATION -> new Birth(0, existing(name).created);
+      case LAST_WRITE -> new Birth(0, existing(name).written);
+    };
   }
 
   @Override
@@ -305,6 +344,7 @@ public final class MemoryDisk implements Disk {
         throw new IOException("No space left on device");
       }
       file.write(position, bytes, alignment > 1);
+      file.written = device.changes;
     }
 
     @Override

@@ -19,6 +19,11 @@ final class MemoryFile {
   private Image durable = new Image();
   private boolean hasLostWrites;
 
+  /** By the count of its disk's changes. */
+  long created;
+
+  long written;
+
   int size() {
     return visible.size;
   }
@@ -88,6 +93,8 @@ final class MemoryFile {
   /** A file that durably holds what readers of this one see now. */
   MemoryFile copy() {
     var copy = new MemoryFile();
+    copy.created = created;
+    copy.written = written;
     copy.visible = visible.copy();
     copy.durable = visible.copy();
     return copy;

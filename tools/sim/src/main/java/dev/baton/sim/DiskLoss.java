@@ -1,5 +1,6 @@
 package dev.baton.sim;
 
+import java.util.HashMap;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
@@ -26,7 +27,8 @@ import java.util.function.Consumer;
 /**
  * A run in which a cluster loses any number of its disks but one, maybe twice, and several
  * operators recover it at once while nodes fail. One or two of the lost disks may then turn up, and
- * be started again.
+ * be started again. In some runs the disks, perhaps all, are not emptied but overwritten with
+ * backups, which the nodes must find out by themselves.
  */
 final class DiskLoss {
   private final Scenario scenario;
@@ -36,10 +38,13 @@ final class DiskLoss {
   private final List<PartitionId> partitions;
   private final RecoveryKeepsWhatIsLeft check = new RecoveryKeepsWhatIsLeft();
   private final LossesAreListed lists = new LossesAreListed();
+  private final boolean restores;
+  private final Map<Machine, MemoryDisk> backups = new HashMap<>();
   private boolean writing = true;
   private boolean recovering;
 
-  DiskLoss(Scenario scenario, Dice dice) {
+  DiskLoss(Scenario scenario, Dice dice, boolean restores) {
+    this.restores = restores;
     this.scenario = scenario;
     this.dice = dice;
     realm = scenario.realm();
@@ -61,13 +66,18 @@ final class DiskLoss {
     }
     Map<Machine, MemoryDisk> lost = Map.of();
     for (int losses = dice.chance(0.3) ? 2 : 1; losses > 0; losses--) {
+      if (restores) {
+        backUp();
+      }
       storm(dice.spread(1, 5_000));
       lost = loseDisks();
       recover();
     }
     if (dice.chance(0.6)) {
+      // A cluster of which every disk turns up is a snapshot, and cannot know it.
+      int most = lost.keySet().stream().mapToInt(it -> realm.cluster(it.cluster()).size() - 1).max().orElse(0);
       lost.entrySet().stream()
-          .limit(dice.between(1, 2))
+          .limit(Math.min(dice.between(1, 2), most))
           .forEach(
               found -> {
                 realm.trace().count("run: a lost disk turns up");
@@ -80,17 +90,37 @@ final class DiskLoss {
     demandThatAllIsWhole();
   }
 
+  /** A node notes its folder's origin when it starts. */
+  private void backUp() {
+    realm.trace().count("run: disks go back to backups");
+    for (Machine machine : realm.machines()) {
+      if (!machine.drive().contents().keepsBirths()) {
+        machine.kill();
+        machine.drive().contents().keepBirths(MemoryDisk.Births.CREATION);
+        machine.start();
+      }
+    }
+    for (Machine machine : realm.machines()) {
+      scenario.runFor(dice.spread(1, 1_000));
+      backups.put(machine, machine.drive().backup().copyOfFiles());
+    }
+  }
+
   private Map<Machine, MemoryDisk> loseDisks() {
     var machines = new ArrayList<>(realm.cluster(dice.chance(0.7) ? OLD : NEW));
     Collections.shuffle(machines, dice);
     var lost = new LinkedHashMap<Machine, MemoryDisk>();
-    int most = machines.size() - 1;
+    int most = machines.size() - (restores ? 0 : 1);
     int count = dice.between(Math.min(2, most), most);
     upset(machines.subList(count, machines.size()));
     for (Machine machine : machines.subList(0, count)) {
       machine.powerOff();
       lost.put(machine, machine.drive().backup());
-      machine.wipe();
+      if (restores) {
+        machine.restore(backups.get(machine));
+      } else {
+        machine.wipe();
+      }
       check.diskLost(machine.id());
     }
     return lost;

@@ -38,7 +38,8 @@ public final class Simulation {
     STORMS,
     WIPES,
     ABANDON,
-    RECOVER
+    RECOVER,
+    RESTORE
   }
 
   /** How long a realm that has lost too many disks is watched for a fork. */
@@ -47,6 +48,7 @@ public final class Simulation {
   private final Dice dice;
   private final Scenario scenario;
   private final Realm realm;
+  private final boolean restores;
   private final List<Committer> committers = new ArrayList<>();
 
   private Simulation(long seed, Trace.@Nullable Log log) {
@@ -60,6 +62,7 @@ public final class Simulation {
           new ProducerLimits(
               crowding.between(2, 6), crowding.spread(4, 40), crowding.spread(50, 2_000)));
     }
+    restores = crowding.chance(0.03);
   }
 
   public static Outcome run(long seed, Trace.@Nullable Log log) {
@@ -94,7 +97,8 @@ public final class Simulation {
       case STORMS -> stayWithinTheBound();
       case WIPES -> goBeyondTheBound();
       case ABANDON -> new Disaster(scenario, dice).play();
-      case RECOVER -> new DiskLoss(scenario, dice).play();
+      case RECOVER -> new DiskLoss(scenario, dice, false).play();
+      case RESTORE -> new DiskLoss(scenario, dice, true).play();
     }
   }
 
@@ -105,7 +109,10 @@ public final class Simulation {
     if (dice.chance(0.05)) {
       return Kind.ABANDON;
     }
-    return dice.chance(0.06) ? Kind.RECOVER : Kind.STORMS;
+    if (dice.chance(0.06)) {
+      return Kind.RECOVER;
+    }
+    return restores ? Kind.RESTORE : Kind.STORMS;
   }
 
   private void stayWithinTheBound() {

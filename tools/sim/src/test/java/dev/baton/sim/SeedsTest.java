@@ -46,6 +46,7 @@ class SeedsTest {
             "client: batches found by time",
             "client: commits acknowledged",
             "operator: retire",
+            "run: disks go back to backups",
             "run: a cluster is abandoned");
   }
 

@@ -57,7 +57,7 @@ public final class Incarnation {
     member =
         Member.newBuilder()
             .setNode(machine.id())
-            .setDisk(storage.memberDiskId())
+            .setDisk(storage.diskId())
             .setIncarnation(id)
             .build();
     int checkpointBytes = realm.layout().checkpointBytes();

@@ -1,0 +1,47 @@
+package dev.baton.storage;
+
+import dev.baton.storage.disk.Disk;
+import dev.baton.storage.journal.JournalCopy;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Gives a restored folder another disk id, and keeps all that it holds. It may lack what it had
+ * acknowledged, so quorums must count it as lost. The id changes in the files that every release
+ * reads, so that all of them know the disk by one name.
+ */
+final class Restore {
+  private static final String DRAFT = "copied-journal";
+
+  private Restore() {}
+
+  /** If it is cut short, the folder is whole under one of the two ids. */
+  static Identity giveNewId(Disk disk, Identity old, long diskId) throws IOException {
+    Identity next = old.withDiskId(diskId);
+    deleteFolder(disk, DRAFT);
+    JournalCopy.write(disk.folder(old.journalFolder()), old.diskId(), disk.folder(DRAFT), diskId);
+    disk.rename(DRAFT, next.journalFolder());
+    disk.syncNames();
+    // A store with no owner goes with either id.
+    Disk store = disk.folder(old.format());
+    Optional<StoreOwner> owner = StoreOwner.load(store).filter(it -> it.diskId() == old.diskId());
+    if (owner.isPresent()) {
+      store.delete(StoreOwner.FILE);
+      store.syncNames();
+    }
+    next.save(disk);
+    if (owner.isPresent()) {
+      new StoreOwner(diskId, owner.get().realmId()).save(store);
+    }
+    deleteFolder(disk, old.journalFolder());
+    return next;
+  }
+
+  private static void deleteFolder(Disk disk, String name) throws IOException {
+    Disk folder = disk.folder(name);
+    for (String file : folder.list()) {
+      folder.delete(file);
+    }
+    disk.delete(name);
+  }
+}
