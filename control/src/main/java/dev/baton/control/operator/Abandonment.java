@@ -356,7 +356,7 @@ final class Abandonment {
     long next = SalvagedState.resumeOffset(order, end);
     return ", at offset "
         + end
-        + ", without the latest commits and scheduled messages"
+        + ", without the latest commits, deletions and scheduled messages"
         + (next == end ? "" : "; next offset " + next + later);
   }
 

@@ -120,8 +120,8 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
     boolean hasCopy = best.getLast().getIndex() > 0 || hasOnlyStrays();
     String rest =
         hasOnlyStrays()
-            ? "all commits and scheduled messages"
-            : "the latest commits and scheduled messages";
+            ? "all commits, deletions and scheduled messages"
+            : "the latest commits, deletions and scheduled messages";
     long end = best.getCommittedOffset();
     String atRisk =
         switch (id().topic()) {

@@ -77,6 +77,9 @@ public final class RecoveredState {
       SurvivingLog log, StoreSurvey.Beyond stored, Inquiry.Recover order, BatchSink store) {
     PartitionState folded = log.fold(store);
     stored.sequences().forEach((offset, sent) -> folded.data().noteStored(sent, offset));
+    if (!stored.chunks().isEmpty()) {
+      stored.deliveries().applyTo(folded.data());
+    }
     Snapshot.Builder kept = folded.snapshot().toBuilder();
     if (!stored.chunks().isEmpty()) {
       append(stored.chunks(), kept.getDataBuilder(), folded.data().records().nextOffset());

@@ -1,5 +1,6 @@
 package dev.baton.control.salvage;
 
+import dev.baton.core.state.History;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
@@ -50,8 +51,8 @@ final class StoreSurvey {
    *
    * @param sequences by offset, who sent the latest batches. They have no payloads
    */
-  record Beyond(List<Chunk> chunks, SortedMap<Long, Records> sequences) {
-    static final Beyond NOTHING = new Beyond(List.of(), Collections.emptySortedMap());
+  record Beyond(List<Chunk> chunks, SortedMap<Long, Records> sequences, StoredDeliveries deliveries) {
+    static final Beyond NOTHING = new Beyond(List.of(), Collections.emptySortedMap(), new StoredDeliveries());
   }
 
   /** More committed records, from elsewhere. It gives none at their end. */
@@ -67,7 +68,7 @@ final class StoreSurvey {
   private final SurvivingLog log;
   private final BiConsumer<SurvivingLog, Beyond> done;
   private final Queue<PartitionId> unread = new ArrayDeque<>();
-  private final Map<PartitionId, Long> committedEnds = new HashMap<>();
+  private final Map<PartitionId, Long> readFrom = new HashMap<>();
   private final Map<PartitionId, NavigableMap<Long, Pending>> pending = new HashMap<>();
 
   /**
@@ -77,7 +78,9 @@ final class StoreSurvey {
   private final List<Chunk> stored = new ArrayList<>();
 
   private final NavigableMap<Long, Records> sequences = new TreeMap<>();
+  private final StoredDeliveries deliveries = new StoredDeliveries();
   private Sequel sequel = (_, done) -> done.accept(List.of());
+  private boolean goesBeyond;
   private long tailEnd;
   private int soundEntries;
 
@@ -95,19 +98,28 @@ final class StoreSurvey {
   /** Goes on where the store's records end. */
   void runWith(Sequel more) {
     sequel = more;
+    goesBeyond = true;
     run();
   }
 
   void run() {
     var state = new PartitionState(log.committed());
-    state.content().histories().forEach(it -> committedEnds.put(it.key(), it.nextOffset()));
+    for (History history : state.content().histories().reversed()) {
+      PartitionId key = history.key();
+      boolean isLane = !key.equals(key.owner());
+      goesBeyond |= !isLane && store.firstHeld(key, history.nextOffset()) < Long.MAX_VALUE;
+      // Only records beyond the state can be deliveries of what it has pending.
+      readFrom.put(key, isLane && goesBeyond ? history.retainedFrom() : history.nextOffset());
+    }
     for (Entry entry : log.tail()) {
       state.apply(
           entry,
-          (key, batch) ->
-              pendingOf(key)
-                  .put(
-                      batch.getBaseOffset(), new Pending(end(batch), digest(batch), soundEntries)));
+          (key, batch) -> {
+            pendingOf(key).put(batch.getBaseOffset(), new Pending(end(batch), digest(batch), soundEntries));
+            if (!key.equals(key.owner())) {
+              deliveries.note(key, batch);
+            }
+          });
       soundEntries++;
     }
     state.content().histories().forEach(it -> unread.add(it.key()));
@@ -118,7 +130,7 @@ final class StoreSurvey {
   private void readNextHistory() {
     PartitionId key = unread.poll();
     if (key != null) {
-      read(key, committedEnds.getOrDefault(key, 0L));
+      read(key, readFrom.getOrDefault(key, 0L));
     } else {
       SurvivingLog sound = log.first(soundEntries);
       done.accept(sound, stored.isEmpty() ? Beyond.NOTHING : beyond(sound));
@@ -161,6 +173,7 @@ final class StoreSurvey {
   }
 
   private void note(PartitionId key, Batch batch) {
+    deliveries.note(key, batch);
     for (Pending rival : pendingOf(key).headMap(end(batch), false).reversed().values()) {
       if (rival.endOffset() <= batch.getBaseOffset()) {
         break;
@@ -216,7 +229,7 @@ final class StoreSurvey {
     long logEnd = sound.fold(BatchSink.NONE).data().records().nextOffset();
     var chunks = new ArrayList<Chunk>();
     stored.stream().filter(it -> it.getFirstOffset() >= logEnd).forEach(it -> add(it, chunks));
-    return new Beyond(chunks, sequences.tailMap(logEnd));
+    return new Beyond(chunks, sequences.tailMap(logEnd), deliveries);
   }
 
   private static void add(Chunk next, List<Chunk> chunks) {

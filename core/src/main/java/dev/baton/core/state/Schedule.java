@@ -156,6 +156,15 @@ public final class Schedule {
     return requireNonNull(lanes.get(lane)).dueTimes().remove(offset);
   }
 
+  /** The same for a delivery that a recovery keeps, though the log has no entry for it. */
+  public boolean noteDelivered(PartitionId laneKey, long offset) {
+    boolean wasPending =
+        lanes.values().stream()
+            .anyMatch(it -> it.history().key().equals(laneKey) && it.dueTimes().remove(offset));
+    dropDelivered();
+    return wasPending;
+  }
+
   /** Forgets a lane's messages below an offset, and returns how many were pending. */
   long giveUp(PartitionId laneKey, long beforeOffset) {
     long before = pending();

@@ -1,5 +1,6 @@
 package dev.baton.sim;
 
+import dev.baton.core.proto.PeerMessage;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +63,27 @@ class FullDiskStoriesTest extends Stories {
 
     limitRetention(TopicSetting.RETENTION_MS, 1_000);
     scenario.drain(List.of(producer));
+  }
+
+  @Test
+  void soDoesOneOfAnEarlierReleaseWhichTellsNoShareOfItsRoom() {
+    start(3, 0);
+    Machine full = follower(0);
+    wires.alter(
+        (from, _, message) -> from == full.id() && message.hasHeartbeat(),
+        message -> {
+          PeerMessage.Builder altered = message.toBuilder();
+          altered.getHeartbeatBuilder().getNodeStateBuilder().clearWriteShare();
+          return altered.build();
+        });
+    full.drive().shrink(DISK_BYTES, -1);
+    scenario.runFor(2_000);
+    var producer = new Producer(scenario.clients(), partition);
+
+    producer.produce(1);
+    scenario.runFor(2_000);
+
+    assertThat(producer.toString()).contains("DISK_FULL");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.baton.sim;
 
+import dev.baton.core.proto.Trim;
+import dev.baton.core.proto.Scheduled;
 import dev.baton.control.salvage.Leaps;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
@@ -54,6 +56,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RecoveryStoriesTest extends Stories {
   private static final long LEAST_GAP_END = 1_000_000_000_000L;
   private static final long HOUR_MS = 3_600_000;
+  private static final ByteString LATER = ByteString.copyFromUtf8("later");
 
   private final RecoveryKeepsWhatIsLeft check = new RecoveryKeepsWhatIsLeft();
   private final Map<Machine, MemoryDisk> lostDisks = new LinkedHashMap<>();
@@ -81,7 +84,7 @@ class RecoveryStoriesTest extends Stories {
                 gapEnd(plan.partitions()),
                 "offsets from "
                     + endOf(before)
-                    + " on, and the latest commits and scheduled messages",
+                    + " on, and the latest commits, deletions and scheduled messages",
                 false));
     assertThat(bounds(survivor)).map(Reply::getStatus).contains(Status.NO_LEADER);
 
@@ -178,6 +181,94 @@ class RecoveryStoriesTest extends Stories {
     scenario.recoverLostDisks();
 
     assertThat(produce(1, Records.Predecessor.LOST).getOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void aMessageThatOnlyTheStoreHasAsDeliveredIsNotDeliveredAgain() {
+    loseADelivery(true);
+
+    assertThat(clients.readFrom(partition, 0)).map(Batch::getPayload).containsExactly(LATER);
+  }
+
+  @Test
+  @ExpectedToFail("The survivor's disk is the same if the others failed before the message was due")
+  void norIsOneWhoseDeliveryIsLost() {
+    loseADelivery(false);
+
+    assertThat(clients.readFrom(partition, 1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("What is stored of a batch with a scheduled message does not name its producer")
+  void norIsTheRestOfItsBatchStoredAgainByARetry() {
+    begin(3, 0);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    Entry.Builder both = scheduledBatch(HOUR_MS);
+    var now = ByteString.copyFromUtf8("now");
+    both.getRecordsBuilder().setCount(2).setPayload(now).setChecksum(Digests.checksum(now));
+    insistOn(both, Replies::isOk);
+    loseAllBut(survivor, clients.readFrom(partition, 0));
+
+    insistOn(both, Replies::isOk);
+
+    assertThat(clients.readFrom(partition, 0)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("The survivor's disk is the same if nobody had asked for the deletion")
+  void deletedRecordsDoNotComeBack() {
+    begin(3, 0);
+    produce(0);
+    scenario.runFor(1_000);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    insistOn(Entry.newBuilder().setTrim(Trim.newBuilder().setBeforeOffset(1)), Replies::isOk);
+
+    loseAllBut(survivor, List.of());
+
+    assertThat(bounds(leader()).orElseThrow().getStartOffset()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("A batch that is still on its way looks like one that was acknowledged and lost")
+  void aProducerThatRetriesItsSecondBatchFirstKeepsItsOrder() {
+    begin(3, 0);
+    produce(0);
+    lose(scenario.followers(partition));
+    scenario.recoverLostDisks();
+
+    produce(2, Records.Predecessor.LOST, it -> it.getStatus() != Status.NO_LEADER);
+
+    assertThat(produce(1, Records.Predecessor.UNKNOWN, it -> it.getStatus() != Status.NO_LEADER))
+        .matches(Replies::isOk);
+  }
+
+  private void loseADelivery(boolean reachedTheStore) {
+    begin(3, 0);
+    insistOn(scheduledBatch(2_000), Replies::isOk);
+    scenario.runFor(1_000);
+    Machine survivor = follower(0);
+    isolate(survivor);
+    scenario.runFor(3_000);
+    List<Batch> delivered = clients.readFrom(partition, 0);
+    loseAllBut(survivor, reachedTheStore ? delivered : List.of());
+    scenario.runFor(3_000);
+  }
+
+  private Entry.Builder scheduledBatch(long delayMs) {
+    var message = Scheduled.newBuilder().setDueMs(realm.wallClockMs() + delayMs).setPayload(LATER);
+    return Entry.newBuilder()
+        .setRecords(Records.newBuilder().setProducerId(7).setCount(1).addScheduled(message));
+  }
+
+  /** Those batches have reached its store, but not its journal. */
+  private void loseAllBut(Machine survivor, List<Batch> stored) {
+    Incarnation process = survivor.process();
+    process.run(() -> stored.forEach(batch -> process.store().add(partition, batch)));
+    scenario.runFor(200);
+    lose(realm.allBut(List.of(survivor)));
+    scenario.recoverLostDisks();
   }
 
   @Test
@@ -970,7 +1061,11 @@ class RecoveryStoriesTest extends Stories {
             .setCount(1)
             .setPayload(payload)
             .setChecksum(Digests.checksum(payload));
-    Request write = Requests.write(Entry.newBuilder().setRecords(records));
+    return insistOn(Entry.newBuilder().setRecords(records), willDo);
+  }
+
+  private Reply insistOn(Entry.Builder entry, Predicate<Reply> willDo) {
+    Request write = Requests.write(entry);
     return scenario.insist(
         "a write",
         (via, next) ->
