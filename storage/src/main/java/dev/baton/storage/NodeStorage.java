@@ -106,7 +106,9 @@ public final class NodeStorage implements AutoCloseable {
     return new NodeStorage(disk, identity, format, settings, host);
   }
 
-  /** Random and never zero. It stays the same until the journal is lost or restored from a backup. */
+  /**
+   * Random and never zero. It stays the same until the journal is lost or restored from a backup.
+   */
   public long diskId() {
     return identity.diskId();
   }

@@ -148,7 +148,9 @@ public final class Lifecycle {
             return;
           }
           producerIds.startBlock(
-              requireNonNull(replicas.control()).clusterNumber(), reply.getAssigned(), host.scheduler().wallClockMs());
+              requireNonNull(replicas.control()).clusterNumber(),
+              reply.getAssigned(),
+              host.scheduler().wallClockMs());
           if (stage() == NodeState.Stage.STARTING) {
             enter(NodeState.Stage.ADMITTED);
             replicas.onAdmitted();

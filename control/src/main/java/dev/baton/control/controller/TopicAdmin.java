@@ -85,7 +85,8 @@ public final class TopicAdmin implements Broker.Topics {
   @Override
   public void grow(Topic topic, int partitions, Consumer<Reply> done) {
     Leg first = Leaps.firstLeg(topic, catalog.content());
-    if (first.getNumber() > 1 && catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES) {
+    if (first.getNumber() > 1
+        && catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES) {
       done.accept(
           Replies.refused("a topic from before a recovery can grow only from feature level 4"));
       return;

@@ -1,5 +1,7 @@
 package dev.baton.control.operator;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.baton.control.controller.MoveScope;
@@ -40,6 +42,7 @@ import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Trim;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +79,7 @@ final class Abandonment {
   private boolean leavesGaps;
 
   private long clockMs;
+  private String heir = "";
 
   /** The round ends with its orders, as the next one would void them. */
   private final Gather orders = new Gather();
@@ -146,6 +150,7 @@ final class Abandonment {
   private void giveUp(Inventory inventory, Consumer<Losses> done, Consumer<Reply> failed) {
     List<Survey.Item> items = Survey.of(catalog.content(), inventory.routes());
     boolean retired = catalog.content().isRetired(lost);
+    heir = heir(heirs, catalog.content().home(), items);
     Move move = catalog.content().move();
     boolean keepsMove = !retired && wouldEnd(move, heirs, items);
     List<PartitionId> leaping =
@@ -205,7 +210,7 @@ final class Abandonment {
       var abandon =
           CatalogChange.Abandon.newBuilder()
               .setCluster(lost)
-              .setHeir(heirs.getFirst())
+              .setHeir(heir)
               .setAtMs(host.scheduler().wallClockMs());
       catalog.change(CatalogChange.newBuilder().setAbandon(abandon), _ -> {});
     }
@@ -217,6 +222,16 @@ final class Abandonment {
     var found =
         new Losses(lost, retired && losses.isEmpty() && unrecorded.isEmpty(), raisesLevel, losses);
     orders.then(() -> done.accept(found));
+  }
+
+  /** Where what has no copy starts again. A cluster that a move has emptied may be about to go. */
+  static String heir(List<String> heirs, String home, List<Survey.Item> items) {
+    if (heirs.contains(home)) {
+      return home;
+    }
+    Map<String, Long> kept =
+        items.stream().collect(groupingBy(it -> it.route().getLeg().getCluster(), counting()));
+    return Collections.max(heirs, Comparator.comparing(it -> kept.getOrDefault(it, 0L)));
   }
 
   /**
@@ -318,7 +333,7 @@ final class Abandonment {
     String later = now ? "" : " or later";
     int chosen;
     if (copies.isEmpty()) {
-      List<Integer> nodes = nodesOf(heirs.getFirst()).toList();
+      List<Integer> nodes = nodesOf(heir).toList();
       chosen = nodes.get(Math.floorMod(item.id().topic() + item.id().index(), nodes.size()));
       note(
           item,

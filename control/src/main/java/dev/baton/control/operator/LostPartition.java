@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  * @param leg the number of the leg in which it will go on
  * @param timeS that of its leap
  */
-record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> holders, long leg, long timeS) {
+record LostPartition(
+    Survey.Item item, Copy best, int strayNode, List<Integer> holders, long leg, long timeS) {
   static Optional<LostPartition> of(
       Survey.Item item, Inventory inventory, NodeDirectory directory, CatalogContent catalog) {
     Route route = item.route();
@@ -70,7 +71,7 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
                 .distinct()
                 .toList(),
             Math.max(floor, Leaps.highestLeg(route, catalog)) + Leaps.LEG,
- Leaps.timeS(route, catalog, inventory.agreedClockMs().orElse(0))));
+            Leaps.timeS(route, catalog, inventory.agreedClockMs().orElse(0))));
   }
 
   PartitionId id() {
@@ -99,7 +100,8 @@ record LostPartition(Survey.Item item, Copy best, int strayNode, List<Integer> h
         Inquiry.Recover.newBuilder()
             .setLost(item.route())
             .setCopy(best)
-            .setStrayNode(strayNode).setLeapTimeS(timeS)
+            .setStrayNode(strayNode)
+            .setLeapTimeS(timeS)
             .setNext(Placer.firstLeg(seats, directory::incarnation).toBuilder().setNumber(leg));
     // Every node shadows control and the catalog, whatever their routes say.
     boolean shared = id().isControl() || id().equals(PartitionId.CATALOG);

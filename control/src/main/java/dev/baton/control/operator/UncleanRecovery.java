@@ -196,12 +196,7 @@ final class UncleanRecovery {
   private static List<Integer> unfitToLeap(List<LostPartition> lost, Inventory inventory) {
     return inventory.nodesThatLeaveNoGaps().stream()
         .filter(
-            node ->
-                lost.stream()
-                    .anyMatch(
-                        it ->
-                            it.best().getNode() == node
-                                && it.id().isData()))
+            node -> lost.stream().anyMatch(it -> it.best().getNode() == node && it.id().isData()))
         .toList();
   }
 

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /** Lists what this node holds, so that the best copy of each partition can be chosen. */
 record HoldingsCollector(Host host, Replicas replicas) {
   Holdings.Builder take() {
-    Holdings.Builder holdings = Holdings.newBuilder().setWallClockMs(host.scheduler().wallClockMs());
+    Holdings.Builder holdings =
+        Holdings.newBuilder().setWallClockMs(host.scheduler().wallClockMs());
     host.directory().nodes().stream()
         .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node.getId())))
         .forEach(holdings::addReachable);

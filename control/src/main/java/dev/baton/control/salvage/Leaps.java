@@ -1,9 +1,9 @@
 package dev.baton.control.salvage;
 
-import dev.baton.core.proto.Leg;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.CatalogChange;
 import dev.baton.core.proto.CatalogState;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.core.state.CatalogContent;

@@ -102,7 +102,8 @@ public final class RecoveredState {
       Leaps.leap(next.getCatalogBuilder(), leaps, timeS);
     } else if (next.hasControl()) {
       ControlState.Builder control = next.getControlBuilder();
-      control.setNextProducerBlock(Leaps.producerBlock(control.getNextProducerBlock(), leaps, timeS));
+      control.setNextProducerBlock(
+          Leaps.producerBlock(control.getNextProducerBlock(), leaps, timeS));
     }
     long reached = Math.max(next.getIndex(), order.getLost().getVersion());
     // No entry has this ballot, so no replica takes its own tail to have committed.
@@ -141,7 +142,11 @@ public final class RecoveredState {
       ScheduleLane.Builder lane = laneOf(data, number);
       lane.getChunksBuilderList().forEach(chunk -> chunk.setClosed(true));
       lane.addGaps(
-          gap(blank, timeS, lane.getEndOffset(), laneOf(before.toBuilder(), number).getEndOffset()));
+          gap(
+              blank,
+              timeS,
+              lane.getEndOffset(),
+              laneOf(before.toBuilder(), number).getEndOffset()));
     }
   }
 

@@ -23,14 +23,17 @@ public final class SalvagedState {
 
   /** Where new records begin, given the end of the copy. */
   public static long resumeOffset(Inquiry.SalvageOrBuilder order, long endOffset) {
-    return order.getLeavesGap() ? Leaps.resumeOffset(endOffset, nextLeg(order), order.getLeapTimeS()) : endOffset;
+    return order.getLeavesGap()
+        ? Leaps.resumeOffset(endOffset, nextLeg(order), order.getLeapTimeS())
+        : endOffset;
   }
 
   /**
    * An empty partition starts far on, so that no consumer takes new records for ones it has read.
    */
   public static long offsetAfterTotalLoss(Inquiry.SalvageOrBuilder order) {
-    return Leaps.resumeOffset(order.getLost().getSealOffset(), nextLeg(order), order.getLeapTimeS());
+    return Leaps.resumeOffset(
+        order.getLost().getSealOffset(), nextLeg(order), order.getLeapTimeS());
   }
 
   private static long nextLeg(Inquiry.SalvageOrBuilder order) {
@@ -67,7 +70,8 @@ public final class SalvagedState {
     long leg = nextLeg(order);
     long leaps = Leaps.between(order.getLost(), leg);
     long timeS = order.getLeapTimeS();
-    long index = Leaps.index(Math.max(sealed.getIndex(), order.getLost().getVersion()), leaps, timeS);
+    long index =
+        Leaps.index(Math.max(sealed.getIndex(), order.getLost().getVersion()), leaps, timeS);
     Snapshot.Builder next = sealed.toBuilder().setIndex(index);
     Route.Builder route = next.getRouteBuilder().setVersion(index).clearPlanned().clearCopyFirst();
     route.setLeaderEpoch(Leaps.epoch(route.getLeaderEpoch(), leaps, timeS));

@@ -1,6 +1,5 @@
 package dev.baton.control.salvage;
 
-import dev.baton.core.state.History;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.Digests;
 import dev.baton.core.model.PartitionId;
@@ -11,6 +10,7 @@ import dev.baton.core.proto.Chunk;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Records;
 import dev.baton.core.state.DataContent;
+import dev.baton.core.state.History;
 import dev.baton.core.state.PartitionState;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -51,8 +51,10 @@ final class StoreSurvey {
    *
    * @param sequences by offset, who sent the latest batches. They have no payloads
    */
-  record Beyond(List<Chunk> chunks, SortedMap<Long, Records> sequences, StoredDeliveries deliveries) {
-    static final Beyond NOTHING = new Beyond(List.of(), Collections.emptySortedMap(), new StoredDeliveries());
+  record Beyond(
+      List<Chunk> chunks, SortedMap<Long, Records> sequences, StoredDeliveries deliveries) {
+    static final Beyond NOTHING =
+        new Beyond(List.of(), Collections.emptySortedMap(), new StoredDeliveries());
   }
 
   /** More committed records, from elsewhere. It gives none at their end. */
@@ -115,7 +117,8 @@ final class StoreSurvey {
       state.apply(
           entry,
           (key, batch) -> {
-            pendingOf(key).put(batch.getBaseOffset(), new Pending(end(batch), digest(batch), soundEntries));
+            pendingOf(key)
+                .put(batch.getBaseOffset(), new Pending(end(batch), digest(batch), soundEntries));
             if (!key.equals(key.owner())) {
               deliveries.note(key, batch);
             }

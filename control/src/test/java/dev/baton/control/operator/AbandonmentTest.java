@@ -48,6 +48,14 @@ class AbandonmentTest {
     assertThat(Abandonment.reliesOn(on("new").setStandbys(lost).build(), "lost")).isTrue();
   }
 
+  @Test
+  void whatIsLostStartsAgainOnNoClusterThatAMoveHasEmptied() {
+    var kept = new Survey.Item(PartitionId.CATALOG, Topic.getDefaultInstance(), on("new").build());
+
+    assertThat(Abandonment.heir(BOTH, "new", List.of())).isEqualTo("new");
+    assertThat(Abandonment.heir(BOTH, "lost", List.of(kept))).isEqualTo("new");
+  }
+
   private static Route.Builder on(String cluster) {
     return Route.newBuilder().setLeg(Leg.newBuilder().setCluster(cluster));
   }

@@ -1,7 +1,7 @@
 package dev.baton.storage.simulated;
 
-import dev.baton.storage.disk.Birth;
 import dev.baton.core.model.DiskSpace;
+import dev.baton.storage.disk.Birth;
 import dev.baton.storage.disk.Disk;
 import dev.baton.storage.disk.DiskFile;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.baton.sim;
 
-import java.util.HashMap;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 
@@ -19,6 +18,7 @@ import dev.baton.sim.world.Wires;
 import dev.baton.storage.simulated.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +75,11 @@ final class DiskLoss {
     }
     if (dice.chance(0.6)) {
       // A cluster of which every disk turns up is a snapshot, and cannot know it.
-      int most = lost.keySet().stream().mapToInt(it -> realm.cluster(it.cluster()).size() - 1).max().orElse(0);
+      int most =
+          lost.keySet().stream()
+              .mapToInt(it -> realm.cluster(it.cluster()).size() - 1)
+              .max()
+              .orElse(0);
       lost.entrySet().stream()
           .limit(Math.min(dice.between(1, 2), most))
           .forEach(

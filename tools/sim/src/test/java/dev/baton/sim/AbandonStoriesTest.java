@@ -44,8 +44,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A whole cluster is lost in mid-move, and an operator carries on without it. */
 class AbandonStoriesTest extends Stories {
-  private static final long GAP_END = 1_000_000_000_000L;
-
   @Test
   void aSourceThatStillShadowsEverythingLosesNothingWithTheTarget() {
     start(3, 3);
@@ -205,6 +203,22 @@ class AbandonStoriesTest extends Stories {
         .startsWith(first);
   }
 
+  /** The copy is still waiting for its next answer, so it has had no reason to flush. */
+  @Test
+  void soDoesWhatASurvivorHasOnlyListed() {
+    start(Layout.roomy(1, 1), 1);
+    scenario.write(partition, 300);
+    moveWithTheStartOfTheHistory(List.of("orders"));
+    Machine heir = leader();
+    long copied = heir.process().store().firstMissing(partition, 0);
+
+    scenario.askToRecover(heir, false);
+    heir.powerOff();
+    heir.start();
+
+    assertThat(heir.process().store().firstMissing(partition, 0)).isEqualTo(copied).isPositive();
+  }
+
   @Test
   void aSurvivorThatHasRestartedStillSalvagesWhatHadLeftForTheLostCluster() {
     start(5, 3, 2);
@@ -245,7 +259,12 @@ class AbandonStoriesTest extends Stories {
     scenario.runFor(2_000);
     realm.retired(NEW);
     stale.start();
-    abandonThrough(List.of(asked), NEW);
+    String listed =
+        abandonThrough(List.of(asked), NEW).stream()
+            .filter(it -> it.partition().equals("orders-0"))
+            .findFirst()
+            .orElseThrow()
+            .detail();
     writeUnchecked("new", 4);
     long end = writeUnchecked("new", 1);
     scenario.runFor(500);
@@ -256,7 +275,7 @@ class AbandonStoriesTest extends Stories {
 
     new Recovery(scenario).demandThatAllVerifies();
     assertThat(count(Event.DIGEST_MISMATCH)).isZero();
-    assertThat(end).isEqualTo(GAP_END + 4);
+    assertThat(listed).endsWith("next offset " + (end - 4));
     assertThat(readUnchecked(0)).as("it went on from the stale copy").hasSizeBetween(7, 8);
   }
 
@@ -269,14 +288,25 @@ class AbandonStoriesTest extends Stories {
   }
 
   @Test
-  @ExpectedToFail("Release 0.1.0 must be able to read the log, and knows no gaps")
-  void belowLevel4ItMissesNoneEither() {
+  void survivorsThatKnowNoGapsMustFirstBeUpgraded() {
     start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
     scenario.write(partition, 10);
     wires.drop((_, _, message) -> message.hasHistoryHeld());
     scenario.startMove(OLD, NEW);
     scenario.runFor(5_000);
-    demandThatNoNewRecordIsSkipped();
+    long position = loseWrites();
+    realm.retired(NEW);
+    wires.heal();
+
+    assertThat(refusalToAbandon(NEW))
+        .isEqualTo("nodes [1, 2, 3] would use lost offsets again: start them with this build");
+    realm.cluster(OLD).forEach(Machine::kill);
+    realm.cluster(OLD).forEach(machine -> machine.install("v2", FeatureLevel.LATEST));
+    realm.heal();
+    abandonThrough(realm.cluster(OLD), NEW);
+    writeUnchecked("new", 10);
+
+    assertThat(readUnchecked(position)).hasSize(10);
   }
 
   @ParameterizedTest
@@ -302,6 +332,10 @@ class AbandonStoriesTest extends Stories {
   void belowLevel4ATopicDoesNotGrowOnceTheCatalogMayHaveForgottenItsPartitions() {
     start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
+    var onlyOrders = new MoveRequest(OLD, NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(onlyOrders, done));
+    awaitOpenOn(NEW);
+    awaitRelease();
     loseAndAbandon(OLD, NEW);
     Broker broker = leader().process().broker();
     var replies = new ArrayList<Reply>();
@@ -322,26 +356,34 @@ class AbandonStoriesTest extends Stories {
     realm.retired(NEW);
     Machine earlier = realm.cluster(OLD).getLast();
     answerAsAnEarlierRelease(earlier);
-    scenario.runFor(11_000);
-    Incarnation server = realm.cluster(OLD).getFirst().process();
-    var request = new AbandonRequest(NEW, true);
-    var refusals = new ArrayList<Reply>();
 
-    server.run(() -> server.operator().abandon(request, _ -> {}, refusals::add));
-    scenario.runFor(2_000);
-
-    assertThat(refusals)
-        .map(Reply::getReason)
-        .containsExactly(
+    assertThat(refusalToAbandon(NEW))
+        .isEqualTo(
             "nodes [%d] would use lost offsets again: start them with this build"
                 .formatted(earlier.id()));
     assertThat(isOn(NEW)).isTrue();
   }
 
-  private void demandThatNoNewRecordIsSkipped() {
+  private String refusalToAbandon(String lost) {
+    scenario.runFor(11_000);
+    Incarnation server = realm.cluster(OLD).getFirst().process();
+    var request = new AbandonRequest(lost, true);
+    var refusals = new ArrayList<Reply>();
+    server.run(() -> server.operator().abandon(request, _ -> {}, refusals::add));
+    scenario.runFor(2_000);
+    assertThat(refusals).hasSize(1);
+    return refusals.getFirst().getReason();
+  }
+
+  /** Writes what the old cluster never gets, and gives the position of a consumer that has it. */
+  private long loseWrites() {
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
     wires.drop((_, to, message) -> isOurs(message) && realm.machine(to).cluster().equals(OLD));
-    long position = writeUnchecked("lost", 5) + 1;
+    return writeUnchecked("lost", 5) + 1;
+  }
+
+  private void demandThatNoNewRecordIsSkipped() {
+    long position = loseWrites();
 
     loseAndAbandon(NEW, OLD);
     writeUnchecked("new", 10);
@@ -425,7 +467,7 @@ class AbandonStoriesTest extends Stories {
   /** A blank node starts every first leg that names it, before it hears where that has gone. */
   @Test
   void theEmptyReplicaOfABlankSurvivorIsNoCopy() {
-    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.STEADY_AGES));
+    start(3, 3);
     scenario.checks().witnessesOfRecords().forEach(realm::removeWitness);
     long used = writeUnchecked("lost", 5);
     Machine blank = missTheMove();

@@ -1,6 +1,5 @@
 package dev.baton.sim;
 
-import dev.baton.core.proto.PeerMessage;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,24 +65,17 @@ class FullDiskStoriesTest extends Stories {
   }
 
   @Test
-  void soDoesOneOfAnEarlierReleaseWhichTellsNoShareOfItsRoom() {
+  void itHoldsBackScheduledMessagesToo() {
     start(3, 0);
     Machine full = follower(0);
-    wires.alter(
-        (from, _, message) -> from == full.id() && message.hasHeartbeat(),
-        message -> {
-          PeerMessage.Builder altered = message.toBuilder();
-          altered.getHeartbeatBuilder().getNodeStateBuilder().clearWriteShare();
-          return altered.build();
-        });
+    scenario.schedule(partition, List.of(3_000L));
     full.drive().shrink(DISK_BYTES, -1);
-    scenario.runFor(2_000);
-    var producer = new Producer(scenario.clients(), partition);
 
-    producer.produce(1);
-    scenario.runFor(2_000);
+    scenario.runFor(6_000);
 
-    assertThat(producer.toString()).contains("DISK_FULL");
+    assertThat(count(Event.DELIVERED)).isZero();
+    full.drive().heal();
+    scenario.runUntil("the delivery", () -> count(Event.DELIVERED) > 0);
   }
 
   @Test

@@ -1,14 +1,12 @@
 package dev.baton.sim;
 
-import dev.baton.core.proto.Trim;
-import dev.baton.core.proto.Scheduled;
-import dev.baton.control.salvage.Leaps;
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.control.salvage.Leaps;
 import dev.baton.core.api.Audit;
 import dev.baton.core.api.Broker;
 import dev.baton.core.api.RecoveryPlan;
@@ -25,8 +23,10 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Records;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Scheduled;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.proto.Trim;
 import dev.baton.sim.check.RecoveryKeepsWhatIsLeft;
 import dev.baton.sim.client.Committer;
 import dev.baton.sim.client.TopicAdmin;
@@ -332,7 +332,8 @@ class RecoveryStoriesTest extends Stories {
     realm.heal();
     scenario.runFor(5_000);
 
-    assertThat(written.getFirst().getBaseOffset()).isBetween(gapEnd - 5 * Leaps.OFFSETS_PER_SECOND, gapEnd);
+    assertThat(written.getFirst().getBaseOffset())
+        .isBetween(gapEnd - 5 * Leaps.OFFSETS_PER_SECOND, gapEnd);
     assertThat(clients.readFrom(partition, 0)).isEqualTo(written);
     demandThatAllIsWhole();
   }
@@ -834,9 +835,7 @@ class RecoveryStoriesTest extends Stories {
   }
 
   private List<Long> newProducerIds() {
-    return realm.serving().stream()
-        .map(it -> it.broker().nextProducerId().orElseThrow())
-        .toList();
+    return realm.serving().stream().map(it -> it.broker().nextProducerId().orElseThrow()).toList();
   }
 
   /** Gives the offset at which the list says that the partition goes on. */
