@@ -14,9 +14,20 @@ lose messages.
 so that tail could move behind the gap, at the risk of a duplicate. But a round that is cut short would leave those
 records in the store, where the next takes them for committed, and keeps both.
 
-**Of the same kind**, by reading. What was only in the lost journals cannot be worked out from a store. A store does not
-know where DeleteRecords had put the start, so records may come back. A batch with scheduled messages is stored without its
-producer, so if only a store has it, its retry is stored again.
+**Of the same kind.** In each, two histories leave the survivor with the same disk and the same requests, and need different answers.
+
+| What happens | The other history | Test, expected to fail |
+|---|---|---|
+| A message whose delivery was lost is delivered again | The others failed before it was due | `norIsOneWhoseDeliveryIsLost` |
+| Deleted records come back | Nobody had deleted them | `deletedRecordsDoNotComeBack` |
+| A store alone has the unscheduled part of a batch, which names no producer, and a retry doubles it | A plain producer wrote the same bytes, and the batch was never stored | `norIsTheRestOfItsBatchStoredAgainByARetry` |
+| A producer retries its second batch while its first is on the way to another node. The first then gets error 45 | The first was acknowledged and lost, so waiting for it would stop the producer for good | `aProducerThatRetriesItsSecondBatchFirstKeepsItsOrder` |
+
+The third could be told if the store kept the producer, which would change a format that earlier releases must read.
+
+**Two parts are fixed**, both found by reading. The lists did not mention deletions, and now do. And a delivery that had reached a surviving
+store was kept and made again, so the log had it twice. `StoredDeliveries` now matches what the store has beyond the log against the first
+200,000 scheduled messages, which such a recovery must read. `aMessageThatOnlyTheStoreHasAsDeliveredIsNotDeliveredAgain` tests that.
 
 The offsets and the scheduled messages are listed as at risk, and `LossesAreListed` checks the offsets.
 

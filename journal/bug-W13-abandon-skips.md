@@ -12,9 +12,11 @@ records skipped the first 100 new ones.
 Below level 4 it first raises the level, as `recover` does, and its list says so. Earlier builds then no longer start, and
 an upgrade that is under way must be cancelled.
 
-**What is left.** A node of 0.1.0 cannot read a log with gaps. While one survives, offsets are still used again.
-[A cluster that is only cut off](bug-abandon-of-a-cut-off-cluster.md) has its own page.
+A node of 0.1.0 cannot read a log with gaps. While one survived, offsets were still used again. Now `abandon` changes nothing, and names the
+nodes to upgrade. If only the lost nodes are that old, and the survivors have a move of their own, that move must end first.
+
+**What is left.** [A cluster that is only cut off](bug-abandon-of-a-cut-off-cluster.md) has its own page.
 
 **Test.** `AbandonStoriesTest.aConsumerThatHadReadLostRecordsMissesNoNewOne`,
-`theLevelIsRaisedForAGapIfEverySurvivorSupportsIt`, and `LossesAreListed` in every seed that
+`survivorsThatKnowNoGapsMustFirstBeUpgraded`, `theLevelIsRaisedForAGapIfEverySurvivorSupportsIt`, and `LossesAreListed` in every seed that
 abandons a cluster.

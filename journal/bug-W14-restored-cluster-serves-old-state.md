@@ -18,8 +18,7 @@ minority, more stop the partition, `status` says why, and `recover` goes on from
 
 **Cost.** Two restored members of three now wait for `recover`. They used to follow the third, which may have lagged. So does
 a cluster whose folders were all copied back in place with nothing lost, unless `origin` is deleted. Members that restart together
-wait up to 2 s each for any node that is down. An earlier release knows a restored folder by its first id. So a cluster that has
-been restored can go back to one node by node, but not all at once: it then waits until this build starts again.
+wait up to 2 s each for any node that is down.
 
 **What cannot be detected**, if no such node is in reach. A volume's snapshot keeps the times, and is what a power loss at that instant leaves. A copy on
 another disk is what a move to new machines leaves. After both, a cluster must start by itself, and every input of every node
@@ -29,4 +28,4 @@ is the same.
 `RecoveryStoriesTest.aClusterThatKnowsItIsRestoredWaitsForARecoveryWhichKeepsTheBackupsRecords`,
 `soDoesOneThatANodeWhichStayedUpHasSeenFurtherOn`, and for what is left
 `aClusterThatIsRestoredFromBackupsUsesNoOffsetAgain`, which is expected to fail. The fault suite deletes `origin` from what
-it restores, so that its restores stay undetected.
+it restores, so that its restores stay undetected. The simulator's `restore` runs leave it.

@@ -6,6 +6,6 @@ had a quorum.
 
 **Cause.** That file also held the restore id, which is part of the id by which legs name the disk.
 
-**Fix.** The id has a file of its own, `restore-id`, which is written first. It costs nothing.
+**Fix.** The id got a file of its own, and [then](bug-restored-cluster-cannot-go-back.md) became the disk's only id.
 
 **Test.** `RealFilesTest.aCopyWithoutItsOriginIsTheSameDiskThoughThatWasOnceRestored`.
