@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static dev.baton.sim.world.Layout.NEW;
 import static dev.baton.sim.world.Layout.OLD;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.api.RecoveryPlan;
@@ -121,7 +122,7 @@ final class DiskLoss {
       machine.powerOff();
       lost.put(machine, machine.drive().backup());
       if (restores) {
-        machine.restore(backups.get(machine));
+        machine.restore(requireNonNull(backups.get(machine)));
       } else {
         machine.wipe();
       }
