@@ -1,15 +1,31 @@
-# A node that already holds more than its heap can carry does not start
+# A node that already held more than its heap could carry did not start
 
-**Found by** a model developer, who started this release on folders on which the earlier build had died. It is open.
+**Found by** a model developer, who started this release on folders on which the earlier build had died. Those folders
+are fixed. State that is itself larger than the heap is open.
 
-**How it shows.** The folders of [due-together-fills-heap](bug-due-together-fills-heap.md) and of costly regular
-expressions start and serve with the same heap. With heaps of 256 MiB, those of
-[a full partition](bug-full-partition-kills-checkpoint.md) lost one of three nodes to `OutOfMemoryError` again, and those
-of [wide subscriptions](bug-group-budget-undercounts.md) two.
+**How it showed.** With heaps of 256 MiB, the folders of [a full partition](bug-full-partition-kills-checkpoint.md) lost
+one of three nodes to `OutOfMemoryError` again, and those of [wide subscriptions](bug-group-budget-undercounts.md) two.
 
-**Cause.** Limits refuse only growth. Partitions, offsets, producers and groups are all in the heap, and the earlier
-build let in more than fits. A lowered heap does the same, and nothing compares the heaps of a move's two clusters.
+**Cause.** Limits refuse only growth, and the earlier build let in more. But neither state was too large to hold.
 
-**Why it is open.** The state is acknowledged, so a node may not drop it. It would have to be paged from the disk.
+- The full partition takes 57 MB. A snapshot copied every commit before it was encoded. Its receiver held it as pieces,
+  as one array and as objects, all while it built the state and wrote a checkpoint of that.
+- The 75 groups take 10 MB in the log, and some 50 times that in Kafka's objects. A node built them all at once.
 
-**Test.** `SmallHeapIT.aNodeStartsWithMoreStateThanItsLimitsWouldLetIn`, which is expected to fail.
+**Fix.** A snapshot that is only to be encoded points at the commits (`snapshotToEncode`). A receiver lets go of pieces
+and array before it installs. A node loads group shards only while its coordinators take under a third of its heap
+(`GroupBudget`). The others stay in the log, and are loaded as members expire or leave. They can be moved meanwhile.
+
+**What failed.** Leaving the array to the JVM's view of what is live was not enough: an emptied node still died, and its
+heap dump had the array and the pieces. Decoding now returns before the message is delivered.
+
+**Cost.** All groups of a shard that waits get `COORDINATOR_LOAD_IN_PROGRESS`, for as long as the members that fill the
+heap stay. Large shards that a node takes over together load a few at a time.
+
+**Still open.** Offsets, producers and partitions that exceed the heap by themselves, as after it was lowered. They are
+acknowledged, so none may be dropped, and the fold reads them at every entry. They would have to be paged from the disk,
+which was not attempted. [A move](bug-move-kills-smaller-target.md) no longer brings that about.
+
+**Tests.** `SmallHeapIT.aNodeServesWithMoreGroupsInItsLogThanItCanLoad` and
+`CommitTableTest.aSnapshotToEncodeHasEveryCommitAndNoCopyOfThem`.
+`SmallHeapIT.aNodeStartsWithMoreStateThanItsLimitsWouldLetIn` is expected to fail.

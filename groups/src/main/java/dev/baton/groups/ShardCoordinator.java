@@ -130,6 +130,11 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
   }
 
   @Override
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  @Override
   public void close() {
     log.end();
     kafka.close();

@@ -43,8 +43,13 @@ final class RawClient implements AutoCloseable {
   private final Queue<RequestHeader> unanswered = new ArrayDeque<>();
   private int correlationId;
 
-  RawClient(String address, String password) throws IOException {
+  /** For a realm without logins. */
+  RawClient(String address) throws IOException {
     socket = new Socket(Utils.getHost(address), Utils.getPort(address));
+  }
+
+  RawClient(String address, String password) throws IOException {
+    this(address);
     try {
       socket.setTcpNoDelay(true);
       byte[] login = ("\0" + Logins.SUPER_USER + "\0" + password).getBytes(UTF_8);

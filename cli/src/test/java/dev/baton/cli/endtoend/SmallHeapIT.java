@@ -1,8 +1,10 @@
 package dev.baton.cli.endtoend;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,10 +13,15 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -27,15 +34,17 @@ class SmallHeapIT {
   @RegisterExtension final TestRealm realm = new TestRealm();
 
   @Test
-  void theLargestBatchesAreStoredOrRefusedAndEndNoNode() throws Exception {
-    sendLargestBatches("64m");
+  void aHeapThatCannotCarryTheLimitsIsRefusedAtTheStart() throws Exception {
+    realm.up("main", 1);
+    stopAndSetHeap("128m");
 
-    realm.assertUnharmed();
+    assertThatThrownBy(() -> realm.local("start", 1001))
+        .hasMessageContaining("the heap is 128 MiB, and a node needs at least 256");
   }
 
   @Test
   void aBatchThatIsTooLargeForTheHeapIsRefusedWithItsCause() throws Exception {
-    List<Future<RecordMetadata>> sent = sendLargestBatches("256m");
+    List<Future<RecordMetadata>> sent = sendLargestBatches();
 
     assertThat(sent)
         .allSatisfy(
@@ -46,29 +55,78 @@ class SmallHeapIT {
     realm.assertUnharmed();
   }
 
-  /**
-   * Here the heap shrinks. An earlier release, with its wider limits, can leave such a disk too.
-   */
+  /** Here the heap shrinks. The last release, with its wider limits, left such disks too. */
+  @Test
+  void aNodeServesWithMoreGroupsInItsLogThanItCanLoad() throws Exception {
+    realm.up("main", 1, "--heap", "4g");
+    assertThat(joinWideGroups(50)).isGreaterThan(40);
+    stopAndSetHeap("256m");
+
+    realm.local("start", 1001);
+
+    realm.awaitHealthy();
+    Path log = Path.of(realm.node(1001).data()).resolveSibling("node.log");
+    Program.await("a shard waits", () -> Files.readString(log).contains("as other groups fill"));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("main")))) {
+      admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
+    }
+    realm.assertUnharmed();
+    realm.kill(1001);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "all of a node's state is in its heap, and nothing may be dropped",
+      value = "all of a node's offsets are in its heap, and none may be dropped",
       withExceptions = AssertionError.class)
   void aNodeStartsWithMoreStateThanItsLimitsWouldLetIn() throws Exception {
-    realm.up("main", 1, "--heap", "512m");
+    realm.up("main", 1, "--heap", "4g");
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", realm.bootstrap("main")))) {
-      var topics = IntStream.range(0, 3).mapToObj(i -> new NewTopic(TOPIC + i, 10_000, (short) 1));
-      admin.createTopics(topics.toList()).all().get();
+      admin.createTopics(List.of(new NewTopic(TOPIC, 100, (short) 1))).all().get();
+      var offset = new OffsetAndMetadata(0, "m".repeat(4_000));
+      Map<TopicPartition, OffsetAndMetadata> offsets =
+          IntStream.range(0, 100)
+              .boxed()
+              .collect(toMap(i -> new TopicPartition(TOPIC, i), _ -> offset));
+      for (int group = 0; group < 700; group++) {
+        admin.alterConsumerGroupOffsets("group-" + group, offsets).all().get();
+      }
     }
-    realm.kill(1001);
-    Files.writeString(Path.of(realm.node(1001).data()).resolveSibling("jvm.options"), "-Xmx64m");
+    stopAndSetHeap("256m");
 
     realm.local("start", 1001);
 
     realm.awaitHealthy();
   }
 
-  private List<Future<RecordMetadata>> sendLargestBatches(String heap) throws Exception {
-    realm.up("main", 1, "--heap", heap);
+  private void stopAndSetHeap(String size) throws IOException, InterruptedException {
+    realm.kill(1001);
+    Files.writeString(
+        Path.of(realm.node(1001).data()).resolveSibling("jvm.options"), "-Xmx" + size);
+  }
+
+  /** Each has one member with 20,000 topics. Returns how many were let in. */
+  private int joinWideGroups(int groups) throws IOException, InterruptedException {
+    List<String> topics = IntStream.range(0, 20_000).mapToObj(i -> "topic-" + i).toList();
+    int joined = 0;
+    try (var client = new RawClient(realm.node(1001).kafka())) {
+      for (int i = 0; i < groups; i++) {
+        var join =
+            new ConsumerGroupHeartbeatRequestData()
+                .setGroupId("group-" + i)
+                .setMemberId(Uuid.randomUuid().toString())
+                .setRebalanceTimeoutMs(30_000)
+                .setSubscribedTopicNames(topics)
+                .setTopicPartitions(List.of());
+        var answer =
+            (ConsumerGroupHeartbeatResponseData) client.call(RawClient.Request.of(join, 1));
+        joined += answer.errorCode() == 0 ? 1 : 0;
+      }
+    }
+    return joined;
+  }
+
+  private List<Future<RecordMetadata>> sendLargestBatches() throws Exception {
+    realm.up("main", 1, "--heap", "256m");
     String servers = realm.bootstrap("main");
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
       var topic = new NewTopic(TOPIC, PARTITIONS, (short) 1);

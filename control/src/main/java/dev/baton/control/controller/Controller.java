@@ -12,12 +12,15 @@ import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +65,18 @@ public final class Controller {
 
   private Scheduler.@Nullable Timer nodeCheck;
 
-  public Controller(Host host, Replicas replicas, CatalogCopy catalog, Calls calls) {
+  /** {@code counter} asks the nodes of a move's clusters to count their parts in it. */
+  public Controller(
+      Host host,
+      Replicas replicas,
+      CatalogCopy catalog,
+      Calls calls,
+      BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter) {
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
     this.placementClient = new PlacementClient(calls, this::lookAgain);
-    this.mover = new Mover(host, placementClient);
+    this.mover = new Mover(host, placementClient, counter);
     this.repairer = new Repairer(host, placementClient);
     this.offload = new LeaderOffload(host);
     this.balancer = new Balancer(host, placementClient, offload);

@@ -4,11 +4,15 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.Routes;
 import dev.baton.core.port.Scheduler;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +25,28 @@ final class Mover {
 
   private static final int MIN_SHADOWING = 128;
 
+  /** State grows while a move waits or runs, so the target's heaps are checked again and again. */
+  private static final long RECOUNT_MS = 5_000;
+
   private final Host host;
   private final PlacementClient placementClient;
+  private final BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter;
   private final MovePace pace = new MovePace();
   private Scheduler.@Nullable Timer nextStep;
 
   private long completeMoveId;
   private String gateCause = "";
 
-  Mover(Host host, PlacementClient placementClient) {
+  private Map<Integer, NodeCount> counts = Map.of();
+  private long countedMoveId;
+  private long countedAtMs;
+  private boolean isCounting;
+
+  Mover(
+      Host host,
+      PlacementClient placementClient,
+      BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter) {
+    this.counter = counter;
     this.host = host;
     this.placementClient = placementClient;
   }
@@ -79,7 +96,7 @@ final class Mover {
       }
       return false;
     }
-    if (!left.waiting.isEmpty() && !isGated(move, left.withoutQuorum)) {
+    if (!left.waiting.isEmpty() && hasCounts(move) && !isGated(move, left.withoutQuorum)) {
       step(left, placer);
     }
     return true;
@@ -135,8 +152,30 @@ final class Mover {
         Objects.requireNonNullElse(host.routes().get(item.id()), item.route()));
   }
 
+  /** Asks again well before the last counts are too old, so that a running move does not wait. */
+  private boolean hasCounts(Move move) {
+    long ageMs =
+        countedMoveId == move.getId() ? host.scheduler().nowMs() - countedAtMs : Long.MAX_VALUE;
+    if (ageMs >= RECOUNT_MS && !isCounting) {
+      isCounting = true;
+      counter.accept(
+          move,
+          fresh -> {
+            isCounting = false;
+            counts = fresh;
+            countedMoveId = move.getId();
+            countedAtMs = host.scheduler().nowMs();
+          });
+    }
+    return ageMs < 6 * RECOUNT_MS;
+  }
+
   private boolean isGated(Move move, List<Survey.Item> items) {
-    String cause = HealthGate.check(host, move, items).map(HealthGate.Closure::cause).orElse("");
+    String cause =
+        HealthGate.check(host, move, items)
+            .or(() -> new TargetHeap(host.directory(), move, counts).shortage())
+            .map(HealthGate.Closure::cause)
+            .orElse("");
     if (!cause.equals(gateCause)) {
       gateCause = cause;
       if (cause.isEmpty()) {

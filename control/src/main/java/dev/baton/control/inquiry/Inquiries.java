@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 public final class Inquiries {
   private static final Finding NOTHING = Finding.getDefaultInstance();
   private static final long STATS_PATIENCE_MS = 1_000;
+  private static final long GATE_PATIENCE_MS = 1_000;
 
   /** Longer than the pauses of a command that waits, or of an operator who tries again. */
   private static final long RETIRING_MS = 30_000;
@@ -66,6 +67,11 @@ public final class Inquiries {
           findings.forEach((node, finding) -> counts.put(node, finding.getCount()));
           done.accept(counts);
         });
+  }
+
+  /** The same for a move's controller, which must not be held up long by a slow node. */
+  public void countForGate(Move move, Consumer<Map<Integer, NodeCount>> done) {
+    count(move, false, GATE_PATIENCE_MS, done);
   }
 
   /** Gives the stats of those of the nodes that answer in time. */

@@ -4,6 +4,8 @@ import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
 import dev.baton.core.api.DiskUsage;
+import dev.baton.core.api.GroupShard;
+import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replica;
@@ -19,6 +21,7 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
+import dev.baton.core.service.ShardService;
 import dev.baton.core.state.History;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,13 +32,15 @@ public final class NodeCounter {
   private final Host host;
   private final Replicas replicas;
   private final CatalogCopy catalog;
+  private final Calls calls;
   private final Meter copied;
   private Consumer<Consumer<List<ClientKind>>> clients = done -> done.accept(List.of());
   private DiskSpace disk = new DiskSpace(0, 0);
   private long latestMoveId;
   private long copiedBeforeMove;
 
-  public NodeCounter(Host host, Replicas replicas, CatalogCopy catalog, Meter copied) {
+  public NodeCounter(Host host, Replicas replicas, CatalogCopy catalog, Calls calls, Meter copied) {
+    this.calls = calls;
     this.host = host;
     this.replicas = replicas;
     this.catalog = catalog;
@@ -100,11 +105,16 @@ public final class NodeCounter {
     var out = new Way(move);
     var back = new Way(MoveScope.wayBack(move).build());
     count.setWayBackBytes(0);
+    var heap = new HeapTally(host);
     Slices.run(
         host.scheduler(),
         replicas.all().iterator(),
-        replica -> addBytes(replica, out, back, asked.getForPlan(), count),
+        replica -> {
+          addBytes(replica, out, back, asked.getForPlan(), count);
+          addHeap(replica, out, heap);
+        },
         () -> {
+          count.setHeap(heap.count());
           if (asked.getForPlan()) {
             clients.accept(kinds -> done.accept(count.addAllClients(kinds)));
           } else {
@@ -136,6 +146,23 @@ public final class NodeCounter {
         long others = count.getTopicBytesOrDefault(topic.getNumber(), 0);
         count.putTopicBytes(topic.getNumber(), others + bytes(replica));
       }
+    }
+  }
+
+  /** A shadow on the target is left to its leader to count, as the copy that it will become. */
+  private void addHeap(Replica replica, Way out, HeapTally heap) {
+    Topic topic = catalog.topic(replica.id().topic());
+    if (replica.isDropped() || topic == null) {
+      return;
+    }
+    var item = new Survey.Item(replica.id(), topic, replica.route());
+    GroupShard.Coordinator coordinator =
+        calls.localService(replica.id()) instanceof ShardService shard ? shard.coordinator() : null;
+    if (!out.scope.isToTake(item)) {
+      heap.addStaying(replica.state().content(), coordinator);
+    } else if (replica.leadership() != null) {
+      int members = out.target.replicas(item.id(), topic.getReplicas());
+      heap.addLeaving(item, replica.state().content(), coordinator, members);
     }
   }
 

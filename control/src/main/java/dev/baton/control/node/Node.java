@@ -184,7 +184,7 @@ public final class Node {
             host, replicas, historyPeers, releases, ports.folder(), this::pacedCopyBytesPerSecond);
     scrubber = new Scrubber(host, replicas, historyRepair, ports.folder());
     leftovers = new Leftovers(host, replicas, calls, ports.folder());
-    counter = new NodeCounter(host, replicas, catalog, historyRepair.copied());
+    counter = new NodeCounter(host, replicas, catalog, calls, historyRepair.copied());
     usage = new UsageCollector(host, replicas, catalog);
     inquiries =
         new Inquiries(
@@ -198,7 +198,7 @@ public final class Node {
     routes.onReplaced(new HandoffTimes(directory, scheduler, ports.observer())::onReplaced);
     directory.starvation().onStart(this::onUrgentChange);
     firstLegs = new FirstLegs(host, replicas);
-    controller = new Controller(host, replicas, catalog, calls);
+    controller = new Controller(host, replicas, catalog, calls, inquiries::countForGate);
     probes = new Probes(directory, peers, scheduler, ports.journal());
     staleRoutes = new StaleRoutes(directory, peers, routes, scheduler, this::leads);
     var slowPeers = new SlowPeers(host, replicas);

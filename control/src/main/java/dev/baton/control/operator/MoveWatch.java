@@ -5,6 +5,7 @@ import dev.baton.control.controller.MovePace;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.MoveScope.Phase;
 import dev.baton.control.controller.Survey;
+import dev.baton.control.controller.TargetHeap;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MoveStatus;
@@ -138,6 +139,7 @@ final class MoveWatch {
     Optional<HealthGate.Closure> gate =
         running && planned + shadowing > 0
             ? HealthGate.check(host, move, tally.withoutQuorum)
+                .or(() -> new TargetHeap(host.directory(), move, counts).shortage())
             : Optional.empty();
     List<MoveStatus.Stuck> stuck = tally.obstacles.found();
     return new MoveStatus(

@@ -7,6 +7,8 @@ import dev.baton.control.controller.MovePace;
 import dev.baton.control.controller.MoveScope;
 import dev.baton.control.controller.Placer;
 import dev.baton.control.controller.Survey;
+import dev.baton.control.controller.TargetHeap;
+import dev.baton.control.controller.TargetShares;
 import dev.baton.control.inquiry.Inquiries;
 import dev.baton.core.api.MoveCounts;
 import dev.baton.core.api.MovePlan;
@@ -116,6 +118,7 @@ final class Preflight {
             health(status),
             replication(),
             disk(),
+            heap(),
             clients(clients)),
         clients,
         move.getHold(),
@@ -209,7 +212,7 @@ final class Preflight {
             .map(NodeInfo::getZone)
             .distinct()
             .count();
-    return room.zones() < Math.min(sourceZones, TargetRoom.ZONES_OF_A_LEG)
+    return room.zones() < Math.min(sourceZones, TargetShares.ZONES_OF_A_LEG)
         ? new Check(
             "replication",
             Result.WARNING,
@@ -221,6 +224,16 @@ final class Preflight {
   private Check disk() {
     Check found = room.check();
     return found.result() == Result.BLOCKED ? risk(Risk.DISK, found.detail()) : found;
+  }
+
+  private Check heap() {
+    var heap = new TargetHeap(host.directory(), move, counts);
+    if (!heap.isKnown()) {
+      return new Check("heap", Result.WARNING, "the nodes of a cluster did not give their heaps");
+    }
+    return heap.shortage()
+        .map(it -> new Check("heap", Result.BLOCKED, it.cause() + "; " + it.remedy()))
+        .orElse(new Check("heap", Result.OK, move.getTo() + " can hold the state and the batches"));
   }
 
   private static Check clients(List<MovePlan.Client> atRisk) {

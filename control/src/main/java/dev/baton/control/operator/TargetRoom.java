@@ -1,39 +1,34 @@
 package dev.baton.control.operator;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
+import dev.baton.control.controller.TargetShares;
 import dev.baton.core.api.MovePlan.Check;
 import dev.baton.core.api.MovePlan.Result;
 import dev.baton.core.model.DiskSpace;
 import dev.baton.core.model.Sizes;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** How a move's bytes would fall on its target's nodes, and whether they have room. */
 final class TargetRoom {
-  static final int ZONES_OF_A_LEG = 3;
-
   private final String cluster;
   private final List<NodeInfo> targets;
   private final Map<Integer, NodeCount> counts;
-  private final Map<String, Long> zoneSizes;
+  private final TargetShares shares;
   private final long replicaBytes;
 
   TargetRoom(String cluster, List<NodeInfo> targets, Map<Integer, NodeCount> counts) {
     this.cluster = cluster;
     this.targets = targets;
     this.counts = counts;
-    zoneSizes = targets.stream().collect(groupingBy(NodeInfo::getZone, counting()));
+    shares = new TargetShares(targets);
     replicaBytes = counts.values().stream().mapToLong(NodeCount::getUnsentReplicaBytes).sum();
   }
 
   int zones() {
-    return zoneSizes.size();
+    return shares.zones();
   }
 
   long replicaBytes() {
@@ -84,17 +79,11 @@ final class TargetRoom {
                         - count.getMissingBytes()));
   }
 
-  /** With up to three zones each takes an equal part, however few its nodes. */
   private long shareOf(NodeInfo node) {
-    long inZone = zoneSizes.getOrDefault(node.getZone(), 1L);
-    return replicaBytes
-        / (zoneSizes.size() <= ZONES_OF_A_LEG ? zoneSizes.size() * inZone : targets.size());
+    return shares.of(node, replicaBytes);
   }
 
-  /** A zone that is down keeps its share, unless there are zones to spare. */
   private long shareWithAZoneDown(NodeInfo node) {
-    return zoneSizes.size() <= ZONES_OF_A_LEG
-        ? shareOf(node)
-        : replicaBytes / (targets.size() - Collections.max(zoneSizes.values()));
+    return shares.withAZoneDown(node, replicaBytes);
   }
 }

@@ -20,6 +20,9 @@ public interface GroupShard {
     /** About how much heap it takes beside the shard's state. */
     long heapBytes();
 
+    /** Until then {@link #heapBytes} may have far to grow. */
+    boolean isLoaded();
+
     /**
      * The term is over: the shard was sealed, or its leader deposed. Every append and barrier has
      * been answered, and no request follows. Requests in progress must still be answered.

@@ -3,6 +3,7 @@ package dev.baton.core.codec;
 import dev.baton.core.proto.Envelope;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the messages from a node's peers, one at a time. */
 public final class MessageReader {
@@ -22,6 +23,8 @@ public final class MessageReader {
   private final AppendMessage append = new AppendMessage();
   private final AckMessage ack = new AckMessage();
   private final Receiver receiver;
+  private @Nullable ReplicaMessage decoded;
+  private PeerMessage other = PeerMessage.getDefaultInstance();
 
   public MessageReader(Receiver receiver) {
     this.receiver = receiver;
@@ -37,6 +40,12 @@ public final class MessageReader {
 
   /** Reads one {@link PeerMessage}. */
   public void read(Member from, byte[] bytes, int offset, int length) {
+    decode(bytes, offset, length);
+    deliver(from);
+  }
+
+  /** The first half of {@link #read}. */
+  public void decode(byte[] bytes, int offset, int length) {
     long partition = 0;
     long leg = 0;
     ReplicaMessage message = null;
@@ -55,15 +64,34 @@ public final class MessageReader {
         default -> {}
       }
     }
+    decoded = message;
     if (message == null) {
-      receiver.onMessage(from, ProtoReader.parse(PeerMessage.parser(), bytes, offset, length));
+      other = ProtoReader.parse(PeerMessage.parser(), bytes, offset, length);
       return;
     }
     message.partition = partition;
     message.leg = leg;
-    switch (message) {
+  }
+
+  /** Passes on what has just been decoded. */
+  public void deliver(Member from) {
+    switch (decoded) {
+      case AppendMessage _ when append.snapshot != null -> deliverSnapshot(from);
       case AppendMessage _ -> receiver.onAppend(from, append);
       case AckMessage _ -> receiver.onAck(from, ack);
+      case null -> {
+        PeerMessage message = other;
+        other = PeerMessage.getDefaultInstance();
+        receiver.onMessage(from, message);
+      }
     }
+  }
+
+  /** It may be large, so neither of its forms is kept for longer than it is needed. */
+  private void deliverSnapshot(Member from) {
+    fields.close();
+    body.close();
+    receiver.onAppend(from, append);
+    append.clear();
   }
 }

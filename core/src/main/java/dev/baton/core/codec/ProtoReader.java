@@ -42,6 +42,10 @@ final class ProtoReader {
     return this;
   }
 
+  void close() {
+    open(NOTHING, 0, 0);
+  }
+
   /** Opens the message in another reader's present field. */
   ProtoReader open(ProtoReader outer) {
     return open(outer.bytes, outer.offset(), outer.length());

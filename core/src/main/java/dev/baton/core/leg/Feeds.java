@@ -245,7 +245,7 @@ final class Feeds {
       if (inLog) {
         addEntries(facts, commit);
       } else {
-        facts.snapshot = persistent.state().snapshot();
+        facts.snapshot = persistent.state().snapshotToEncode();
       }
       facts.quiet = true;
       replica.report(Observer.Event.TAUGHT_LEG);
@@ -357,7 +357,7 @@ final class Feeds {
     feed.windowStart = feed.sentIndex;
     feed.snapshotIndex = feed.sentIndex;
     AppendMessage append = append(feed, feed.sentIndex);
-    append.snapshot = persistent.state().snapshot();
+    append.snapshot = persistent.state().snapshotToEncode();
     // A tree may change while the snapshot is on its way, so the assignment follows its answer.
     boolean inTree = ReplicationTargets.isEveryone(replica.id());
     if (inTree) {

@@ -207,7 +207,7 @@ final class PersistentState {
   }
 
   void checkpoint() {
-    Snapshot snapshot = state.snapshot();
+    Snapshot snapshot = state.snapshotToEncode();
     host.journal()
         .append(
             out -> {

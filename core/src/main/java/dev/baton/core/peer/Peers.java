@@ -2,7 +2,6 @@ package dev.baton.core.peer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.baton.core.codec.EncodedEnvelope;
 import dev.baton.core.codec.MessageReader;
 import dev.baton.core.codec.ReplicaMessage;
@@ -302,9 +301,8 @@ public final class Peers {
     Member from = requireNonNull(link.peer);
     reader.readAll(from, envelope);
     for (int i = 0; i < envelope.header().getPiecesCount(); i++) {
-      ByteString whole = link.pieces.add(envelope.header().getPieces(i));
-      if (whole != null) {
-        piecesParser.read(from, whole);
+      if (link.pieces.add(envelope.header().getPieces(i))) {
+        piecesParser.read(from, link.pieces);
       }
     }
   }

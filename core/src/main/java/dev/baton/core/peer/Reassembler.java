@@ -5,7 +5,8 @@ import dev.baton.core.codec.BufferSizes;
 import dev.baton.core.codec.MessageReader;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.Piece;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** Puts a link's bulk messages together again. */
 final class Reassembler {
@@ -20,36 +21,45 @@ final class Reassembler {
       this.reader = reader;
     }
 
-    void read(Member from, ByteString pieces) {
-      int size = pieces.size();
+    /** Takes the message that is complete. A snapshot's bytes are gone before it is installed. */
+    void read(Member from, Reassembler message) {
+      decode(message);
+      reader.deliver(from);
+    }
+
+    private void decode(Reassembler message) {
+      int size = message.size;
       if (size > kept.length && size <= MAX_KEPT_BYTES) {
         kept = new byte[Math.min(2 * size, MAX_KEPT_BYTES)];
       }
       byte[] whole = size > kept.length ? new byte[size] : kept;
-      pieces.copyTo(whole, 0);
-      reader.read(from, whole, 0, size);
+      for (int at = 0; !message.pieces.isEmpty(); ) {
+        ByteString piece = message.pieces.remove();
+        piece.copyTo(whole, at);
+        at += piece.size();
+      }
+      message.clear();
+      reader.decode(whole, 0, size);
     }
   }
 
-  private ByteString received = ByteString.EMPTY;
+  private final Queue<ByteString> pieces = new ArrayDeque<>(0);
+  private int size;
 
-  /** Gives the message that this piece completes. The rest of one that lost a piece is ignored. */
-  @Nullable ByteString add(Piece piece) {
+  /** Whether this piece completes a message. The rest of one that lost a piece is ignored. */
+  boolean add(Piece piece) {
     if (piece.getOffset() == 0) {
       clear();
-    } else if (piece.getOffset() != received.size()) {
-      return null;
+    } else if (piece.getOffset() != size) {
+      return false;
     }
-    received = received.concat(piece.getBytes());
-    if (!piece.getLast()) {
-      return null;
-    }
-    ByteString whole = received;
-    clear();
-    return whole;
+    pieces.add(piece.getBytes());
+    size += piece.getBytes().size();
+    return piece.getLast();
   }
 
   void clear() {
-    received = ByteString.EMPTY;
+    pieces.clear();
+    size = 0;
   }
 }

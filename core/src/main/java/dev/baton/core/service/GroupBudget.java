@@ -5,6 +5,7 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
+import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Commit;
 import dev.baton.core.proto.NodeState;
@@ -13,8 +14,8 @@ import dev.baton.core.proto.Status;
 import dev.baton.core.state.CommitTable;
 import dev.baton.core.state.DataContent;
 import dev.baton.core.state.KeyedContent;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +30,16 @@ final class GroupBudget {
   private static final long RECOUNT_MS = 1_000;
   private static final int GROWTH_PER_RECOUNT_ONE_IN = 16;
 
+  /** A topic's name takes a few bytes in the log, and hundreds in a coordinator. */
+  private static final int WORST_EXPANSION = 64;
+
   private final Host host;
   private final Replicas replicas;
   private final long commitLimit;
   private final long shardLimit;
   private final long coordinatorLimit;
-  private final List<GroupShard.Coordinator> coordinators = new ArrayList<>();
+  private final long loadLimit;
+  private final Map<GroupShard.Coordinator, GroupShard> coordinators = new LinkedHashMap<>();
   private long grownBytes;
 
   GroupBudget(Host host, Replicas replicas, long heapBytes) {
@@ -43,6 +48,7 @@ final class GroupBudget {
     commitLimit = heapBytes / 8;
     shardLimit = heapBytes / 16;
     coordinatorLimit = heapBytes / 8;
+    loadLimit = heapBytes / 3;
     host.scheduler().after(RECOUNT_MS, this::recount);
   }
 
@@ -66,8 +72,25 @@ final class GroupBudget {
     return null;
   }
 
-  void count(GroupShard.Coordinator coordinator, Leadership term) {
-    coordinators.add(coordinator);
+  /**
+   * An earlier release, or nodes with larger heaps, may have logged more groups than this node can
+   * run at once. They stay in the log until others have gone. A small shard never waits.
+   */
+  boolean hasRoomToLoad(GroupShard shard) {
+    long bytes = 0;
+    for (var running : coordinators.entrySet()) {
+      GroupShard.Coordinator coordinator = running.getKey();
+      bytes += coordinator.isLoaded() ? coordinator.heapBytes() : worstBytes(running.getValue());
+    }
+    return bytes < loadLimit || worstBytes(shard) < coordinatorLimit / PartitionId.GROUP_SHARDS;
+  }
+
+  private static long worstBytes(GroupShard shard) {
+    return shard.heapBytes() * WORST_EXPANSION;
+  }
+
+  void count(GroupShard.Coordinator coordinator, GroupShard shard, Leadership term) {
+    coordinators.put(coordinator, shard);
     term.whenEnded(() -> coordinators.remove(coordinator));
   }
 
@@ -76,7 +99,7 @@ final class GroupBudget {
     long share =
         Math.min(shardLimit / 4, Shares.least(host, shard.route(), NodeState::getShardShare));
     // Coordinators can grow by far more than was sent to them, so their count cannot wait.
-    long bytes = coordinators.stream().mapToLong(GroupShard.Coordinator::heapBytes).sum();
+    long bytes = coordinators.keySet().stream().mapToLong(GroupShard.Coordinator::heapBytes).sum();
     long own = share(bytes, coordinatorLimit, Math.max(1, coordinators.size()));
     return own == 0 ? share : Math.min(share, own);
   }

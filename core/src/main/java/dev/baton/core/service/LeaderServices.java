@@ -131,8 +131,7 @@ public final class LeaderServices {
     term.whenOpen(
         () -> {
           var service = new ShardService(host, replica, term, broker, groupBudget);
-          service.open(coordinators);
-          calls.serve(replica.id(), term, service);
+          service.open(coordinators, () -> calls.serve(replica.id(), term, service));
         });
   }
 }

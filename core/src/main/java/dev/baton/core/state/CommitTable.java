@@ -1,6 +1,8 @@
 package dev.baton.core.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.codec.CommitView;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -169,6 +171,23 @@ public final class CommitTable {
 
   void writeTo(DataState.Builder state) {
     byGroup.values().forEach(row -> state.addCommits(row.parse()));
+    writeFences(state);
+  }
+
+  /** Encodes as {@link #writeTo} would, but only points at the rows, which commits overwrite. */
+  void lendTo(DataState.Builder state) {
+    var rows = UnknownFieldSet.Field.newBuilder();
+    byGroup
+        .values()
+        .forEach(row -> rows.addLengthDelimited(UnsafeByteOperations.unsafeWrap(row.encoded)));
+    state.setUnknownFields(
+        UnknownFieldSet.newBuilder()
+            .addField(DataState.COMMITS_FIELD_NUMBER, rows.build())
+            .build());
+    writeFences(state);
+  }
+
+  private void writeFences(DataState.Builder state) {
     for (int shard = 0; shard < fenceByShard.length; shard++) {
       if (fenceByShard[shard] > 0) {
         state.addFences(Fence.newBuilder().setShard(shard).setShardEpoch(fenceByShard[shard]));

@@ -8,6 +8,11 @@ import java.util.List;
 public sealed interface Content permits DataContent, KeyedContent, CatalogContent, ControlContent {
   void writeTo(Snapshot.Builder snapshot);
 
+  /** See {@link PartitionState#snapshotToEncode}. */
+  default void lendTo(Snapshot.Builder snapshot) {
+    writeTo(snapshot);
+  }
+
   /** The payloads that the state speaks of, which are in the store. */
   default List<History> histories() {
     return List.of();

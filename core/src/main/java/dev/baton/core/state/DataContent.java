@@ -47,6 +47,19 @@ public final class DataContent implements Content {
 
   @Override
   public void writeTo(Snapshot.Builder snapshot) {
+    DataState.Builder state = withoutCommits();
+    commits.writeTo(state);
+    snapshot.setData(state);
+  }
+
+  @Override
+  public void lendTo(Snapshot.Builder snapshot) {
+    DataState.Builder state = withoutCommits();
+    commits.lendTo(state);
+    snapshot.setData(state);
+  }
+
+  private DataState.Builder withoutCommits() {
     var state = DataState.newBuilder().setStartOffset(startOffset).setEndOffset(endOffset());
     state
         .addAllChunks(records.chunks())
@@ -55,8 +68,7 @@ public final class DataContent implements Content {
     schedule.writeTo(state);
     producers.writeTo(state);
     stampedAhead.writeTo(state);
-    commits.writeTo(state);
-    snapshot.setData(state);
+    return state;
   }
 
   /** The soonest lanes of the schedule come first, and the records last. */

@@ -12,6 +12,7 @@ import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seal;
 import dev.baton.core.proto.Snapshot;
+import java.util.function.Consumer;
 
 /** Everything that moves with a partition, as of one committed entry. */
 public final class PartitionState {
@@ -28,9 +29,21 @@ public final class PartitionState {
   }
 
   public Snapshot snapshot() {
+    return snapshot(content::writeTo);
+  }
+
+  /**
+   * One that shares memory with this state, where a copy might not fit in the heap. It is good only
+   * for being encoded, and only until the next entry is folded in.
+   */
+  public Snapshot snapshotToEncode() {
+    return snapshot(content::lendTo);
+  }
+
+  private Snapshot snapshot(Consumer<Snapshot.Builder> writeContent) {
     var snapshot = Snapshot.newBuilder().setIndex(index).setRoute(route);
     terms.writeTo(snapshot);
-    content.writeTo(snapshot);
+    writeContent.accept(snapshot);
     return snapshot.build();
   }
 

@@ -3,6 +3,8 @@ package dev.baton.core.state;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.sun.management.ThreadMXBean;
 import dev.baton.core.codec.CommitView;
 import dev.baton.core.codec.EntryPool;
 import dev.baton.core.proto.Commit;
@@ -11,6 +13,7 @@ import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Fence;
 import dev.baton.core.proto.Status;
 import dev.baton.core.proto.Token;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +56,23 @@ class CommitTableTest {
     assertThat(send(commit(2, 1, 10).setGroup("other").setToken(Token.newBuilder().setShard(1))))
         .isEqualTo(Status.OK);
     assertThat(send(commit(3, 1, 10))).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aSnapshotToEncodeHasEveryCommitAndNoCopyOfThem() throws InvalidProtocolBufferException {
+    for (int i = 0; i < 4_000; i++) {
+      send(commit(3, 1, i).setGroup("group-" + i).setMetadata("m".repeat(4_000)));
+    }
+    DataState.Builder copied = DataState.newBuilder();
+    table.writeTo(copied);
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+
+    DataState.Builder lent = DataState.newBuilder();
+    table.lendTo(lent);
+
+    assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(table.heapBytes() / 4);
+    assertThat(DataState.parseFrom(lent.build().toByteArray())).isEqualTo(copied.build());
   }
 
   @Test

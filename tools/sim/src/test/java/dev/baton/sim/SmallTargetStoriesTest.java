@@ -1,0 +1,77 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Moves to nodes whose heaps are smaller than the source's. */
+class SmallTargetStoriesTest extends OperatorStories {
+  private static final int MIB = 1 << 20;
+
+  @Test
+  void aMoveIsRefusedIfTheTargetWouldRefuseBatchesThatTheSourceTakes() {
+    start(3, 3);
+    shrinkTarget(256 * MIB);
+    var replies = new ArrayList<Reply>();
+    Incarnation node = leader().process();
+    var configs = Map.of("max.message.bytes", "8000000");
+    node.run(() -> node.broker().topics().create("scans", 1, 3, configs, replies::add));
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+
+    assertThat(start(moveOf()).getReason())
+        .contains("scans takes batches of 8000000 bytes", "too small for more than 5592405");
+    assertThat(start(moveOf("orders"))).matches(Replies::isOk);
+    awaitOpenOn(NEW);
+  }
+
+  @Test
+  void aMoveIsRefusedIfItsPartitionsTogetherWouldFillTheTargetsHeaps() {
+    start(3, 3, 500);
+    shrinkTarget(4 * MIB);
+
+    assertThat(start(moveOf()).getReason()).contains("of heap for the state of its partitions");
+  }
+
+  @Test
+  void aPartitionThatOutgrowsTheTargetDuringAMoveWaitsForLargerHeaps() {
+    start(Layout.roomy(3, 3), 1);
+    shrinkTarget(MIB);
+    realm.cluster(NEW).forEach(Machine::kill);
+    assertThat(start(moveOf())).matches(Replies::isOk);
+    scenario.clients().padBatches(1);
+    scenario.schedule(partition, Collections.nCopies(20_000, 86_400_000L));
+
+    List.of(11, 12, 13).forEach(id -> realm.machine(id).start());
+    scenario.runFor(20_000);
+
+    assertThat(isOn(OLD)).isTrue();
+    assertThat(status().gate()).contains("of heap for the state of orders-0", "larger heaps");
+    shrinkTarget(64 * MIB);
+    awaitOpenOn(NEW);
+  }
+
+  private void shrinkTarget(long heapBytes) {
+    realm.limitHeap(heapBytes);
+    for (Machine machine : realm.cluster(NEW)) {
+      machine.kill();
+      machine.start();
+      scenario.runFor(5_000);
+    }
+  }
+
+  private static MoveRequest moveOf(String... topics) {
+    return new MoveRequest(OLD, NEW, List.of(topics), 0, 0);
+  }
+}
