@@ -26,6 +26,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,11 +93,23 @@ final class Recovery {
             .mapToInt(route -> route.getLeg().getMembersCount())
             .max()
             .orElseThrow();
+    List<String> serving = zonesOf(cluster, String::isEmpty);
+    List<String> staying = zonesOf(cluster, duty -> duty.isEmpty() || duty.startsWith("drain"));
+    // No zone takes a second seat while a drained node's could take a first.
     boolean cramped =
-        cluster.nodes().stream().filter(node -> node.duty().isEmpty()).count() < widestLeg;
+        serving.size() < widestLeg
+            || Set.copyOf(serving).size() < Math.min(widestLeg, Set.copyOf(staying).size());
     return cluster.nodes().stream()
         .filter(node -> !node.duty().isEmpty())
         .min(Comparator.comparing(node -> cramped && !node.duty().startsWith("drain")));
+  }
+
+  /** One for each node with such a duty. */
+  private static List<String> zonesOf(RealmStatus.ClusterStatus cluster, Predicate<String> duty) {
+    return cluster.nodes().stream()
+        .filter(node -> duty.test(node.duty()))
+        .map(RealmStatus.NodeStatus::zone)
+        .toList();
   }
 
   private Optional<Reply> endDuty(
