@@ -25,5 +25,9 @@ commit was doubted, its client's next one was stored during the 200 ms, and the 
 counts only against a commit for which it would have been asked (`aCommitThatWasDoubtedDoesNotPassItsClientsNextOne`).
 
 **What is left.** A library that repeats a commit after a newer one sends the very bytes of a seek back, or of a reset
-if it has no leader epoch. So a member's seek back is still refused for 10 s after a change, and a non-member's repeat
-without an epoch still rewinds. `LateRequestTest` has both, as expected to fail.
+if it has no leader epoch. So a member's seek back is still refused for 10 s after a change, and so is
+[a second reset](bug-W3-assign-repeat-rewinds.md).
+
+Of two librdkafka admin clients with one host and client id, the older one's first reset is refused. It is byte for byte a commit that an
+`assign` consumer has left on its former connection. The probe would tell them apart, but not behind a proxy, where that commit would then
+rewind the offset in silence. So the retriable error stays. `LateRequestTest` has this and the seek back, as expected to fail.

@@ -5,6 +5,7 @@ import static dev.baton.groups.Connection.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.groups.Connection.Member;
+import dev.baton.groups.offsets.Committer;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -334,7 +335,6 @@ final class LateRequestTest extends RealmFixture {
   }
 
   @Test
-  @ExpectedToFail("Without a leader epoch, a repeated commit is byte for byte a reset")
   void aRepeatedCommitOfANonMemberWithNoLeaderEpochDoesNotRewind() {
     Connection.ofLibrdkafka(realm.one).commit(Member.NONE, 50);
     shard.elect(realm.two);
@@ -344,6 +344,41 @@ final class LateRequestTest extends RealmFixture {
     next.commit(Member.NONE, 100);
 
     assertThat(next.committed()).isEqualTo(500);
+  }
+
+  @Test
+  void norDoesOneThatHadFailed() {
+    var consumer = Connection.ofLibrdkafka(realm.one);
+    consumer.commit(Member.NONE, 50);
+    realm.partitionsDown = true;
+    consumer.commit(Member.NONE, 100);
+    realm.partitionsDown = false;
+    consumer.commit(Member.NONE, 500);
+
+    consumer.commit(Member.NONE, 100);
+
+    assertThat(consumer.committed()).isEqualTo(500);
+  }
+
+  @Test
+  void itsResetAppliesAtOnceAndAnotherAfterTheGuard() {
+    Connection.ofLibrdkafka(realm.one).commit(Member.NONE, 500);
+    shard.elect(realm.two);
+    var admin = Connection.ofLibrdkafka(realm.two);
+
+    assertThat(admin.commit(Member.NONE, 100)).isEqualTo(Errors.NONE);
+    realm.clock.advance(Committer.GUARD_MS);
+    assertThat(admin.commit(Member.NONE, 0)).isEqualTo(Errors.NONE);
+    assertThat(admin.committed()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("It is byte for byte a commit that a consumer has left behind at a proxy")
+  void theOlderOfTwoAdminClientsOfOneNameResetsAtTheFirstTry() {
+    var older = Connection.ofLibrdkafka(realm.one);
+    Connection.ofLibrdkafka(realm.one).commit(Member.NONE, 500);
+
+    assertThat(older.commit(Member.NONE, 0)).isEqualTo(Errors.NONE);
   }
 
   @Test

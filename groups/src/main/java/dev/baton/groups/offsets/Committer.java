@@ -51,6 +51,11 @@ public final class Committer {
   private int storedLeaderEpoch;
 
   private long guardedUntilMs = Long.MIN_VALUE;
+
+  /** The same, for the last committer's connection alone. */
+  private long connectionGuardedUntilMs = Long.MIN_VALUE;
+
+  private boolean hasFailed;
   private boolean forwarded;
   private boolean mayReplay;
 
@@ -96,25 +101,35 @@ public final class Committer {
     boolean newTerm = epoch != commit.getToken().getShardEpoch();
     isPosition = commit.hasOffset() && commit.getLeaderEpoch() >= 0;
     mayReplay = member || (!origin.getJava() && isPosition);
-    boolean failedOver = mayReplay && newTerm && nowMs - termSinceMs < REPLAY_MS;
+    boolean failedOver = moved && sameSender && newTerm && nowMs - termSinceMs < REPLAY_MS;
     if (!sameSender || newTerm) {
       guardedUntilMs = member ? termSinceMs + GUARD_MS : Long.MIN_VALUE;
     }
     // An admin's resets must apply, so a non-member is suspected only when it has changed nodes.
     // Java's never is: without a heartbeat thread, its commits cannot pass each other.
-    if (moved && sameSender && (member || failedOver || (forwarded && !origin.getJava()))) {
+    if (moved
+        && sameSender
+        && (member || (mayReplay && failedOver) || (forwarded && !origin.getJava()))) {
       guardedUntilMs = nowMs + GUARD_MS;
     }
     if (moved) {
       since = since.orLater(openingOf(origin, local, nowMs));
+      connectionGuardedUntilMs = Long.MIN_VALUE;
     }
-    commit.setForbidRewind(nowMs < guardedUntilMs && !origin.getKeepsOrder());
+    commit.setForbidRewind(
+        nowMs < Math.max(guardedUntilMs, connectionGuardedUntilMs) && !origin.getKeepsOrder());
     if (commit.getForbidRewind() && sameSender && commit.getOffset() < offset) {
       // A partition compares only the commits of one epoch.
       commit.setCommitter(identity).setGeneration(generation);
     } else {
       offset = commit.getOffset();
     }
+    // Without a leader epoch, the first commit after a failure may be a reset, which must apply. A
+    // lower one that follows it at once is more likely a repeat, and a refusal is the lesser harm.
+    if ((failedOver || (hasFailed && !moved)) && commit.hasOffset() && !origin.getJava()) {
+      connectionGuardedUntilMs = nowMs + GUARD_MS;
+    }
+    hasFailed = false;
     connection = origin.getConnection();
     generation = commit.getGeneration();
     identity = commit.getCommitter();
@@ -151,6 +166,7 @@ public final class Committer {
 
   /** The client was told to try again, and may do so out of order. */
   void failed(long nowMs) {
+    hasFailed = true;
     if (mayReplay) {
       guardedUntilMs = nowMs + GUARD_MS;
     }
