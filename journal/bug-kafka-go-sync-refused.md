@@ -6,7 +6,6 @@
 join differed and started the rebalance. Now a follower's join was answered at once, as in Kafka, and the leader's join a
 moment later failed the follower's sync.
 
-**Fix.** In the generation in which a group was loaded, a follower's join with several protocols starts the rebalance again,
-unless it is Java's or a static member's.
+**Fix.** At first a follower's join started the rebalance again. Now [the leader's join starts none](bug-move-skips-uncommitted-partitions.md).
 
-**Test.** `RosterTest.membersThatAllRejoinAfterAHandoffMeetInOneRebalance`.
+**Test.** `ForcedJoinTest.membersThatAllRejoinKeepTheirGenerationAndPartitions`.

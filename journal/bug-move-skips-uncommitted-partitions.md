@@ -8,21 +8,34 @@ never got 36 to 49 of them, and kafkajs's 27 to 92.
 **Cause.** Both rejoined when they were sent to a new coordinator, and kafkajs also for a new leader. A rejoin drops their
 positions. They commit only what they have read, so they ask for the end again.
 
-**Fix for Sarama.** It is not made to rejoin. Its heartbeats are forwarded, and its next commit is stored and then answered with
-`NOT_COORDINATOR`. That makes it look its coordinator up, for its heartbeats too (`GroupTraffic`).
+**Fix, first.** Sarama's heartbeats are forwarded, and its next commit is stored and then answered with `NOT_COORDINATOR`. That makes it look its
+coordinator up with no rejoin (`GroupTraffic`). Nothing else moves kafkajs, kafka-go, or a Sarama member that commits nothing. So there are two rules
+for every library that must rejoin.
 
-**Fix for kafkajs.** Only a rejoin changes its coordinator. So nodes note where its consumers wait at a partition's end (`Places`). For a minute
-after a change of leader or coordinator, one that asks for the end is given that place, for which a new leader asks the old ones (`Rejoins`).
-That is asked only by a group that starts at the end and has no commit, so no node has to know either fact.
+- *Its rejoin is no rebalance* (`ForcedJoins`). A new generation failed the commits that were under way, so their records came twice.
+- *It keeps its place* (`Rejoins`). Nodes note where such consumers fetch (`Places`). Before a member that has rejoined is told that it has no commit,
+  the partition's leaders hear of it, and for 10 s they give its place for the end. Only a group that starts at the end goes by that, so no node has to know how it starts.
 
-**What failed.** The coordinator could store the end when it first says "no offset", but it is not told whether the group starts there.
-Sarama cannot be given a place: it asks for the end even when it has a commit, and takes a commit past the answer for out of range.
+Groups of two, while 240 partitions each got a first record during three drains. One run each:
 
-**What remains.** A Sarama member that commits nothing must be refused before its node goes, and its group may then skip.
-`KnownClientFailuresTest.aMemberThatCommitsNothingIsNotMadeToRejoin` is expected to fail. Nor is there a place for kafkajs with `readUncommitted`, whose
-look-up is that of an admin client, or if the old leader is down or runs an earlier build.
+| Skipped, and given twice | With places for kafkajs alone | Now |
+|---|---|---|
+@TABLE@
 
-**Cost.** kafkajs now gets a first record twice if a rejoin overtakes its commit, as it does any other: 1 to 4 of the 240. Such a Sarama member holds a drain for 10 s and `retire` for 60 s. A fetch names no group, so places go by address, user and client id.
-During a move, a kafkajs group that never commits, or a new one of the same name, can get records from up to a minute or so before. An optional field between nodes.
+**What failed, or was rejected.**
 
-**Tests.** `LibrariesTest.aSaramaMemberIsSentOnByItsCommitAndNotByItsHeartbeat`, and `RejoinTest`.
+- Places for every look-up of that name. A new group got older records, and `readUncommitted` could not be told from an admin client.
+- Giving the place as a commit. The coordinator is not told whether a group starts at the end, so one that reads from the start could skip.
+- Giving Sarama a namesake's place. It asks for the end even when it has a commit, and drops a commit past the answer. So its place goes by connection.
+- Leaving a node out of Sarama's Metadata, which moves it with no rejoin. By its source that also closes the connection of a producer, which 1.45 does not survive.
+- Closing kafkajs's fetch, which makes it refresh with no rejoin. By its source it crashes if that happens at every broker that it knows.
+
+**What remains.** There is no place for a consumer that has not fetched for a minute, or if the old leader is down or runs an earlier build. Nor for Sarama if the
+partition has changed its leader in the last 2 s, so its rejoin waits up to 8 s for leaders to settle. kafka-go reads ahead, and can still skip what it had only queued.
+`KnownClientFailuresTest.aMemberThatCommitsNothingIsNotMadeToRejoin` is expected to fail.
+
+**Cost.** A Sarama member that commits nothing holds a drain for 10 to 18 s, and `retire` for 60. These libraries' fetches take a lock for each partition, and a rejoin
+a call for each one with no commit. A group that never commits can get a namesake's lower place. For 2 minutes after a change, a leader that rejoins only to have
+its own assignor run again gets no rebalance. Optional fields between nodes.
+
+**Tests.** `LibrariesTest.aSaramaMemberIsSentOnByItsCommitAndNotByItsHeartbeat`, `RejoinTest` and `ForcedJoinTest`.

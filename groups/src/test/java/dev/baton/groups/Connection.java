@@ -59,6 +59,7 @@ final class Connection {
   }
 
   long sparedMs;
+  boolean mayBeForced;
   Set<Integer> newBrokers = Set.of();
   AnswerRoom room = new AnswerRoom(64 << 20, 64 << 20);
 
@@ -139,7 +140,7 @@ final class Connection {
     var future = new CompletableFuture<R>();
     node.api.handle(
         client,
-        new Asker(new End(), sparedMs, room, newBrokers),
+        new Asker(new End(), sparedMs, room, newBrokers, mayBeForced),
         new RequestHeader(call.key(), call.version(), "app", 0),
         parsed,
         response -> {

@@ -132,28 +132,6 @@ final class RosterTest extends RealmFixture {
   }
 
   @Test
-  void membersThatAllRejoinAfterAHandoffMeetInOneRebalance() {
-    var leader = new Consumer(null);
-    var follower = new Consumer(null);
-    List<Consumer> both = List.of(leader, follower);
-    for (int round = 0; round < 2; round++) {
-      both.forEach(Consumer::join);
-      both.forEach(it -> client.await(it.waiting));
-    }
-    both.forEach(Consumer::sync);
-    both.forEach(it -> client.await(it.waiting));
-    int before = follower.generation;
-    shard.handOff(realm.one);
-
-    follower.join();
-    realm.clock.advance(10);
-    leader.join();
-    both.forEach(it -> client.await(it.waiting));
-
-    assertThat(both).extracting(it -> it.generation).containsOnly(before + 1);
-  }
-
-  @Test
   void aStaticMemberThatWasGivenANewIdInARebalanceIsNotFenced() {
     var old = new Consumer("a");
     old.join();

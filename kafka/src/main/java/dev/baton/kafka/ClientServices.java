@@ -85,6 +85,7 @@ final class ClientServices implements AutoCloseable {
   private final Shedder shedder;
   private final UnreadWrites unreadWrites;
   private final ForcedRefresh refresh;
+  private final Rejoins rejoins;
   private final AccessServices access;
 
   ClientServices(Mirror broker, Shared shared, Executor loop) {
@@ -99,6 +100,7 @@ final class ClientServices implements AutoCloseable {
     this.shedder = new Shedder(broker, clients, leaders, shared.shedding());
     this.unreadWrites = new UnreadWrites(broker, clients);
     this.refresh = new ForcedRefresh(broker, clients, metadataCache, leaders, shared.shedding());
+    this.rejoins = new Rejoins(broker, metadataCache, leaders, shared.places());
     addMetadataApis();
     addDataApis();
     addAdminApis();
@@ -162,7 +164,6 @@ final class ClientServices implements AutoCloseable {
             new ProducerTraffic(broker, clients, redirects, shared.shedding()),
             refresh);
     var ids = new ProducerIdApi(broker);
-    var rejoins = new Rejoins(broker, leaders, shared.places());
     var fetch =
         new FetchApi(
             broker,
@@ -213,7 +214,7 @@ final class ClientServices implements AutoCloseable {
   }
 
   private void addGroupApis() {
-    var groups = new GroupTraffic(broker, shared.groups(), shared.answerRooms());
+    var groups = new GroupTraffic(broker, rejoins, shared.groups(), shared.answerRooms());
     var transactions = new Transactions();
     BiConsumer<Exchange, ApiMessage> serve =
         (exchange, request) -> {

@@ -109,7 +109,7 @@ public final class KafkaListener implements AutoCloseable {
       protocolLoop.execute(() -> publisher.onStarved(port::pause));
       protocolLoop.execute(
           () -> broker.setIntake((writer, done) -> afterUnreadWrites(services, writer, done)));
-      protocolLoop.execute(() -> broker.setPlaces(shared.places()::lowest));
+      protocolLoop.execute(() -> broker.setPlaces(shared.places()::answer));
       return new KafkaListener(protocolLoop, publisher, services, acceptor, port, stalls);
     } catch (UncheckedIOException e) {
       stalls.close();

@@ -85,7 +85,8 @@ final class FakeBroker implements Broker, Broker.Topics {
 
   Consumer<Consumer<Reply>> confirmation = done -> done.accept(Replies.OK);
 
-  private BiFunction<String, PartitionId, OptionalLong> places = (_, _) -> OptionalLong.empty();
+  private BiFunction<Request.Barrier, PartitionId, OptionalLong> places =
+      (_, _) -> OptionalLong.empty();
   boolean clusterConfirmsRevocations;
 
   FakeBroker(FakeRealm realm, int id, String cluster) {
@@ -251,7 +252,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   }
 
   @Override
-  public void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {
+  public void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {
     this.places = places;
   }
 
@@ -265,7 +266,7 @@ final class FakeBroker implements Broker, Broker.Topics {
     }
     if (request.getBarrier().hasPlaceOf()) {
       FakeBroker asked = request.getBarrier().getBehindWritesAt() == 1 ? realm.old : realm.fresh;
-      OptionalLong place = asked.places.apply(request.getBarrier().getPlaceOf(), partition);
+      OptionalLong place = asked.places.apply(request.getBarrier(), partition);
       Reply found = Reply.newBuilder().setOffset(place.orElse(0)).build();
       realm.soon(() -> done.accept(place.isPresent() ? found : Replies.of(Status.NOT_FOUND)));
       return;

@@ -31,7 +31,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownClientFailuresTest extends OnFakeRealm {
   @Test
   @ExpectedToFail(
-      value = "only a refusal moves it, and its rejoin starts at the end again",
+      value = "only a refusal moves it, and that ends its session",
       withExceptions = AssertionError.class)
   void aMemberThatCommitsNothingIsNotMadeToRejoin() throws IOException {
     client.call(hello("sarama"), 3, ApiVersionsResponseData.class);

@@ -3,30 +3,42 @@ package dev.baton.kafka;
 import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.batch;
 import static dev.baton.kafka.Samples.fetch;
+import static dev.baton.kafka.Samples.hello;
 import static dev.baton.kafka.Samples.listOffsets;
 import static dev.baton.kafka.Samples.write;
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A kafkajs consumer has waited at offset 1, with no commit, and a record has come since. */
+/** A consumer has waited at offset 1, with no commit, and a record has come since. */
 class RejoinTest extends OnFakeRealm {
   private RawClient consumer;
 
   @BeforeEach
-  void waitAtTheEnd() throws IOException {
+  void writeOne() throws IOException {
     realm.leadGroupsAt(1);
     write(client, 0, batch(1));
     consumer = new RawClient(realm.old, "app");
-    consumer.call(fetch(1).setMaxWaitMs(700), 11, FetchResponseData.class);
-    write(client, 0, batch(1));
   }
 
   @AfterEach
@@ -34,61 +46,155 @@ class RejoinTest extends OnFakeRealm {
     consumer.close();
   }
 
-  @Test
-  void itGoesOnFromItsPlaceWhenItsCoordinatorHasMoved() throws IOException {
-    assertThat(end(realm.old, "app", IsolationLevel.READ_COMMITTED)).as("no move").isEqualTo(2);
+  @ParameterizedTest
+  @EnumSource(IsolationLevel.class)
+  void kafkajsGoesOnFromItsPlaceWhenItsCoordinatorHasMoved(IsolationLevel level)
+      throws IOException {
+    waitThere(level);
+    rejoin(-1);
+    assertThat(end(realm.old, "app", level)).as("no move").isEqualTo(2);
 
     realm.moveGroups();
+    rejoin(-1);
 
-    assertThat(end(realm.old, "app", IsolationLevel.READ_COMMITTED)).isOne();
+    assertThat(end(realm.old, "app", level)).isOne();
+    assertThat(end(realm.old, "other", level)).isEqualTo(2);
+  }
+
+  @Test
+  void itsAdminClientGetsTheTrueEnd() throws IOException {
+    waitThere(READ_COMMITTED);
+    realm.moveGroups();
+    rejoin(-1);
+
     assertThat(end(realm.old, "app", IsolationLevel.READ_UNCOMMITTED)).isEqualTo(2);
-    assertThat(end(realm.old, "other", IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+  }
+
+  @Test
+  void aNewGroupOfTheSameNameGetsTheTrueEnd() throws IOException {
+    waitThere(READ_COMMITTED);
+    realm.moveGroups();
+
+    join(-1, "", "given");
+
+    assertThat(end(realm.old, "app", READ_COMMITTED)).isEqualTo(2);
+  }
+
+  @Test
+  void nothingIsOwedToAMemberWithACommitOrForLong() throws IOException {
+    waitThere(READ_COMMITTED);
+    realm.moveGroups();
+
+    rejoin(1);
+    assertThat(end(realm.old, "app", READ_COMMITTED)).isEqualTo(2);
+    rejoin(-1);
+    realm.skipMs(11_000);
+    assertThat(end(realm.old, "app", READ_COMMITTED)).isEqualTo(2);
   }
 
   @Test
   void aNamesakeThatHasReadOnDoesNotMakeItSkip() throws IOException {
+    waitThere(READ_COMMITTED);
     realm.moveGroups();
     try (var namesake = new RawClient(realm.old, "app")) {
-      namesake.call(fetch(2).setMaxWaitMs(700), 11, FetchResponseData.class);
+      fetchAt(namesake, 2, READ_COMMITTED);
+      rejoin(-1);
 
-      assertThat(end(realm.old, "app", IsolationLevel.READ_COMMITTED)).isOne();
+      assertThat(end(realm.old, "app", READ_COMMITTED)).isOne();
     }
   }
 
   @Test
   void itsPlaceFollowsItsFetches() throws IOException {
+    waitThere(READ_COMMITTED);
     realm.moveGroups();
 
-    consumer.call(fetch(2).setMaxWaitMs(700), 11, FetchResponseData.class);
+    fetchAt(consumer, 2, READ_COMMITTED);
+    rejoin(-1);
 
-    assertThat(end(realm.old, "app", IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+    assertThat(end(realm.old, "app", READ_COMMITTED)).isEqualTo(2);
   }
 
-  @Test
-  void itsPlaceEndsWithItsConnection() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"2,2", "0,1"})
+  void itsPlaceEndsWithItsConnectionUnlessItIsKafkaGo(int helloVersion, long end) throws Exception {
+    consumer.call(new ApiVersionsRequestData(), helloVersion, ApiVersionsResponseData.class);
+    waitThere(IsolationLevel.READ_UNCOMMITTED);
     realm.moveGroups();
 
     consumer.close();
     realm.awaitConnections(realm.old, 1);
+    rejoin(-1);
 
-    assertThat(end(realm.old, "app", IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+    assertThat(end(realm.old, "app", IsolationLevel.READ_UNCOMMITTED)).isEqualTo(end);
   }
 
   @Test
   void aNewLeaderAsksTheOldOneForItsPlace() throws IOException {
-    assertThat(end(realm.fresh, "app", IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+    waitThere(READ_COMMITTED);
+    assertThat(end(realm.fresh, "app", READ_COMMITTED)).isEqualTo(2);
     realm.move(TOPIC, 0);
+    rejoin(-1);
 
-    assertThat(end(realm.fresh, "app", IsolationLevel.READ_COMMITTED)).isOne();
+    assertThat(end(realm.fresh, "app", READ_COMMITTED)).isOne();
+  }
+
+  /** A namesake would drop a commit that lies past what it is told. */
+  @Test
+  void saramaIsGivenItsPlaceOnlyByItsOwnConnection() throws IOException {
+    consumer.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+    waitThere(READ_COMMITTED);
+    realm.moveGroups();
+    rejoin(-1);
+
+    assertThat(end(consumer, IsolationLevel.READ_UNCOMMITTED, 4)).isOne();
+    try (var namesake = new RawClient(realm.old, "app")) {
+      namesake.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+      assertThat(end(namesake, IsolationLevel.READ_UNCOMMITTED, 4)).isEqualTo(2);
+    }
+  }
+
+  private void waitThere(IsolationLevel level) throws IOException {
+    fetchAt(consumer, 1, level);
+    write(client, 0, batch(1));
+  }
+
+  private static void fetchAt(RawClient by, long offset, IsolationLevel level) throws IOException {
+    var request = fetch(offset).setMaxWaitMs(700).setIsolationLevel(level.id());
+    by.call(request, 11, FetchResponseData.class);
+  }
+
+  private void rejoin(long commit) throws IOException {
+    join(commit, "member");
+  }
+
+  /** Joins with each id in turn, and is then told that commit. */
+  private void join(long commit, String... memberIds) throws IOException {
+    try (var member = new RawClient(realm.old, "app")) {
+      realm.answerGroupsWith(new JoinGroupResponseData(), 5);
+      for (String id : memberIds) {
+        member.call(new JoinGroupRequestData().setMemberId(id), 5, JoinGroupResponseData.class);
+      }
+      var told =
+          new OffsetFetchResponseTopic()
+              .setName(TOPIC)
+              .setPartitions(
+                  List.of(new OffsetFetchResponsePartition().setCommittedOffset(commit)));
+      realm.answerGroupsWith(new OffsetFetchResponseData().setTopics(List.of(told)), 4);
+      member.call(new OffsetFetchRequestData(), 4, OffsetFetchResponseData.class);
+    }
   }
 
   private static long end(FakeBroker node, String clientId, IsolationLevel level)
       throws IOException {
     try (var asker = new RawClient(node, clientId)) {
-      var request =
-          listOffsets(0, ListOffsetsRequest.LATEST_TIMESTAMP).setIsolationLevel(level.id());
-      var response = asker.call(request, 3, ListOffsetsResponseData.class);
-      return response.topics().getFirst().partitions().getFirst().offset();
+      return end(asker, level, 3);
     }
+  }
+
+  private static long end(RawClient asker, IsolationLevel level, int version) throws IOException {
+    var request = listOffsets(0, ListOffsetsRequest.LATEST_TIMESTAMP).setIsolationLevel(level.id());
+    var response = asker.call(request, version, ListOffsetsResponseData.class);
+    return response.topics().getFirst().partitions().getFirst().offset();
   }
 }

@@ -198,7 +198,7 @@ record NodeBroker(
   }
 
   @Override
-  public void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {
+  public void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {
     unsequenced.setPlaces(places);
   }
 

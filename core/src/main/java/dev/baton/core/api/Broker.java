@@ -116,8 +116,8 @@ public interface Broker extends RealmView {
     void afterUnreadWrites(int writer, Runnable done);
   }
 
-  /** Sets how the node finds where a client of that name has lately waited in a partition. */
-  default void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {}
+  /** Sets how the node answers another about where a client has lately waited in a partition. */
+  default void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {}
 
   /**
    * Whether it is cut off for want of CPU or network, and so too slow even to turn clients away.

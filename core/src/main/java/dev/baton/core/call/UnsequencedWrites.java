@@ -61,7 +61,8 @@ public final class UnsequencedWrites {
   private final Calls calls;
   private final Map<PartitionId, Line> lines = new HashMap<>();
   private Broker.Intake intake = (_, done) -> done.run();
-  private BiFunction<String, PartitionId, OptionalLong> places = (_, _) -> OptionalLong.empty();
+  private BiFunction<Request.Barrier, PartitionId, OptionalLong> places =
+      (_, _) -> OptionalLong.empty();
 
   public UnsequencedWrites(Host host, Calls calls) {
     this.host = host;
@@ -76,7 +77,7 @@ public final class UnsequencedWrites {
     }
     Request.Barrier question = call.getRequest().getBarrier();
     if (question.hasPlaceOf()) {
-      OptionalLong place = places.apply(question.getPlaceOf(), partition);
+      OptionalLong place = places.apply(question, partition);
       answer(
           from,
           call,
@@ -95,7 +96,7 @@ public final class UnsequencedWrites {
     host.peers().send(to, PeerMessage.newBuilder().setAnswer(answer).build());
   }
 
-  public void setPlaces(BiFunction<String, PartitionId, OptionalLong> places) {
+  public void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {
     this.places = places;
   }
 

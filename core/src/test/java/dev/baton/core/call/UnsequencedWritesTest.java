@@ -63,7 +63,9 @@ class UnsequencedWritesTest {
   @Test
   void tellsANewLeaderWhereAConsumerHasWaited() {
     realm.settle();
-    writes.setPlaces((name, _) -> name.equals("app") ? OptionalLong.of(42) : OptionalLong.empty());
+    writes.setPlaces(
+        (asked, _) ->
+            asked.getPlaceOf().equals("app") ? OptionalLong.of(42) : OptionalLong.empty());
     for (String name : List.of("app", "other")) {
       var barrier = Request.Barrier.newBuilder().setBehindWritesAt(1).setPlaceOf(name);
       var call = Call.newBuilder().setRequest(Request.newBuilder().setBarrier(barrier));

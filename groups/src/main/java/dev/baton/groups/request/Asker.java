@@ -9,9 +9,11 @@ import java.util.Set;
  * @param sparedMs for how long after a change of coordinator the client's heartbeats are forwarded,
  *     as the port has a better way to shed it
  * @param newBrokers the nodes that its Metadata left out a moment ago
+ * @param mayBeForced whether a change of leader or coordinator may have made the client rejoin
  */
-public record Asker(Sender sender, long sparedMs, AnswerRoom room, Set<Integer> newBrokers) {
+public record Asker(
+    Sender sender, long sparedMs, AnswerRoom room, Set<Integer> newBrokers, boolean mayBeForced) {
   public Asker(Sender sender, long sparedMs, AnswerRoom room) {
-    this(sender, sparedMs, room, Set.of());
+    this(sender, sparedMs, room, Set.of(), false);
   }
 }

@@ -121,6 +121,9 @@ public final class RequestQueue implements PendingRequest.Caller {
       call =
           call.from(origin.toBuilder().setAnswerLimitBytes(asker.room().nextPartBytes()).build());
     }
+    if (asker.mayBeForced()) {
+      call = call.from(call.origin().toBuilder().setMayBeForced(true).build());
+    }
     var job = new Job(call, asker, done);
     if (current == null) {
       start(job);

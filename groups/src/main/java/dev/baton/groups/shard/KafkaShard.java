@@ -353,25 +353,13 @@ public final class KafkaShard {
             && !request.protocols().isEmpty()
             && !group.supportsProtocols(request.protocolType(), request.protocols());
     if (asks) {
-      write(_ -> rebalance(request.groupId()));
+      startRebalance(request.groupId());
     }
     return asks;
   }
 
-  /**
-   * All of kafka-go's members rejoin when their coordinator changes. Kafka would answer a follower
-   * at once, the leader's join would then fail its sync, and its application would see that. So the
-   * first such join starts the rebalance. kafka-go is known only by its several protocols.
-   */
-  void rebalanceIfAllRejoin(JoinGroupRequestData request) {
-    if (request.groupInstanceId() == null
-        && request.protocols().size() > 1
-        && group(request.groupId()) instanceof ClassicGroup group
-        && group.hasMember(request.memberId())
-        && !group.isLeader(request.memberId())
-        && rosters.isAsLoaded(group)) {
-      write(_ -> rebalance(request.groupId()));
-    }
+  void startRebalance(String name) {
+    write(_ -> rebalance(name));
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.baton.groups.shard;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.baton.core.api.GroupShard;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.request.ClientCall;
@@ -89,8 +91,14 @@ public final class Membership {
     if (kafka.asksMembersFirst(request)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
     }
-    if (!pending.origin().getJava()) {
-      kafka.rebalanceIfAllRejoin(request);
+    JoinGroupResponseData asBefore =
+        pending.origin().getMayBeForced()
+            ? ForcedJoins.answer(kafka.group(request.groupId()), request)
+            : null;
+    if (asBefore != null) {
+      var answer = new JoinGroupResponse(asBefore, pending.version()).data();
+      park(pending, request.groupId(), request.memberId(), completedFuture(answer));
+      return;
     }
     var response = new CompletableFuture<JoinGroupResponseData>();
     long earlierBytes = ShardBudget.bytesOf(kafka.group(request.groupId()), request.memberId());
@@ -119,6 +127,9 @@ public final class Membership {
         .budget()
         .requireForChange(
             request.assignments().stream().mapToLong(it -> it.assignment().length).sum());
+    if (ForcedJoins.assignsOtherPartitions(kafka.group(request.groupId()), request)) {
+      kafka.startRebalance(request.groupId());
+    }
     var response = new CompletableFuture<SyncGroupResponseData>();
     kafka.write(groups -> groups.classicGroupSync(pending.context(), request, response));
     park(pending, request.groupId(), request.memberId(), response);

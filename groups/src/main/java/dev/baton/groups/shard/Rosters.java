@@ -56,9 +56,6 @@ final class Rosters {
     /** The generation in which the group was loaded with no roster, if it was. */
     int partialIn = -1;
 
-    /** The generation in which the group was loaded, if it was. */
-    int loadedIn = -1;
-
     @Nullable RosterHead head;
 
     /** The logged members. Each join replaces a member's protocols, so they show any change. */
@@ -128,7 +125,6 @@ final class Rosters {
     var rebalancing = new ArrayList<String>();
     rosters.forEach(
         (name, roster) -> {
-          roster.loadedIn = roster.recordGeneration;
           loaded.getOrDefault(name, Map.of()).forEach(roster.topics::note);
           RosterHead head = roster.head;
           boolean holds =
@@ -181,12 +177,6 @@ final class Rosters {
   boolean isPartial(ClassicGroup group) {
     Roster roster = rosters.get(group.groupId());
     return roster != null && roster.partialIn == group.generationId();
-  }
-
-  /** Whether the group has not rebalanced since this coordinator took it over. */
-  boolean isAsLoaded(ClassicGroup group) {
-    Roster roster = rosters.get(group.groupId());
-    return roster != null && roster.loadedIn == group.generationId();
   }
 
   void touch(String group, boolean membersMayDiffer) {

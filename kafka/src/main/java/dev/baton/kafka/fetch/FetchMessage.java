@@ -23,6 +23,10 @@ public final class FetchMessage {
   final int maxWaitMs;
   final int minBytes;
   final int maxBytes;
+
+  /** With no transactions, both levels read the same. */
+  final byte isolationLevel;
+
   final int sessionId;
   int sessionEpoch;
   final List<Position> positions = new ArrayList<>(2);
@@ -35,7 +39,7 @@ public final class FetchMessage {
     maxWaitMs = in.readInt();
     minBytes = in.readInt();
     maxBytes = in.readInt();
-    in.readByte(); // With no transactions, both isolation levels read the same.
+    isolationLevel = in.readByte();
     boolean hasSessions = version >= FetchReply.FIRST_VERSION_WITH_SESSIONS;
     sessionId = hasSessions ? in.readInt() : FetchMetadata.INVALID_SESSION_ID;
     sessionEpoch = hasSessions ? in.readInt() : FetchMetadata.FINAL_EPOCH;

@@ -93,7 +93,7 @@ public final class ListOffsetsApi {
         } else {
           gather.partStarted();
           var lookup = new Lookup(exchange, partition, asked.timestamp(), answer, gather);
-          lookup.mayRejoin = rejoins.concerns(exchange, request.isolationLevel());
+          lookup.isolationLevel = request.isolationLevel();
           broker.call(partition, Requests.BARRIER, lookup::afterBarrier);
         }
       }
@@ -139,7 +139,7 @@ public final class ListOffsetsApi {
     final long timestamp;
     final ListOffsetsPartitionResponse answer;
     final Gather gather;
-    boolean mayRejoin;
+    byte isolationLevel;
     @Nullable Found best;
 
     Lookup(
@@ -158,11 +158,8 @@ public final class ListOffsetsApi {
     void afterBarrier(Reply reply) {
       if (!Replies.isOk(reply)) {
         fail(Errors.NOT_LEADER_OR_FOLLOWER);
-      } else if (timestamp == LATEST_TIMESTAMP && mayRejoin) {
-        rejoins.findEnd(
-            exchange.client(), partition, reply.getStartOffset(), reply.getOffset(), this::succeed);
       } else if (timestamp == LATEST_TIMESTAMP) {
-        succeed(reply.getOffset());
+        rejoins.findEnd(exchange, isolationLevel, partition, reply, this::succeed);
       } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
         succeed(reply.getStartOffset());
       } else if (timestamp == LATEST_TIERED_TIMESTAMP

@@ -65,6 +65,7 @@ final class LongPoll {
   private final EpochErasures erasures;
   private final Consumer<Loan> onGranted = this::onGranted;
   private final FetchAnswer answer = new FetchAnswer();
+  private final byte isolationLevel;
   private final int maxWaitMs;
   private final long startedAtMs;
   private int minBytes;
@@ -119,6 +120,7 @@ final class LongPoll {
     this.exchange = exchange;
     this.session = session;
     this.whenAnswered = whenAnswered;
+    this.isolationLevel = request.isolationLevel;
     this.maxBytes = Math.clamp(request.maxBytes, 1, Limits.FETCH_BYTES);
     this.minBytes = Math.min(request.minBytes, maxBytes);
     this.maxWaitMs = Math.clamp(request.maxWaitMs, 0, Limits.FETCH_WAIT_MS);
@@ -310,7 +312,7 @@ final class LongPoll {
     Route route = requireNonNull(tail.route());
     PartitionId partition = tail.partition;
     long endOffset = tail.endOffset();
-    context.rejoins().fetched(exchange, partition, cursor.offset, endOffset);
+    context.rejoins().fetched(exchange, isolationLevel, partition, cursor.offset, endOffset);
     if (redirects.isLedHere(route) && broker.lostLeads().contains(partition)) {
       refuse(cursor, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return;

@@ -1,8 +1,10 @@
 package dev.baton.kafka.fetch;
 
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.proto.Request;
 import dev.baton.kafka.wire.Client;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
@@ -11,32 +13,38 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Where kafkajs consumers have lately waited at partitions' ends. Any loop may use it.
+ * Where the consumers that {@linkplain Rejoins may have to rejoin} have lately waited at
+ * partitions' ends, and which of them are owed those places now. Any loop may use it.
  *
- * <p>Only a refusal moves kafkajs, and it then rejoins its group and forgets its positions. Where
- * it has no commit it asks for the end again, and would skip what came meanwhile. So it is given
- * the end that it had reached. A fetch names no group, so places go by the client's {@linkplain
- * #nameOf name}, and the lowest counts: a namesake may start a little early, but none skips.
+ * <p>A fetch names no group, so places go by the client's {@linkplain #nameOf name}, and the lowest
+ * counts: a member with a namesake may start a little early, but none skips.
  */
 public final class Places {
   /** As long as a rebalance may take. */
   static final long KEEP_MS = 60_000;
 
+  /** From being told that it has no commit until it has asked for the end, retries included. */
+  private static final long OWED_MS = 10_000;
+
   /** A place takes up to 400 bytes. */
   private static final int HEAP_BYTES_PER_PLACE = 16 << 10;
 
-  private static final int MAX_NAMESAKES = 16;
+  private static final int MAX_NAMESAKES = 64;
 
   private record Key(String name, PartitionId partition) {}
 
   /** One that is {@code offered} has been given by a look-up, and not yet fetched from. */
-  private record Place(Client client, long offset, long atMs, boolean offered) {}
+  private record Place(
+      Client client, int isolationLevel, long offset, long atMs, boolean offered) {}
 
   private final LongSupplier nowMs;
   private final long maxPlaces;
 
   /** Those that were used longest ago are first, and so is each list's oldest. */
   private final SequencedMap<Key, List<Place>> places = new LinkedHashMap<>();
+
+  /** Since when a member that has rejoined is owed a place. The oldest is first. */
+  private final SequencedMap<Key, Long> owedSinceMs = new LinkedHashMap<>();
 
   private int count;
 
@@ -55,44 +63,93 @@ public final class Places {
         client.profile().clientId());
   }
 
-  /** A consumer that is behind has records to commit, so it needs no place. */
-  synchronized void fetched(Client client, PartitionId partition, long offset, long endOffset) {
+  /**
+   * A consumer has a place from the time that it reaches the end. One that reads a backlog would
+   * lead its namesakes back there.
+   *
+   * @return whether this is its first place here
+   */
+  synchronized boolean fetched(
+      Client client, int isolationLevel, PartitionId partition, long offset, long endOffset) {
     var key = new Key(nameOf(client), partition);
-    List<Place> known = places.getOrDefault(key, List.of());
-    boolean waits = offset == endOffset || known.stream().anyMatch(it -> it.offset() == offset);
-    remove(key, it -> it.offered() ? it.offset() == offset : it.client().equals(client));
-    if (waits) {
-      add(key, new Place(client, offset, nowMs.getAsLong(), false));
+    remove(key, this::isOld);
+    long before = -1;
+    boolean waits = offset == endOffset;
+    for (Place place : places.getOrDefault(key, List.of())) {
+      before = place.client().equals(client) ? place.offset() : before;
+      waits |= place.offset() == offset || (before >= 0 && before <= offset);
     }
+    long left = before;
+    remove(
+        key,
+        it ->
+            it.client().equals(client)
+                || (it.offered() && (it.offset() == offset || it.offset() == left)));
+    if (waits) {
+      add(key, new Place(client, isolationLevel, offset, nowMs.getAsLong(), false));
+    }
+    return waits && before < 0;
   }
 
   /** The consumer may have to rejoin once more before it fetches from there. */
-  synchronized void offered(Client client, PartitionId partition, long offset) {
+  synchronized void offered(Client client, int isolationLevel, PartitionId partition, long offset) {
     var key = new Key(nameOf(client), partition);
-    if (places.getOrDefault(key, List.of()).stream().noneMatch(it -> it.offset() == offset)) {
-      add(key, new Place(client, offset, nowMs.getAsLong(), true));
+    remove(key, it -> isOld(it) || (it.offered() && it.client().equals(client)));
+    add(key, new Place(client, isolationLevel, offset, nowMs.getAsLong(), true));
+  }
+
+  /** A member of that name has rejoined its group, and has no commit on the partition. */
+  synchronized void owe(String name, PartitionId partition) {
+    owedSinceMs.putLast(new Key(name, partition), nowMs.getAsLong());
+    while (owedSinceMs.size() > maxPlaces
+        || (!owedSinceMs.isEmpty() && !isOwed(owedSinceMs.firstEntry().getKey()))) {
+      owedSinceMs.pollFirstEntry();
     }
   }
 
-  /** At the leader, a consumer that has hung up has ended. */
-  synchronized OptionalLong lowestOfConnected(String name, PartitionId partition) {
-    return lowest(new Key(name, partition), it -> !it.client().isClosed());
-  }
-
-  /** At a former leader, it may only have left this node. */
-  public synchronized OptionalLong lowest(String name, PartitionId partition) {
-    return lowest(new Key(name, partition), _ -> true);
-  }
-
-  private OptionalLong lowest(Key key, Predicate<Place> counts) {
+  /** The lowest place of the connections that count, if one is owed. */
+  synchronized OptionalLong owed(
+      String name, int isolationLevel, PartitionId partition, Predicate<Client> counts) {
+    var key = new Key(name, partition);
+    if (!isOwed(key)) {
+      return OptionalLong.empty();
+    }
     return places.getOrDefault(key, List.of()).stream()
-        .filter(it -> !isOld(it) && counts.test(it))
+        .filter(
+            it -> !isOld(it) && it.isolationLevel() == isolationLevel && counts.test(it.client()))
         .mapToLong(Place::offset)
         .min();
   }
 
+  /**
+   * For a node that is asked as a former leader, a consumer that has hung up may only have left.
+   */
+  public OptionalLong answer(Request.Barrier question, PartitionId partition) {
+    if (question.getHasRejoined()) {
+      owe(question.getPlaceOf(), partition);
+      return OptionalLong.empty();
+    }
+    if (question.hasWentOnFrom()) {
+      wentOn(new Key(question.getPlaceOf(), partition), question.getWentOnFrom());
+      return OptionalLong.empty();
+    }
+    return owed(question.getPlaceOf(), question.getIsolationLevel(), partition, _ -> true);
+  }
+
+  /** It may have been given a namesake's place, which is a lower one. So only the highest goes. */
+  private synchronized void wentOn(Key key, long offset) {
+    places.getOrDefault(key, List.of()).stream()
+        .max(Comparator.comparingLong(Place::offset))
+        .filter(highest -> highest.offset() == offset)
+        .ifPresent(highest -> remove(key, highest::equals));
+  }
+
+  private boolean isOwed(Key key) {
+    Long sinceMs = owedSinceMs.get(key);
+    return sinceMs != null && nowMs.getAsLong() - sinceMs <= OWED_MS;
+  }
+
   private void add(Key key, Place place) {
-    remove(key, this::isOld);
     List<Place> own = places.getOrDefault(key, new ArrayList<>(1));
     if (own.size() < MAX_NAMESAKES) {
       own.add(place);

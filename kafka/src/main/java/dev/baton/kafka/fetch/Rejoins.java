@@ -3,83 +3,206 @@ package dev.baton.kafka.fetch;
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Route;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.Leaders;
+import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary.Trait;
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
-import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a kafkajs consumer its {@linkplain Places place} for the end, while a change of some leader
- * or coordinator may be making it rejoin. Its consumers ask for the last stable offset, which may
- * lag in Kafka too. Its admin client asks for the true end, and gets that.
+ * Keeps a member's place when a change of leader or coordinator makes it rejoin its group.
+ *
+ * <p>kafkajs, kafka-go and an idle Sarama follow in no other way, and then forget their positions.
+ * They commit only what they have read. So one that starts at the end asks for the end again, and
+ * would skip what came meanwhile. The rule: a member that rejoins after a change, and is told that
+ * it has no commit, is given for the end the {@linkplain Places place} at which it waited. Only one
+ * that starts at the end goes by that answer, so no node has to know how a group starts.
  */
 public final class Rejoins {
-  // The highest that kafkajs knows.
-  private static final short FETCH_VERSION = 11;
-  private static final short LOOKUP_VERSION = 3;
+  /** Longer than a member's heartbeats are forwarded before it is made to rejoin. */
+  private static final long AFTER_CHANGE_MS = 120_000;
+
+  /** By then a consumer has found a partition's new leader, and has its place there. */
+  private static final long SETTLING_MS = 5_000;
+
+  /** The highest that kafkajs knows. kafka-go asks by a lower one. */
+  private static final short LAST_LOOKUP_VERSION = 3;
 
   private final Mirror broker;
+  private final MetadataCache metadataCache;
   private final Leaders leaders;
   private final Places places;
 
-  public Rejoins(Mirror broker, Leaders leaders, Places places) {
+  public Rejoins(Mirror broker, MetadataCache metadataCache, Leaders leaders, Places places) {
     this.broker = broker;
+    this.metadataCache = metadataCache;
     this.leaders = leaders;
     this.places = places;
   }
 
-  /** The end is -1 if it is not known. */
-  void fetched(Exchange fetch, PartitionId partition, long offset, long endOffset) {
-    if (fetch.version() == FETCH_VERSION
-        && offset >= 0
-        && fetch.client().profile().mayBeKafkajs()) {
-      places.fetched(fetch.client(), partition, offset, endOffset);
-    }
+  /** Whether a change may be what makes this client join its group. */
+  public boolean mayBeForced(ClientProfile profile) {
+    return profile.has(Trait.REJOINS_TO_FOLLOW)
+        && isWithin(AFTER_CHANGE_MS, leaders.lastChangeMs());
   }
 
-  boolean concerns(Exchange lookup, byte isolationLevel) {
-    return lookup.version() == LOOKUP_VERSION
-        && isolationLevel == IsolationLevel.READ_COMMITTED.id()
-        && lookup.client().profile().mayBeKafkajs();
+  /** Whether some consumers may be between two leaders, which is a bad time to rejoin. */
+  public boolean areLeadersSettling() {
+    return isWithin(SETTLING_MS, leaders.lastChangeMs());
   }
 
-  /** Gives an offset between the two. */
-  void findEnd(
-      Client client, PartitionId partition, long startOffset, long endOffset, LongConsumer done) {
-    var offsets = new LongSummaryStatistics();
-    offsets.accept(endOffset);
+  /** Runs the step once the nodes that the member may ask for an end know what it is owed. */
+  public void beforeTelling(Client client, OffsetFetchResponseData commits, Runnable step) {
     var gather = new Gather();
-    String name = Places.nameOf(client);
-    if (isRecent(leaders.lastChangeMs())) {
-      places.lowestOfConnected(name, partition).ifPresent(offsets);
+    if (client.profile().hasRejoined() && mayBeForced(client.profile())) {
+      uncommitted(commits).forEach(partition -> owe(Places.nameOf(client), partition, gather));
     }
-    if (isRecent(leaders.leaderSinceMs(partition))) {
-      for (int node : leaders.formerLeaders(partition)) {
-        if (node == broker.self().getId()) {
-          places.lowest(name, partition).ifPresent(offsets);
-          continue;
+    gather.then(step);
+  }
+
+  /** The end is -1 if it is not known. */
+  void fetched(
+      Exchange fetch, int isolationLevel, PartitionId partition, long offset, long endOffset) {
+    Client client = fetch.client();
+    if (offset < 0 || !client.profile().has(Trait.REJOINS_TO_FOLLOW)) {
+      return;
+    }
+    int level = levelOf(client, isolationLevel);
+    // Otherwise the next rejoin would lead a group that commits nothing back to its old place.
+    if (places.fetched(client, level, partition, offset, endOffset)
+        && leaders.leads(partition)
+        && !client.profile().mayBeKafkaGo()) {
+      for (int node : formerLeaders(partition)) {
+        if (node != broker.self().getId()) {
+          var news = question(Places.nameOf(client)).setWentOnFrom(offset);
+          ask(node, partition, news, new Gather(), _ -> {});
         }
-        var question = Request.Barrier.newBuilder().setBehindWritesAt(node).setPlaceOf(name);
-        broker.call(
-            partition,
-            Request.newBuilder().setBarrier(question).build(),
-            gather.part(
-                reply -> offsets.accept(Replies.isOk(reply) ? reply.getOffset() : endOffset)));
       }
+    }
+  }
+
+  /** Gives an offset within the log that the barrier describes, which is mostly its end. */
+  void findEnd(
+      Exchange lookup, int isolationLevel, PartitionId partition, Reply log, LongConsumer done) {
+    Client client = lookup.client();
+    boolean byConnection = client.profile().has(Trait.CHECKS_COMMIT_AGAINST_END);
+    if (!client.profile().has(Trait.REJOINS_TO_FOLLOW)
+        || (!byConnection && lookup.version() > LAST_LOOKUP_VERSION)) {
+      done.accept(log.getOffset());
+      return;
+    }
+    int level = levelOf(client, isolationLevel);
+    String name = Places.nameOf(client);
+    var offsets = new LongSummaryStatistics();
+    offsets.accept(log.getOffset());
+    var gather = new Gather();
+    places
+        .owed(name, level, partition, byConnection ? client::equals : Rejoins::mayComeBack)
+        .ifPresent(offsets);
+    for (int node : byConnection ? Set.<Integer>of() : formerLeaders(partition)) {
+      ask(node, partition, question(name).setIsolationLevel(level), gather, offsets);
     }
     gather.then(
         () -> {
-          long offset = Math.max(startOffset, offsets.getMin());
-          places.offered(client, partition, offset);
+          long offset = Math.max(log.getStartOffset(), offsets.getMin());
+          places.offered(client, level, partition, offset);
           done.accept(offset);
         });
   }
 
-  private boolean isRecent(long timeMs) {
-    return timeMs > broker.scheduler().nowMs() - Places.KEEP_MS;
+  private void owe(String name, PartitionId partition, Gather gather) {
+    var nodes = new HashSet<>(formerLeaders(partition));
+    Route route = broker.route(partition);
+    if (route != null) {
+      nodes.add(route.getLeader());
+    }
+    for (int node : nodes) {
+      ask(node, partition, question(name).setHasRejoined(true), gather, _ -> {});
+    }
+  }
+
+  private void ask(
+      int node,
+      PartitionId partition,
+      Request.Barrier.Builder question,
+      Gather gather,
+      LongConsumer found) {
+    Request.Barrier barrier = question.setBehindWritesAt(node).build();
+    if (node == broker.self().getId()) {
+      places.answer(barrier, partition).ifPresent(found);
+      return;
+    }
+    broker.call(
+        partition,
+        Request.newBuilder().setBarrier(barrier).build(),
+        gather.part(
+            reply -> {
+              if (Replies.isOk(reply)) {
+                found.accept(reply.getOffset());
+              }
+            }));
+  }
+
+  private List<PartitionId> uncommitted(OffsetFetchResponseData commits) {
+    var partitions = new ArrayList<@Nullable PartitionId>();
+    for (var topic : commits.topics()) {
+      topic.partitions().stream()
+          .filter(it -> it.committedOffset() < 0)
+          .forEach(it -> partitions.add(find(topic.name(), it.partitionIndex())));
+    }
+    for (var topic : commits.groups().stream().flatMap(it -> it.topics().stream()).toList()) {
+      topic.partitions().stream()
+          .filter(it -> it.committedOffset() < 0)
+          .forEach(it -> partitions.add(find(topic.name(), it.partitionIndex())));
+    }
+    return partitions.stream().filter(Objects::nonNull).distinct().toList();
+  }
+
+  private @Nullable PartitionId find(String topic, int index) {
+    return MetadataCache.partition(metadataCache.topic(topic), index);
+  }
+
+  private Set<Integer> formerLeaders(PartitionId partition) {
+    return isWithin(Places.KEEP_MS, leaders.leaderSinceMs(partition))
+        ? leaders.formerLeaders(partition)
+        : Set.of();
+  }
+
+  private boolean isWithin(long spanMs, long timeMs) {
+    return timeMs > broker.scheduler().nowMs() - spanMs;
+  }
+
+  private static Request.Barrier.Builder question(String name) {
+    return Request.Barrier.newBuilder().setPlaceOf(name);
+  }
+
+  /** kafka-go hangs up at each rejoin. Another consumer that hangs up at the leader has ended. */
+  private static boolean mayComeBack(Client client) {
+    return !client.isClosed() || client.profile().mayBeKafkaGo();
+  }
+
+  /**
+   * kafkajs's admin client has its consumers' name, but not their usual level. The Go libraries ask
+   * for the end by one level, whichever they fetch by.
+   */
+  private static int levelOf(Client client, int isolationLevel) {
+    ClientProfile profile = client.profile();
+    return profile.mayBeKafkaGo() || profile.has(Trait.CHECKS_COMMIT_AGAINST_END)
+        ? 0
+        : isolationLevel;
   }
 }

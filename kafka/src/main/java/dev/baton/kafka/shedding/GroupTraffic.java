@@ -7,6 +7,7 @@ import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
 import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
+import dev.baton.kafka.fetch.Rejoins;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
@@ -17,8 +18,10 @@ import java.util.Set;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -51,6 +54,9 @@ public final class GroupTraffic {
   /** With a heartbeat after it, this fits into the 25 s that a stopping node drains for. */
   private static final long DRAINING_MS = 10_000;
 
+  /** What is left of those 25 s, for Sarama to find its partitions' leaders before it rejoins. */
+  private static final long SETTLING_MS = 8_000;
+
   /** For how long a client that does not read may keep others' large answers waiting. */
   private static final long UNREAD_MS = 10_000;
 
@@ -58,11 +64,13 @@ public final class GroupTraffic {
 
   private final Mirror broker;
   private final Scheduler scheduler;
+  private final Rejoins rejoins;
   private final GroupApi groups;
   private final AnswerRooms rooms;
 
   /** The groups and rooms belong to the protocol loop. */
-  public GroupTraffic(Mirror broker, GroupApi groups, AnswerRooms rooms) {
+  public GroupTraffic(Mirror broker, Rejoins rejoins, GroupApi groups, AnswerRooms rooms) {
+    this.rejoins = rejoins;
     this.rooms = rooms;
     this.broker = broker;
     this.scheduler = broker.scheduler();
@@ -74,6 +82,9 @@ public final class GroupTraffic {
     ClientProfile profile = client.profile();
     long nowMs = scheduler.nowMs();
     profile.sentGroupRequest(exchange.header().apiKey(), nowMs);
+    if (request instanceof JoinGroupRequestData join) {
+      profile.sentJoin(join.memberId(), exchange.version());
+    }
     long sparedMs = followsByCommits(profile) ? commitAwaitedMs() : sparedMs(profile, nowMs);
     AnswerRoom room = AnswerRooms.small();
     var asker = askerOf(exchange, sparedMs, room);
@@ -99,7 +110,7 @@ public final class GroupTraffic {
               && GroupApi.isServedElsewhere(broker, commit.groupId())) {
             sendOn((OffsetCommitResponseData) response);
           }
-          exchange.answer(Operations.allowAll(request, response));
+          tell(exchange, request, response);
           if (answer.mustReconnect()) {
             client.closeAfterAnswers();
           } else if (request instanceof OffsetCommitRequestData commit) {
@@ -155,8 +166,16 @@ public final class GroupTraffic {
                 unread.cancel();
                 release.run();
               });
-          exchange.answer(Operations.allowAll(request, response));
+          tell(exchange, request, response);
         });
+  }
+
+  private void tell(Exchange exchange, ApiMessage request, ApiMessage response) {
+    if (response instanceof OffsetFetchResponseData commits) {
+      rejoins.beforeTelling(exchange.client(), commits, () -> exchange.answer(commits));
+    } else {
+      exchange.answer(Operations.allowAll(request, response));
+    }
   }
 
   /**
@@ -178,7 +197,9 @@ public final class GroupTraffic {
         exchange.header().apiKey() == ApiKeys.LIST_GROUPS
             ? broker.newBrokers(CoordinatorLocator.KEEP_LISTING_MS)
             : Set.of();
-    return new Asker(exchange, sparedMs, room, newBrokers);
+    ClientProfile profile = exchange.client().profile();
+    boolean forced = profile.hasRejoined() && rejoins.mayBeForced(profile);
+    return new Asker(exchange, sparedMs, room, newBrokers, forced);
   }
 
   private static boolean followsByCommits(ClientProfile profile) {
@@ -187,10 +208,11 @@ public final class GroupTraffic {
 
   /** A member that commits nothing must rejoin in the end, but only if this node is to go. */
   private long commitAwaitedMs() {
-    if (broker.isDraining()) {
-      return DRAINING_MS;
+    if (!broker.isDraining() && !broker.isVacating()) {
+      return Long.MAX_VALUE;
     }
-    return broker.isVacating() ? BUSY_NODE_MS : Long.MAX_VALUE;
+    return (broker.isDraining() ? DRAINING_MS : BUSY_NODE_MS)
+        + (rejoins.areLeadersSettling() ? SETTLING_MS : 0);
   }
 
   /** The commit has been stored, in case the client does not repeat it. */

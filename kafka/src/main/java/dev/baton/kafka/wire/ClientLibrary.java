@@ -1,5 +1,6 @@
 package dev.baton.kafka.wire;
 
+import static dev.baton.kafka.wire.ClientLibrary.Trait.CHECKS_COMMIT_AGAINST_END;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.DROPS_UNLISTED_BROKERS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FETCHES_PAST_SILENT_BROKER;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.FOLLOWS_BY_COMMITS;
@@ -13,6 +14,7 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.NUMBERS_RECORDS_ONCE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.PIPELINES_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REWINDS_TO_EPOCH_END;
@@ -60,13 +62,16 @@ public enum ClientLibrary {
       HANGS_IN_LOGIN),
   KAFKAJS(
       Redirection.NONE,
-      "it rejoins its group, and a producer holds up retire until its own metadata refresh"),
+      "it rejoins its group, and a producer holds up retire until its own metadata refresh",
+      REJOINS_TO_FOLLOW),
   FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE, RETRIES_LOOKUPS),
   SARAMA(
       Redirection.REFUSE,
       "a member that commits nothing rejoins its group",
       RETRIES_LOOKUPS,
       FOLLOWS_BY_COMMITS,
+      REJOINS_TO_FOLLOW,
+      CHECKS_COMMIT_AGAINST_END,
       OVERLOOKS_CLOSE,
       SKIPS_SEQUENCES),
 
@@ -76,6 +81,8 @@ public enum ClientLibrary {
       "it follows only in a lull, and a close can reorder its sends: restart it before retire",
       RETRIES_LOOKUPS,
       FOLLOWS_BY_COMMITS,
+      REJOINS_TO_FOLLOW,
+      CHECKS_COMMIT_AGAINST_END,
       OVERLOOKS_CLOSE),
 
   /** Any retry can leave its sequence numbers wrong for good. */
@@ -83,11 +90,14 @@ public enum ClientLibrary {
       Redirection.NONE,
       "it never follows, and a retry can fail all its later sends: restart it before retire",
       FOLLOWS_BY_COMMITS,
+      REJOINS_TO_FOLLOW,
+      CHECKS_COMMIT_AGAINST_END,
       OVERLOOKS_CLOSE,
       SKIPS_SEQUENCES),
   KAFKA_GO(
       Redirection.NONE,
       "it rejoins its group, and needs its configured addresses for as long as it runs",
+      REJOINS_TO_FOLLOW,
       OVERLOOKS_CLOSE),
 
   /** Any other that names itself. Nothing is known of how it takes a close that crosses a send. */
@@ -98,7 +108,10 @@ public enum ClientLibrary {
       PIPELINES_COMMITS),
 
   /** Any other. It may be kafkajs, and is treated with the same care. */
-  UNKNOWN(Redirection.NONE, "it may rejoin its group, or not learn of new nodes while idle");
+  UNKNOWN(
+      Redirection.NONE,
+      "it may rejoin its group, or not learn of new nodes while idle",
+      REJOINS_TO_FOLLOW);
 
   /**
    * How a producer is sent to a new leader, unless it is idempotent and takes hints. Each way is
@@ -179,11 +192,17 @@ public enum ClientLibrary {
     /** A classic member whose heartbeat is refused fails the commits that it has sent since. */
     FRAGILE_COMMITS,
 
-    /**
-     * A refused heartbeat makes it rejoin, and so skip on partitions where it has no commit. A
-     * refused commit only makes it look its coordinator up, and its heartbeats go there too.
-     */
+    /** A refused commit only makes it look its coordinator up, and its heartbeats go there too. */
     FOLLOWS_BY_COMMITS,
+
+    /** A refused heartbeat or fetch can make it rejoin its group, and forget its positions. */
+    REJOINS_TO_FOLLOW,
+
+    /**
+     * It asks for a partition's end even when it has a commit, and drops one that lies past the
+     * answer. It asks by the connection by which it fetches.
+     */
+    CHECKS_COMMIT_AGAINST_END,
 
     /** After a refresh, its consumer turns to new leaders while a fetch to the old one hangs. */
     FETCHES_PAST_SILENT_BROKER,

@@ -5,6 +5,7 @@ import dev.baton.core.model.PartitionId;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,10 @@ public final class ClientProfile {
 
   /** Old Sarama's traits that do another library no harm. */
   private static final Set<ClientLibrary.Trait> SAFE_TO_SUSPECT =
-      Set.of(ClientLibrary.Trait.OVERLOOKS_CLOSE, ClientLibrary.Trait.FOLLOWS_BY_COMMITS);
+      Set.of(
+          ClientLibrary.Trait.OVERLOOKS_CLOSE,
+          ClientLibrary.Trait.FOLLOWS_BY_COMMITS,
+          ClientLibrary.Trait.CHECKS_COMMIT_AGAINST_END);
 
   private static final Pattern JAVA_4_OR_LATER = Pattern.compile("([4-9]|\\d\\d+)\\.");
 
@@ -60,6 +64,8 @@ public final class ClientProfile {
   private boolean usesGroups;
   private boolean changesGroups;
   private boolean classicMember;
+  private boolean awaitsMemberId;
+  private boolean rejoined;
   private long readGroupAtMs = NEVER;
   private long longestGroupReadGapMs = -1;
 
@@ -173,10 +179,10 @@ public final class ClientProfile {
     return produceVersion >= 0 && produceVersion < ClientLibrary.FIRST_RECENT_PRODUCE;
   }
 
-  /** With a client id of its own, it shows only by naming no library. */
-  public boolean mayBeKafkajs() {
-    return library == ClientLibrary.KAFKAJS
-        || (library == ClientLibrary.UNKNOWN && !mayBeOldSarama);
+  /** With a client id of its own, it shows by the oldest ApiVersions, once it has fetched. */
+  public boolean mayBeKafkaGo() {
+    return library == ClientLibrary.KAFKA_GO
+        || (library == ClientLibrary.UNKNOWN && apiVersionsVersion == 0);
   }
 
   /** A batch with a producer id does not show which library wrote it. */
@@ -224,6 +230,17 @@ public final class ClientProfile {
     }
     usesGroups = true;
     servedAtMs = nowMs;
+  }
+
+  /** From version 4 a newcomer joins twice, the second time with the id that it was given. */
+  public void sentJoin(String memberId, short version) {
+    rejoined = !memberId.isEmpty() && !awaitsMemberId;
+    awaitsMemberId = memberId.isEmpty() && JoinGroupRequest.requiresKnownMemberId(version);
+  }
+
+  /** Whether it was a member of its group already when it last joined. */
+  public boolean hasRejoined() {
+    return rejoined;
   }
 
   public ClientLibrary library() {
