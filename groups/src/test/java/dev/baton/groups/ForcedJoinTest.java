@@ -59,6 +59,15 @@ final class ForcedJoinTest extends RealmFixture {
     assertThat(ofFollower.heartbeat(follower)).isEqualTo(Errors.NONE);
   }
 
+  /** kafkajs would stop for good at the usual code. */
+  @Test
+  void anOlderPositionOfOneThatHasRejoinedMakesItRejoinOnceMore() {
+    ofFollower.commit(follower, 7);
+
+    assertThat(ofFollower.commit(follower, 6)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(ofFollower.committed()).isEqualTo(7);
+  }
+
   @Test
   void aLeaderThatHasSeenANewPartitionGetsItsRebalance() {
     ofLeader.await(sendJoin(ofLeader, leader.id()));

@@ -1,5 +1,8 @@
 package dev.baton.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import static dev.baton.kafka.Samples.TOPIC;
 import static dev.baton.kafka.Samples.batch;
 import static dev.baton.kafka.Samples.fetch;
@@ -152,6 +155,43 @@ class RejoinTest extends OnFakeRealm {
       namesake.call(hello("sarama"), 3, ApiVersionsResponseData.class);
       assertThat(end(namesake, IsolationLevel.READ_UNCOMMITTED, 4)).isEqualTo(2);
     }
+  }
+
+  @Test
+  void itIsToldNoEndBelowWhatItHasBeenHanded() throws IOException {
+    consumer.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+    waitThere(READ_COMMITTED);
+    fetchAt(consumer, 1, READ_COMMITTED);
+    write(client, 0, batch(1));
+    realm.moveGroups();
+    rejoin(-1);
+
+    assertThat(end(consumer, IsolationLevel.READ_UNCOMMITTED, 4)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatIsBeingSentAwayIsHandedNoRecords(boolean byAFetch) throws IOException {
+    consumer.send(fetch(1), 11);
+    try (var member = new RawClient(realm.old, "app")) {
+      if (byAFetch) {
+        realm.move(TOPIC, 1);
+        var other = fetch(0, 0);
+        other.topics().getFirst().partitions().removeFirst();
+        member.call(other, 11, FetchResponseData.class);
+      } else {
+        realm.moveGroups();
+        member.call(new HeartbeatRequestData(), 3, HeartbeatResponseData.class);
+      }
+    }
+    write(client, 0, batch(1));
+
+    assertThat(bytesIn(consumer.receive(FetchResponseData.class))).isZero();
+    assertThat(bytesIn(consumer.call(fetch(1), 11, FetchResponseData.class))).isPositive();
+  }
+
+  private static int bytesIn(FetchResponseData answer) {
+    return Samples.partitions(answer).getFirst().records().sizeInBytes();
   }
 
   private void waitThere(IsolationLevel level) throws IOException {

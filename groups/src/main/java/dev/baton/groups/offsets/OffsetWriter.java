@@ -159,6 +159,15 @@ public final class OffsetWriter {
         : Errors.UNKNOWN_TOPIC_OR_PARTITION;
   }
 
+  private static Errors refusalOfRewind(Origin origin) {
+    if (origin.getMayBeForced()) {
+      // It may have mixed up its positions as it rejoined. This makes it read its commits again.
+      return Errors.REBALANCE_IN_PROGRESS;
+    }
+    // Java repeats only what its caller waits for, and so only a real seek back.
+    return origin.getJava() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : REFUSED;
+  }
+
   /** A partition's place in the response. */
   private interface Result {
     void setErrorCode(short code);
@@ -483,9 +492,7 @@ public final class OffsetWriter {
             fenced = true;
             refuse(FencedCommits.MARK);
           }
-          // Java repeats only what its caller waits for, and so only a real seek back.
-          case REWIND ->
-              refuse(pending.origin().getJava() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : REFUSED);
+          case REWIND -> refuse(refusalOfRewind(pending.origin()));
           case REFUSED -> refuse(REFUSED);
           case NOT_FOUND -> {
             isDeleted = true;

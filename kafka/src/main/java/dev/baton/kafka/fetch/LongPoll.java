@@ -337,9 +337,19 @@ final class LongPoll {
       holdOrRefuse(cursor, partition);
     } else if (offset < 0) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
+    } else if (offset < endOffset && startedAtMs < context.rejoins().hushedUntilMs(exchange.client())) {
+      withhold(cursor);
     } else if (offset != endOffset || cursor.endOffset != endOffset) {
       read(cursor, tail, offset);
     }
+  }
+
+  /** The poll ends with the hush, and a consumer that is still there asks again. */
+  private void withhold(Cursor cursor) {
+    long leftMs = context.rejoins().hushedUntilMs(exchange.client()) - broker.scheduler().nowMs();
+    noteEnd(cursor);
+    session.revisit(cursor, Math.max(leftMs, RETRY_MS));
+    due |= leftMs <= 0;
   }
 
   /** Binds the cursor if need be. Null, with the refusal made, if the partition does not exist. */
@@ -604,16 +614,29 @@ final class LongPoll {
         session.queueFirst(share.cursor);
       }
     }
+    PartitionId refused = null;
     for (int i = 0; i < shares.size(); i++) {
-      if (!shares.get(i).batches.isEmpty()) {
-        session.queue(shares.get(i).cursor);
+      Share share = shares.get(i);
+      Tail tail = share.cursor.tail;
+      if (!share.batches.isEmpty()) {
+        session.queue(share.cursor);
+        if (tail != null) {
+          context.rejoins().handed(exchange.client(), tail.partition, share.nextOffset);
+        }
+      } else if (share.error == Errors.NOT_LEADER_OR_FOLLOWER && tail != null) {
+        refused = tail.partition;
       }
     }
     long nowMs = broker.scheduler().nowMs();
     long nextAtMs = context.spacing().nextAnswerAtMs(answer.batches(), answer.bytes(), nowMs);
     // One that has more to read, or an error to act on, comes straight back.
     session.setNextAnswerAtMs(due ? nowMs : nextAtMs);
-    exchange.answer(answer.close(session.id()));
+    var reply = answer.close(session.id());
+    if (refused == null) {
+      exchange.answer(reply);
+    } else {
+      context.rejoins().beforeRefusing(exchange, refused, () -> exchange.answer(reply));
+    }
     whenAnswered.accept(this);
     if (!session.isLasting()) {
       session.close();

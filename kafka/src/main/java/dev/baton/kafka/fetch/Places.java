@@ -1,5 +1,6 @@
 package dev.baton.kafka.fetch;
 
+import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Request;
 import dev.baton.kafka.wire.Client;
@@ -26,6 +27,9 @@ public final class Places {
   /** From being told that it has no commit until it has asked for the end, retries included. */
   private static final long OWED_MS = 10_000;
 
+  /** For how long new fetches get no records once a member is about to be made to rejoin. */
+  private static final long HUSH_MS = 1_000;
+
   /** A place takes up to 400 bytes. */
   private static final int HEAP_BYTES_PER_PLACE = 16 << 10;
 
@@ -45,6 +49,9 @@ public final class Places {
 
   /** Since when a member that has rejoined is owed a place. The oldest is first. */
   private final SequencedMap<Key, Long> owedSinceMs = new LinkedHashMap<>();
+
+  /** Since when each name is hushed. The oldest is first. */
+  private final SequencedMap<String, Long> hushedSinceMs = new LinkedHashMap<>();
 
   private int count;
 
@@ -129,6 +136,10 @@ public final class Places {
       owe(question.getPlaceOf(), partition);
       return OptionalLong.empty();
     }
+    if (question.getWillRejoin()) {
+      hush(question.getPlaceOf());
+      return OptionalLong.empty();
+    }
     if (question.hasWentOnFrom()) {
       wentOn(new Key(question.getPlaceOf(), partition), question.getWentOnFrom());
       return OptionalLong.empty();
@@ -138,10 +149,39 @@ public final class Places {
 
   /** It may have been given a namesake's place, which is a lower one. So only the highest goes. */
   private synchronized void wentOn(Key key, long offset) {
+    remove(key, it -> it.offered() && it.offset() <= offset);
     places.getOrDefault(key, List.of()).stream()
         .max(Comparator.comparingLong(Place::offset))
         .filter(highest -> highest.offset() == offset)
         .ifPresent(highest -> remove(key, highest::equals));
+  }
+
+  /** No more than half of the time, or many namesakes in a long move would starve each other. */
+  private synchronized void hush(String name) {
+    Long lastMs = hushedSinceMs.get(name);
+    if (lastMs != null && nowMs.getAsLong() - lastMs < 2 * HUSH_MS) {
+      return;
+    }
+    hushedSinceMs.putLast(name, nowMs.getAsLong());
+    while (hushedSinceMs.size() > maxPlaces
+        || hushedSinceMs.firstEntry().getValue() < nowMs.getAsLong() - KEEP_MS) {
+      hushedSinceMs.pollFirstEntry();
+    }
+  }
+
+  /** A fetch that began before this time may be from a member that is leaving its session. */
+  synchronized long hushedUntilMs(Client client) {
+    Long sinceMs = hushedSinceMs.isEmpty() ? null : hushedSinceMs.get(nameOf(client));
+    return sinceMs == null ? ClientProfile.NEVER : sinceMs + HUSH_MS;
+  }
+
+  /** The connection's own place, if one is owed and it has fetched since that time. */
+  synchronized OptionalLong own(Client client, PartitionId partition, long sinceMs) {
+    var key = new Key(nameOf(client), partition);
+    return places.getOrDefault(key, List.of()).stream()
+        .filter(it -> isOwed(key) && it.client().equals(client) && it.atMs() >= sinceMs)
+        .mapToLong(Place::offset)
+        .max();
   }
 
   private boolean isOwed(Key key) {

@@ -39,6 +39,14 @@ public final class Rejoins {
   /** By then a consumer has found a partition's new leader, and has its place there. */
   private static final long SETTLING_MS = 5_000;
 
+  /** A consumer that has been away for longer may have had its partition read by another. */
+  private static final long OWN_PLACE_MS = 15_000;
+
+  /** For the records that are on their way to be handled. */
+  private static final long HANDLING_MS = 200;
+
+  private static final short KAFKAJS_FETCH_VERSION = 11;
+
   /** The highest that kafkajs knows. kafka-go asks by a lower one. */
   private static final short LAST_LOOKUP_VERSION = 3;
 
@@ -68,10 +76,53 @@ public final class Rejoins {
   /** Runs the step once the nodes that the member may ask for an end know what it is owed. */
   public void beforeTelling(Client client, OffsetFetchResponseData commits, Runnable step) {
     var gather = new Gather();
-    if (client.profile().hasRejoined() && mayBeForced(client.profile())) {
+    ClientProfile profile = client.profile();
+    // Sarama joins by another connection. A new group of its own has no place in any case.
+    if ((profile.hasRejoined() || goesByConnection(client)) && mayBeForced(profile)) {
       uncommitted(commits).forEach(partition -> owe(Places.nameOf(client), partition, gather));
     }
     gather.then(step);
+  }
+
+  /**
+   * Runs the step that makes a member rejoin once its fetches get no more records. It would drop
+   * those, or fail to commit them.
+   */
+  public void beforeSendingAway(Client client, PartitionId about, Runnable step) {
+    if (!mayBeForced(client.profile())) {
+      step.run();
+      return;
+    }
+    var gather = new Gather();
+    var news = question(Places.nameOf(client)).setWillRejoin(true);
+    for (int node : metadataCache.serving().keySet()) {
+      ask(node, about, news, gather, _ -> {});
+    }
+    gather.then(() -> broker.scheduler().after(HANDLING_MS, step));
+  }
+
+  /** The same for a fetch that is refused, which makes only kafkajs rejoin. */
+  void beforeRefusing(Exchange fetch, PartitionId partition, Runnable step) {
+    Client client = fetch.client();
+    if (fetch.version() != KAFKAJS_FETCH_VERSION || goesByConnection(client)) {
+      step.run();
+    } else {
+      beforeSendingAway(client, partition, step);
+    }
+  }
+
+  /** A fetch that began before this time is to get no records. */
+  long hushedUntilMs(Client client) {
+    return client.profile().has(Trait.REJOINS_TO_FOLLOW)
+        ? places.hushedUntilMs(client)
+        : ClientProfile.NEVER;
+  }
+
+  /** Sarama may commit whatever it is handed, here or in a store of its own. */
+  void handed(Client client, PartitionId partition, long nextOffset) {
+    if (goesByConnection(client)) {
+      places.fetched(client, 0, partition, nextOffset, nextOffset);
+    }
   }
 
   /** The end is -1 if it is not known. */
@@ -99,9 +150,13 @@ public final class Rejoins {
   void findEnd(
       Exchange lookup, int isolationLevel, PartitionId partition, Reply log, LongConsumer done) {
     Client client = lookup.client();
-    boolean byConnection = client.profile().has(Trait.CHECKS_COMMIT_AGAINST_END);
-    if (!client.profile().has(Trait.REJOINS_TO_FOLLOW)
-        || (!byConnection && lookup.version() > LAST_LOOKUP_VERSION)) {
+    if (goesByConnection(client)) {
+      long sinceMs = broker.scheduler().nowMs() - OWN_PLACE_MS;
+      long place = places.own(client, partition, sinceMs).orElse(log.getOffset());
+      done.accept(Math.clamp(place, log.getStartOffset(), log.getOffset()));
+      return;
+    }
+    if (!client.profile().has(Trait.REJOINS_TO_FOLLOW) || lookup.version() > LAST_LOOKUP_VERSION) {
       done.accept(log.getOffset());
       return;
     }
@@ -111,9 +166,9 @@ public final class Rejoins {
     offsets.accept(log.getOffset());
     var gather = new Gather();
     places
-        .owed(name, level, partition, byConnection ? client::equals : Rejoins::mayComeBack)
+        .owed(name, level, partition, Rejoins::mayComeBack)
         .ifPresent(offsets);
-    for (int node : byConnection ? Set.<Integer>of() : formerLeaders(partition)) {
+    for (int node : formerLeaders(partition)) {
       ask(node, partition, question(name).setIsolationLevel(level), gather, offsets);
     }
     gather.then(
@@ -190,6 +245,11 @@ public final class Rejoins {
     return Request.Barrier.newBuilder().setPlaceOf(name);
   }
 
+  /** Sarama must be told no end below its own commit, and a namesake's place could be one. */
+  private static boolean goesByConnection(Client client) {
+    return client.profile().has(Trait.CHECKS_COMMIT_AGAINST_END);
+  }
+
   /** kafka-go hangs up at each rejoin. Another consumer that hangs up at the leader has ended. */
   private static boolean mayComeBack(Client client) {
     return !client.isClosed() || client.profile().mayBeKafkaGo();
@@ -200,9 +260,6 @@ public final class Rejoins {
    * for the end by one level, whichever they fetch by.
    */
   private static int levelOf(Client client, int isolationLevel) {
-    ClientProfile profile = client.profile();
-    return profile.mayBeKafkaGo() || profile.has(Trait.CHECKS_COMMIT_AGAINST_END)
-        ? 0
-        : isolationLevel;
+    return client.profile().mayBeKafkaGo() || goesByConnection(client) ? 0 : isolationLevel;
   }
 }

@@ -1,5 +1,7 @@
 package dev.baton.kafka.shedding;
 
+import dev.baton.core.model.PartitionId;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
@@ -173,6 +175,8 @@ public final class GroupTraffic {
   private void tell(Exchange exchange, ApiMessage request, ApiMessage response) {
     if (response instanceof OffsetFetchResponseData commits) {
       rejoins.beforeTelling(exchange.client(), commits, () -> exchange.answer(commits));
+    } else if (request instanceof HeartbeatRequestData beat && isSentAway(response)) {
+      rejoins.beforeSendingAway(exchange.client(), PartitionId.shardOf(beat.groupId()), () -> exchange.answer(response));
     } else {
       exchange.answer(Operations.allowAll(request, response));
     }
