@@ -231,6 +231,23 @@ final class CommitTest extends RealmFixture {
   }
 
   @Test
+  void norDoesItOnThePartitionsThatHadStoredIt() {
+    Member member = client.join();
+    realm.clock.advance(Committer.GUARD_MS);
+    var both = Connection.commitRequest(member, 0, 1);
+    var first = both.topics().getFirst().partitions().getFirst();
+    both.topics().getFirst().setPartitions(List.of(first, first.duplicate().setPartitionIndex(1)));
+    realm.downIndex = 1;
+    assertThat(client.await(client.sendCommit(both))).isEqualTo(Errors.NONE);
+    realm.downIndex = -1;
+    assertThat(client.commit(member, 2)).isEqualTo(Errors.NONE);
+
+    client.await(client.sendCommit(both));
+
+    assertThat(client.committed()).isEqualTo(2);
+  }
+
+  @Test
   void anAdminsResetAppliesJustAfterAChangeOfCoordinator() {
     client.commit(Member.NONE, 50);
     shard.handOff(realm.two);

@@ -29,6 +29,7 @@ final class FakeRealm {
   long partitionsOpenAtMs = Long.MIN_VALUE;
   boolean catalogDown;
   boolean partitionsDown;
+  int downIndex = -1;
   boolean partitionsFull;
   boolean shardsDown;
 
@@ -75,7 +76,7 @@ final class FakeRealm {
     if (partitionsFull && request.hasWrite()) {
       return Replies.refused("full");
     }
-    return partitionsDown
+    return partitionsDown || partition.index() == downIndex
         ? Replies.of(Status.NO_LEADER)
         : partitions.computeIfAbsent(partition, _ -> new FakePartition()).apply(request);
   }

@@ -209,6 +209,24 @@ class LibrariesTest extends OnFakeRealm {
   }
 
   @Test
+  void aCommitOfFranzGoThatMustBeRepeatedFailsForItsFirstPartitionToo() throws IOException {
+    client.call(hello("kgo"), 3, ApiVersionsResponseData.class);
+    short loading = Errors.COORDINATOR_LOAD_IN_PROGRESS.code();
+    var refused = new OffsetCommitResponsePartition().setPartitionIndex(1).setErrorCode(loading);
+    var mixed =
+        new OffsetCommitResponseTopic()
+            .setName(TOPIC)
+            .setPartitions(List.of(new OffsetCommitResponsePartition(), refused));
+    realm.answerGroupsWith(new OffsetCommitResponseData().setTopics(List.of(mixed)), 8);
+
+    var answer = client.call(new OffsetCommitRequestData(), 8, OffsetCommitResponseData.class);
+
+    assertThat(answer.topics().getFirst().partitions())
+        .extracting(OffsetCommitResponsePartition::errorCode)
+        .containsExactly(loading, loading);
+  }
+
+  @Test
   void offersSaramaALowerProduceAndStillTakesItsZstd() throws IOException {
     var versions = client.call(hello("sarama"), 3, ApiVersionsResponseData.class);
     var zstd = MemoryRecords.withRecords(Compression.zstd().build(), new SimpleRecord(new byte[9]));

@@ -187,6 +187,7 @@ public final class OffsetWriter {
     private boolean superseded;
     private boolean fenced;
     private boolean metDeletedTopic;
+    private boolean mayBeRepeated;
 
     Batch(
         PendingRequest pending,
@@ -235,6 +236,7 @@ public final class OffsetWriter {
       for (Write write : writes) {
         write.last = known.last(write.partition);
         if (write.last == null) {
+          mayBeRepeated = true;
           write.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
         } else if (!committers.mayReplace(group, write.last, pending, generation(), identity)) {
           boolean byAdmin = isByAdmin(write, write.last, identity);
@@ -242,6 +244,7 @@ public final class OffsetWriter {
             committers.doubt(pending);
             return;
           } else if (!byAdmin || !committers.isConfirmed(group, write.last, pending)) {
+            mayBeRepeated = true;
             write.refuse(sequencer.refuseAsLate(pending));
           }
         }
@@ -414,6 +417,13 @@ public final class OffsetWriter {
     }
 
     private void answer() {
+      if (mayBeRepeated) {
+        // Its client repeats the whole of it, with the offsets that have been stored.
+        writes.stream()
+            .map(write -> write.last)
+            .filter(Objects::nonNull)
+            .forEach(last -> last.failed(broker.scheduler().nowMs()));
+      }
       if (superseded) {
         answerSuperseded();
       } else if (request != null) {
@@ -497,10 +507,12 @@ public final class OffsetWriter {
           case NOT_FOUND -> {
             isDeleted = true;
             metDeletedTopic = true;
+            mayBeRepeated = true;
             refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
           }
           default -> {
             requireNonNull(last).failed(broker.scheduler().nowMs());
+            mayBeRepeated = true;
             refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
           }
         }

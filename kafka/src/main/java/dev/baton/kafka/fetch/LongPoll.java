@@ -337,7 +337,8 @@ final class LongPoll {
       holdOrRefuse(cursor, partition);
     } else if (offset < 0) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
-    } else if (offset < endOffset && startedAtMs < context.rejoins().hushedUntilMs(exchange.client())) {
+    } else if (offset < endOffset
+        && startedAtMs < context.rejoins().hushedUntilMs(exchange.client())) {
       withhold(cursor);
     } else if (offset != endOffset || cursor.endOffset != endOffset) {
       read(cursor, tail, offset);

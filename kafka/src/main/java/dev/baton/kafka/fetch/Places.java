@@ -1,9 +1,9 @@
 package dev.baton.kafka.fetch;
 
-import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Request;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientProfile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -165,9 +165,7 @@ public final class Rejoins {
     var offsets = new LongSummaryStatistics();
     offsets.accept(log.getOffset());
     var gather = new Gather();
-    places
-        .owed(name, level, partition, Rejoins::mayComeBack)
-        .ifPresent(offsets);
+    places.owed(name, level, partition, Rejoins::mayComeBack).ifPresent(offsets);
     for (int node : formerLeaders(partition)) {
       ask(node, partition, question(name).setIsolationLevel(level), gather, offsets);
     }

@@ -1,7 +1,6 @@
 package dev.baton.kafka.shedding;
 
 import dev.baton.core.model.PartitionId;
-import org.apache.kafka.common.message.HeartbeatRequestData;
 import dev.baton.core.port.Scheduler;
 import dev.baton.groups.AnswerRooms;
 import dev.baton.groups.GroupApi;
@@ -17,12 +16,15 @@ import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Operations;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -110,7 +112,10 @@ public final class GroupTraffic {
           if (request instanceof OffsetCommitRequestData commit
               && followsByCommits(profile)
               && GroupApi.isServedElsewhere(broker, commit.groupId())) {
-            sendOn((OffsetCommitResponseData) response);
+            failStored((OffsetCommitResponseData) response, Errors.NOT_COORDINATOR.code());
+          } else if (response instanceof OffsetCommitResponseData results
+              && profile.has(Trait.RETRIES_BY_FIRST_PARTITION)) {
+            failWhole(results);
           }
           tell(exchange, request, response);
           if (answer.mustReconnect()) {
@@ -176,7 +181,8 @@ public final class GroupTraffic {
     if (response instanceof OffsetFetchResponseData commits) {
       rejoins.beforeTelling(exchange.client(), commits, () -> exchange.answer(commits));
     } else if (request instanceof HeartbeatRequestData beat && isSentAway(response)) {
-      rejoins.beforeSendingAway(exchange.client(), PartitionId.shardOf(beat.groupId()), () -> exchange.answer(response));
+      rejoins.beforeSendingAway(
+          exchange.client(), PartitionId.shardOf(beat.groupId()), () -> exchange.answer(response));
     } else {
       exchange.answer(Operations.allowAll(request, response));
     }
@@ -219,12 +225,28 @@ public final class GroupTraffic {
         + (rejoins.areLeadersSettling() ? SETTLING_MS : 0);
   }
 
+  /** Kafka gives a coordinator's error to all partitions, but here each is stored by itself. */
+  private static void failWhole(OffsetCommitResponseData response) {
+    resultsOf(response)
+        .map(OffsetCommitResponsePartition::errorCode)
+        .filter(
+            code ->
+                code == Errors.COORDINATOR_LOAD_IN_PROGRESS.code()
+                    || code == Errors.NOT_COORDINATOR.code())
+        .findFirst()
+        .ifPresent(code -> failStored(response, code));
+  }
+
   /** The commit has been stored, in case the client does not repeat it. */
-  private static void sendOn(OffsetCommitResponseData response) {
-    response.topics().stream()
-        .flatMap(topic -> topic.partitions().stream())
+  private static void failStored(OffsetCommitResponseData response, short code) {
+    resultsOf(response)
         .filter(partition -> partition.errorCode() == Errors.NONE.code())
-        .forEach(partition -> partition.setErrorCode(Errors.NOT_COORDINATOR.code()));
+        .forEach(partition -> partition.setErrorCode(code));
+  }
+
+  private static Stream<OffsetCommitResponsePartition> resultsOf(
+      OffsetCommitResponseData response) {
+    return response.topics().stream().flatMap(topic -> topic.partitions().stream());
   }
 
   private static boolean hasFragileCommits(ClientProfile profile) {

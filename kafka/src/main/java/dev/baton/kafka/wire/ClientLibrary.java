@@ -15,6 +15,7 @@ import static dev.baton.kafka.wire.ClientLibrary.Trait.OVERLOOKS_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.PIPELINES_COMMITS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REFRESHES_ON_CLOSE;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REJOINS_TO_FOLLOW;
+import static dev.baton.kafka.wire.ClientLibrary.Trait.RETRIES_BY_FIRST_PARTITION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.RETRIES_LOOKUPS;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REUSES_COORDINATOR_CONNECTION;
 import static dev.baton.kafka.wire.ClientLibrary.Trait.REWINDS_TO_EPOCH_END;
@@ -64,7 +65,13 @@ public enum ClientLibrary {
       Redirection.NONE,
       "it rejoins its group, and a producer holds up retire until its own metadata refresh",
       REJOINS_TO_FOLLOW),
-  FRANZ_GO(Redirection.REFUSE, "", SURVIVES_CLOSE, RETRIES_LOOKUPS),
+  FRANZ_GO(
+      Redirection.REFUSE,
+      "",
+      SURVIVES_CLOSE,
+      RETRIES_LOOKUPS,
+      REUSES_COORDINATOR_CONNECTION,
+      RETRIES_BY_FIRST_PARTITION),
   SARAMA(
       Redirection.REFUSE,
       "a member that commits nothing rejoins its group",
@@ -185,6 +192,9 @@ public enum ClientLibrary {
 
     /** It keeps its connection to a former coordinator, and uses it if its group comes back. */
     REUSES_COORDINATOR_CONNECTION,
+
+    /** It repeats a commit only if the first partition has a coordinator's error. */
+    RETRIES_BY_FIRST_PARTITION,
 
     /** It sends a commit without waiting for the answer to the last. */
     PIPELINES_COMMITS,
