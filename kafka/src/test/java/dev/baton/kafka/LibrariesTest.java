@@ -110,6 +110,22 @@ class LibrariesTest extends OnFakeRealm {
   }
 
   @Test
+  void anEpochBelowTheTopicsFirstGetsNoRecordsAndEndsAtTheStart() throws IOException {
+    write(client, 0, batch(1));
+    write(client, 0, batch(1));
+    realm.run(() -> realm.publish(realm.topic(TOPIC).toBuilder().setFirstEpoch(3).build()));
+    realm.reroute(TOPIC, 0, route -> route.setLeaderEpoch(4));
+    var request = fetch(1);
+    request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(2);
+
+    assertThat(partitions(client.call(request, 12, FetchResponseData.class)).getFirst().errorCode())
+        .isEqualTo(Errors.FENCED_LEADER_EPOCH.code());
+    assertThat(validate(client, 0, 2))
+        .isEqualTo(new EpochEndOffset().setLeaderEpoch(3).setEndOffset(0));
+    assertThat(validate(client, 0, 3).endOffset()).isEqualTo(2);
+  }
+
+  @Test
   void aFollowerDoesNotReadOnFromAPositionInADeletedTopic() throws IOException {
     write(client, 0, batch(1));
     write(client, 0, batch(1));

@@ -8,7 +8,6 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
-import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Topic;
@@ -49,7 +48,7 @@ public final class FirstLegs {
       int seen = partitionsSeen.getOrDefault(topic.getNumber(), 0);
       partitionsSeen.put(topic.getNumber(), topic.getFirstLegsCount());
       for (int index = seen; index < topic.getFirstLegsCount(); index++) {
-        start(new PartitionId(topic.getNumber(), index), topic.getFirstLegs(index));
+        start(new PartitionId(topic.getNumber(), index), topic);
       }
     }
     // A snapshot replaces the whole copy, and may skip a topic's entire life.
@@ -71,8 +70,12 @@ public final class FirstLegs {
     replicas.dropPurged();
   }
 
-  private void start(PartitionId partition, Leg leg) {
-    Snapshot empty = RecoveredState.first(partition, leg);
+  private void start(PartitionId partition, Topic topic) {
+    var start = RecoveredState.first(partition, topic.getFirstLegs(partition.index())).toBuilder();
+    start
+        .getRouteBuilder()
+        .setLeaderEpoch(start.getRoute().getLeaderEpoch() + topic.getFirstEpoch());
+    Snapshot empty = start.build();
     Route first = empty.getRoute();
     host.routes().offer(first);
     if (!Routes.names(first, host.node())

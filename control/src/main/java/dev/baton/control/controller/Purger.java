@@ -21,6 +21,7 @@ import dev.baton.core.state.Floors;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -65,8 +66,12 @@ final class Purger {
   }
 
   private void purge(int topic) {
+    List<Route> routes = routesOf(topic);
     catalog.change(
-        CatalogChange.newBuilder().setPurgeTopic(topic).addAllLastProducers(producersOf(topic)),
+        CatalogChange.newBuilder()
+            .setPurgeTopic(topic)
+            .addAllLastProducers(producersOf(routes))
+            .setNextEpoch(routes.stream().mapToInt(Route::getLeaderEpoch).max().orElse(0) + 1),
         _ -> answered(topic));
   }
 
@@ -107,13 +112,17 @@ final class Purger {
             .allMatch(node -> host.directory().isUp(node) && !Balancer.isWarmingUp(host, node));
   }
 
-  private List<ProducerRange> producersOf(int number) {
+  private List<Route> routesOf(int number) {
     Topic topic = catalog.content().topics().get(number);
+    return IntStream.range(0, topic == null ? 0 : topic.getFirstLegsCount())
+        .mapToObj(index -> host.routes().get(new PartitionId(number, index)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private static List<ProducerRange> producersOf(List<Route> routes) {
     List<ProducerRange> all = new ArrayList<>();
-    for (int index = 0; topic != null && index < topic.getFirstLegsCount(); index++) {
-      Route route = host.routes().get(new PartitionId(number, index));
-      all.addAll(route == null ? List.of() : route.getLastProducersList());
-    }
+    routes.forEach(route -> all.addAll(route.getLastProducersList()));
     return ProducerRanges.union(List.of(), all, ProducerRanges.FEW);
   }
 

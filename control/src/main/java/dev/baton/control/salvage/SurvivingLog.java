@@ -38,9 +38,11 @@ public record SurvivingLog(Snapshot committed, List<Entry> tail) {
    */
   static boolean isBlank(Replica replica) {
     Route route = replica.route();
+    Route first = RecoveredState.first(replica.id(), route.getLeg()).getRoute();
+    // Only the catalog knows the epoch at which a recreated topic starts.
     return replica.state().index() == route.getVersion()
         && replica.tail().isEmpty()
-        && route.equals(RecoveredState.first(replica.id(), route.getLeg()).getRoute());
+        && route.equals(first.toBuilder().setLeaderEpoch(route.getLeaderEpoch()).build());
   }
 
   /**

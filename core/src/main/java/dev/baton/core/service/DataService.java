@@ -57,6 +57,8 @@ final class DataService implements Service {
   /** The catalog knows of a deleted topic of this name only by its idempotent producers. */
   private boolean isKnownAsRecreated;
 
+  private int firstEpoch;
+
   private long lastUnparkedIndex;
 
   DataService(
@@ -90,6 +92,7 @@ final class DataService implements Service {
   void configure(Topic topic) {
     minInSync.configure(TopicSetting.minInSyncReplicas(topic));
     isKnownAsRecreated = topic.getFormerProducersCount() > 0;
+    firstEpoch = topic.getFirstEpoch();
   }
 
   @Override
@@ -309,13 +312,20 @@ final class DataService implements Service {
   /**
    * A consumer that runs while its topic is created anew commits the old topic's position, with an
    * epoch that this partition has not reached. So does an admin who copies offsets from elsewhere,
-   * but never as a member.
+   * but never as a member. Where the catalog knows the old topic's epochs, this one's start above.
    */
   private boolean isOfDeletedTopic(Commit commit) {
+    if (firstEpoch > 0) {
+      return hasPastEpoch(commit) && commit.getOffset() > 0;
+    }
     return hasFutureEpoch(commit)
         && (commit.getGeneration() > 0 || isKnownAsRecreated)
         && IntStream.range(PartitionId.FIRST_USER_TOPIC, replica.id().topic())
             .anyMatch(topic -> host.routes().isPurged(new PartitionId(topic, 0)));
+  }
+
+  private boolean hasPastEpoch(Commit commit) {
+    return commit.getLeaderEpoch() >= 0 && commit.getLeaderEpoch() < firstEpoch;
   }
 
   private boolean hasFutureEpoch(Commit commit) {
@@ -342,8 +352,9 @@ final class DataService implements Service {
             done.accept(reply);
           } else if (commits.fence(fence.getShard()) > fence.getShardEpoch()) {
             done.accept(Replies.of(Status.FENCED));
-          } else if (commit != null && hasFutureEpoch(commit)) {
-            // Given that epoch, Java would drop all Metadata as out of date.
+          } else if (commit != null && (hasFutureEpoch(commit) || hasPastEpoch(commit))) {
+            // Given that epoch, Java would drop all Metadata as out of date, or go back to the
+            // start.
             done.accept(
                 Reply.newBuilder().setCommit(commit.toBuilder().setLeaderEpoch(-1)).build());
           } else {

@@ -155,7 +155,10 @@ public final class CatalogContent implements Content {
               change.getPurgeTopic(),
               maintenance.featureLevel() >= FeatureLevel.FENCES
                   ? change.getLastProducersList()
-                  : List.of());
+                  : List.of(),
+              maintenance.featureLevel() >= FeatureLevel.CLUSTER_LEASES
+                  ? change.getNextEpoch()
+                  : 0);
       case JOIN -> join(change.getJoin());
       case ENLIST -> enlist(change.getEnlist());
       case SET_MOVE -> setMove(change.getSetMove());

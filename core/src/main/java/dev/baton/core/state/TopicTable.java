@@ -103,7 +103,8 @@ public final class TopicTable {
       return Replies.OK;
     }
     Topic former = purged.getOrDefault(topic.getName(), Topic.getDefaultInstance());
-    Topic.Builder created = topic.toBuilder().setNumber(nextNumber++);
+    Topic.Builder created =
+        topic.toBuilder().setNumber(nextNumber++).setFirstEpoch(former.getFirstEpoch());
     return add(
         created.addAllFormerProducers(former.getFormerProducersList()), topic.getFirstLegsCount());
   }
@@ -140,7 +141,7 @@ public final class TopicTable {
     return topic == null ? Replies.OK : put(topic.toBuilder().setDeleting(true).build());
   }
 
-  Reply purge(int number, List<ProducerRange> lastProducers) {
+  Reply purge(int number, List<ProducerRange> lastProducers, int nextEpoch) {
     Topic topic = byNumber.remove(number);
     if (topic != null) {
       hashedByNumber.remove(number);
@@ -149,7 +150,8 @@ public final class TopicTable {
       partitions -= topic.getFirstLegsCount();
       remember(
           topic.getName(),
-          ProducerRanges.union(topic.getFormerProducersList(), lastProducers, ProducerRanges.FEW));
+          ProducerRanges.union(topic.getFormerProducersList(), lastProducers, ProducerRanges.FEW),
+          Math.max(topic.getFirstEpoch(), nextEpoch));
     }
     return Replies.OK;
   }
@@ -161,13 +163,19 @@ public final class TopicTable {
         .addAllPurgedTopics(purged.values());
   }
 
-  private void remember(String name, List<ProducerRange> producers) {
-    if (!producers.isEmpty()) {
-      purged.putLast(
-          name, Topic.newBuilder().setName(name).addAllFormerProducers(producers).build());
+  private void remember(String name, List<ProducerRange> producers, int nextEpoch) {
+    if (producers.isEmpty() && nextEpoch == 0) {
+      return;
     }
-    if (purged.size() > MAX_PURGED_NAMES) {
-      purged.pollFirstEntry();
+    var next = Topic.newBuilder().setName(name).setFirstEpoch(nextEpoch);
+    purged.putLast(name, next.addAllFormerProducers(producers).build());
+    // Names that have no producers must not crowd out those that have.
+    List<Topic> alike =
+        purged.values().stream()
+            .filter(it -> it.getFormerProducersList().isEmpty() == producers.isEmpty())
+            .toList();
+    if (alike.size() > MAX_PURGED_NAMES) {
+      purged.remove(alike.getFirst().getName());
     }
   }
 

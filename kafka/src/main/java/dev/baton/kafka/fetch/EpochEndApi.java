@@ -1,5 +1,7 @@
 package dev.baton.kafka.fetch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
@@ -28,8 +30,9 @@ import org.apache.kafka.common.protocol.Errors;
  * the consumer would seem to have read past it, and would rewind.
  *
  * <p>A partition's epoch only rises, so one that it has never had is of a deleted topic of the same
- * name. That has no end, and the consumer resets its position. librdkafka would not, so it is told
- * that the epoch ends where this log starts, and seeks there.
+ * name. One below the topic's first ends where this log starts, and the consumer seeks there. If
+ * the catalog did not know the deleted topic's epochs, it is a higher one. That has no end, and the
+ * consumer resets its position. librdkafka would not, so it is sent to the start too.
  */
 public final class EpochEndApi {
   private final Mirror broker;
@@ -58,7 +61,13 @@ public final class EpochEndApi {
               MetadataCache.missing(exchange.isCatalogConfirmed(), topic, Uuid.ZERO_UUID);
           answer.setErrorCode(error.code());
         } else if (asked.leaderEpoch() >= 0) {
-          findEnd(exchange, partition, asked.leaderEpoch(), answer, gather);
+          findEnd(
+              exchange,
+              requireNonNull(topic).getFirstEpoch(),
+              partition,
+              asked.leaderEpoch(),
+              answer,
+              gather);
         }
       }
       response.topics().add(topicAnswer);
@@ -68,14 +77,21 @@ public final class EpochEndApi {
 
   /** Through a read barrier, as this node's own replica may end before the consumer's position. */
   private void findEnd(
-      Exchange exchange, PartitionId partition, int epoch, EpochEndOffset answer, Gather gather) {
+      Exchange exchange,
+      int firstEpoch,
+      PartitionId partition,
+      int epoch,
+      EpochEndOffset answer,
+      Gather gather) {
     gather.partStarted();
     broker.call(
         partition,
         Requests.BARRIER,
         reply -> {
           Route route = Replies.isOk(reply) ? broker.route(partition) : null;
-          if (route != null && epoch <= route.getLeaderEpoch()) {
+          if (route != null && epoch < firstEpoch) {
+            answer.setLeaderEpoch(firstEpoch).setEndOffset(reply.getStartOffset());
+          } else if (route != null && epoch <= route.getLeaderEpoch()) {
             // A consumer that has read records which were then lost waits in the gap.
             long end = Math.max(reply.getOffset(), reply.getNextOffset());
             answer.setLeaderEpoch(epoch).setEndOffset(endFor(exchange.client(), end));

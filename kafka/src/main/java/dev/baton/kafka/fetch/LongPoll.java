@@ -321,6 +321,10 @@ final class LongPoll {
       meetLaterEpoch(cursor, partition, route);
       return;
     }
+    if (cursor.leaderEpoch < route.getLeaderEpoch() && isOfDeletedTopic(cursor, partition)) {
+      refuse(cursor, Errors.FENCED_LEADER_EPOCH, null);
+      return;
+    }
     if (erasures.take(partition)) {
       Redirect leader = redirects.of(route);
       refuse(
@@ -343,6 +347,11 @@ final class LongPoll {
     } else if (offset != endOffset || cursor.endOffset != endOffset) {
       read(cursor, tail, offset);
     }
+  }
+
+  private boolean isOfDeletedTopic(Cursor cursor, PartitionId partition) {
+    Topic topic = cursor.leaderEpoch < 0 ? null : broker.catalog().topic(partition.topic());
+    return topic != null && cursor.leaderEpoch < topic.getFirstEpoch();
   }
 
   /** The poll ends with the hush, and a consumer that is still there asks again. */

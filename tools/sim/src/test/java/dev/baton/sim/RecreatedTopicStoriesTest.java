@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
@@ -15,19 +16,47 @@ import dev.baton.core.proto.Token;
 import dev.baton.core.proto.Topic;
 import dev.baton.sim.client.ScriptedProducer;
 import dev.baton.sim.client.TopicAdmin;
+import dev.baton.sim.world.Layout;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Consumers that run while their topic is deleted and created again. */
 class RecreatedTopicStoriesTest extends Stories {
   private static final int MEMBER = 1;
   private static final int NON_MEMBER = 0;
 
-  @Test
-  void aPositionInTheDeletedTopicIsNotStoredInTheNewOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPositionInTheDeletedTopicIsNotStoredInTheNewOne(boolean hadMoved) {
     start(3, 3);
+    if (hadMoved) {
+      changeLeader(Change.HANDOFF);
+    }
+    int oldEpoch = route().getLeaderEpoch();
+    replaceTopicBy("orders");
+    assertThat(route().getLeaderEpoch()).isGreaterThan(oldEpoch);
+
+    assertThat(commit(MEMBER, oldEpoch)).isEqualTo(Status.REFUSED);
+    assertThat(commit(NON_MEMBER, oldEpoch)).isEqualTo(Status.REFUSED);
+    assertThat(commit(MEMBER, route().getLeaderEpoch())).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail("Earlier builds must start a partition at the same epoch, which is zero")
+  void belowLevel5TheirEpochsDifferToo() {
+    start(Layout.of(3, 0), 1, it -> it.foundAt(FeatureLevel.FENCES));
+    int oldEpoch = route().getLeaderEpoch();
+    replaceTopicBy("orders");
+
+    assertThat(route().getLeaderEpoch()).isNotEqualTo(oldEpoch);
+  }
+
+  @Test
+  void belowLevel5AHigherEpochShowsAPositionInTheDeletedTopic() {
+    start(Layout.of(3, 3), 1, it -> it.foundAt(FeatureLevel.FENCES));
     new ScriptedProducer(scenario, partition).store(0);
     changeLeader(Change.HANDOFF);
     int oldEpoch = route().getLeaderEpoch();
