@@ -30,10 +30,15 @@ public final class Places {
   /** For how long new fetches get no records once a member is about to be made to rejoin. */
   private static final long HUSH_MS = 1_000;
 
+  /** Then there is a break, or many namesakes in a long move would starve each other. */
+  private static final long LONGEST_HUSH_MS = 4_000;
+
   /** A place takes up to 400 bytes. */
   private static final int HEAP_BYTES_PER_PLACE = 16 << 10;
 
   private static final int MAX_NAMESAKES = 64;
+
+  private record Hush(long sinceMs, long untilMs) {}
 
   private record Key(String name, PartitionId partition) {}
 
@@ -50,8 +55,8 @@ public final class Places {
   /** Since when a member that has rejoined is owed a place. The oldest is first. */
   private final SequencedMap<Key, Long> owedSinceMs = new LinkedHashMap<>();
 
-  /** Since when each name is hushed. The oldest is first. */
-  private final SequencedMap<String, Long> hushedSinceMs = new LinkedHashMap<>();
+  /** By name. The oldest is first. */
+  private final SequencedMap<String, Hush> hushes = new LinkedHashMap<>();
 
   private int count;
 
@@ -156,23 +161,20 @@ public final class Places {
         .ifPresent(highest -> remove(key, highest::equals));
   }
 
-  /** No more than half of the time, or many namesakes in a long move would starve each other. */
   private synchronized void hush(String name) {
-    Long lastMs = hushedSinceMs.get(name);
-    if (lastMs != null && nowMs.getAsLong() - lastMs < 2 * HUSH_MS) {
-      return;
-    }
-    hushedSinceMs.putLast(name, nowMs.getAsLong());
-    while (hushedSinceMs.size() > maxPlaces
-        || hushedSinceMs.firstEntry().getValue() < nowMs.getAsLong() - KEEP_MS) {
-      hushedSinceMs.pollFirstEntry();
+    long atMs = nowMs.getAsLong();
+    Hush last = hushes.get(name);
+    long sinceMs = last != null && atMs < last.untilMs() + HUSH_MS ? last.sinceMs() : atMs;
+    hushes.putLast(name, new Hush(sinceMs, Math.min(atMs + HUSH_MS, sinceMs + LONGEST_HUSH_MS)));
+    while (hushes.size() > maxPlaces || hushes.firstEntry().getValue().untilMs() < atMs - KEEP_MS) {
+      hushes.pollFirstEntry();
     }
   }
 
   /** A fetch that began before this time may be from a member that is leaving its session. */
   synchronized long hushedUntilMs(Client client) {
-    Long sinceMs = hushedSinceMs.isEmpty() ? null : hushedSinceMs.get(nameOf(client));
-    return sinceMs == null ? ClientProfile.NEVER : sinceMs + HUSH_MS;
+    Hush hush = hushes.isEmpty() ? null : hushes.get(nameOf(client));
+    return hush == null ? ClientProfile.NEVER : hush.untilMs();
   }
 
   /** The connection's own place, if one is owed and it has fetched since that time. */
