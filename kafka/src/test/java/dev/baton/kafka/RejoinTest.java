@@ -119,10 +119,12 @@ class RejoinTest extends OnFakeRealm {
   }
 
   @ParameterizedTest
-  @CsvSource({"2,2", "0,1"})
-  void itsPlaceEndsWithItsConnectionUnlessItIsKafkaGo(int helloVersion, long end) throws Exception {
+  @CsvSource({"2,11,2", "0,10,1"})
+  void itsPlaceEndsWithItsConnectionUnlessItIsKafkaGo(int helloVersion, int fetchVersion, long end)
+      throws Exception {
     consumer.call(new ApiVersionsRequestData(), helloVersion, ApiVersionsResponseData.class);
-    waitThere(IsolationLevel.READ_UNCOMMITTED);
+    consumer.call(fetch(1).setMaxWaitMs(700), fetchVersion, FetchResponseData.class);
+    write(client, 0, batch(1));
     realm.moveGroups();
 
     consumer.close();
@@ -130,6 +132,16 @@ class RejoinTest extends OnFakeRealm {
     rejoin(-1);
 
     assertThat(end(realm.old, "app", IsolationLevel.READ_UNCOMMITTED)).isEqualTo(end);
+  }
+
+  @Test
+  void aiokafkaGetsTheTrueEnd() throws IOException {
+    consumer.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+    waitThere(READ_COMMITTED);
+    realm.moveGroups();
+    rejoin(-1);
+
+    assertThat(end(consumer, READ_COMMITTED, 3)).isEqualTo(2);
   }
 
   @Test

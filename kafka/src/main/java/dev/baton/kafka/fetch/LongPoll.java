@@ -341,8 +341,7 @@ final class LongPoll {
       holdOrRefuse(cursor, partition);
     } else if (offset < 0) {
       refuse(cursor, Errors.OFFSET_OUT_OF_RANGE, null);
-    } else if (offset < endOffset
-        && startedAtMs < context.rejoins().hushedUntilMs(exchange.client())) {
+    } else if (offset < endOffset && startedAtMs < context.rejoins().hushedUntilMs(exchange)) {
       withhold(cursor);
     } else if (offset != endOffset || cursor.endOffset != endOffset) {
       read(cursor, tail, offset);
@@ -356,7 +355,7 @@ final class LongPoll {
 
   /** The poll ends with the hush, and a consumer that is still there asks again. */
   private void withhold(Cursor cursor) {
-    long leftMs = context.rejoins().hushedUntilMs(exchange.client()) - broker.scheduler().nowMs();
+    long leftMs = context.rejoins().hushedUntilMs(exchange) - broker.scheduler().nowMs();
     noteEnd(cursor);
     session.revisit(cursor, Math.max(leftMs, RETRY_MS));
     due |= leftMs <= 0;

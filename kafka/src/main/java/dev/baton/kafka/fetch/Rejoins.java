@@ -104,7 +104,7 @@ public final class Rejoins {
   /** The same for a fetch that is refused, which makes only kafkajs rejoin. */
   void beforeRefusing(Exchange fetch, PartitionId partition, Runnable step) {
     Client client = fetch.client();
-    if (fetch.version() != KAFKAJS_FETCH_VERSION || goesByConnection(client)) {
+    if (!mayRejoin(fetch) || fetch.version() != KAFKAJS_FETCH_VERSION || goesByConnection(client)) {
       step.run();
     } else {
       beforeSendingAway(client, partition, step);
@@ -112,10 +112,8 @@ public final class Rejoins {
   }
 
   /** A fetch that began before this time is to get no records. */
-  long hushedUntilMs(Client client) {
-    return client.profile().has(Trait.REJOINS_TO_FOLLOW)
-        ? places.hushedUntilMs(client)
-        : ClientProfile.NEVER;
+  long hushedUntilMs(Exchange fetch) {
+    return mayRejoin(fetch) ? places.hushedUntilMs(fetch.client()) : ClientProfile.NEVER;
   }
 
   /** Sarama may commit whatever it is handed, here or in a store of its own. */
@@ -129,7 +127,7 @@ public final class Rejoins {
   void fetched(
       Exchange fetch, int isolationLevel, PartitionId partition, long offset, long endOffset) {
     Client client = fetch.client();
-    if (offset < 0 || !client.profile().has(Trait.REJOINS_TO_FOLLOW)) {
+    if (offset < 0 || !mayRejoin(fetch)) {
       return;
     }
     int level = levelOf(client, isolationLevel);
@@ -241,6 +239,13 @@ public final class Rejoins {
 
   private static Request.Barrier.Builder question(String name) {
     return Request.Barrier.newBuilder().setPlaceOf(name);
+  }
+
+  /** aiokafka greets as kafka-go does, and fetches as kafkajs does. It follows with no rejoin. */
+  private static boolean mayRejoin(Exchange fetch) {
+    ClientProfile profile = fetch.client().profile();
+    return profile.has(Trait.REJOINS_TO_FOLLOW)
+        && !(profile.mayBeKafkaGo() && fetch.version() >= KAFKAJS_FETCH_VERSION);
   }
 
   /** Sarama must be told no end below its own commit, and a namesake's place could be one. */
