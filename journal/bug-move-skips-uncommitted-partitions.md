@@ -21,7 +21,12 @@ Groups of two, while 240 partitions each got a first record during three drains.
 
 | Skipped, and given twice | With places for kafkajs alone | Now |
 |---|---|---|
-@TABLE@
+| Sarama 1.45 and 1.50, four groups | 2 to 11, and 0 | 0 and 0 |
+| The same, two that never commit | 15 and 36, and 0 | 0 and 0 |
+| kafka-go from `LastOffset`, two groups | 9 and 19, and 0 | 0 and 0 |
+| kafkajs, three groups | 0, and 4 to 6 | 0 and 0 |
+| kafkajs with `readUncommitted` | 39 and 0 | 0 and 0 |
+| kafkajs that never commits | 0 and 704 | 0 and 119 |
 
 **What failed, or was rejected.**
 

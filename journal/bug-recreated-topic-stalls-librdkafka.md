@@ -25,7 +25,7 @@ An idempotent producer stopped too, as it ignored the hints of the node that it 
 started. `OFFSET_OUT_OF_RANGE` with the first hint was rejected: a member also has the old epoch for a partition that it is given later,
 with a sound commit, and would lose its place.
 
-**What is as on Kafka.** With equal epochs nothing tells the topics apart, so a consumer skips if the new topic passes its position
+**What was as on Kafka,** until [epochs started higher](bug-recreated-topic-equal-epochs.md). With equal epochs nothing tells the topics apart, so a consumer skips if the new topic passes its position
 before it looks. That is the right column, and a race but for the paused consumer. By their sources, librdkafka up to 2.6 ignores the
 first hint, and kafka-go answers "out of range" by waiting for its offset.
 

@@ -1,0 +1,18 @@
+# A consumer skipped a recreated topic's records if the leader epochs were equal
+
+**Found by** the rerun of [an earlier fix](bug-recreated-topic-stalls-librdkafka.md) with no move, where 4 of 8 librdkafka consumers skipped, and on Kafka 2.
+
+**Cause.** Every partition began at epoch 0. A position in the deleted topic then passed for one in the new topic, once that was long enough.
+
+**Fix.** The purge tells the catalog the deleted topic's highest epoch, and a new topic of that name starts above it (`first_epoch`). A fetch with a lower
+epoch is fenced, that epoch is said to end where the log starts, and a commit of it is refused. That is the protocol's own way with a truncated log, so it needs
+nothing of a library but that it validates its position. None of the 8 skipped.
+
+**What remains.** Libraries that send or validate no epoch. Below feature level 5 all builds must start at 0:
+`RecreatedTopicStoriesTest.belowLevel5TheirEpochsDifferToo` is expected to fail.
+
+**Cost.** A field in the catalog, and up to 1,000 more deleted names there. Such a consumer reads the new topic from its start whatever its `auto.offset.reset`, unless
+that forbids resets. An offset that is copied into a recreated topic with a lower epoch is refused.
+
+**Tests.** `RecreatedTopicStoriesTest.aPositionInTheDeletedTopicIsNotStoredInTheNewOne`, which again needs no idempotent producer, and
+`LibrariesTest.anEpochBelowTheTopicsFirstGetsNoRecordsAndEndsAtTheStart`.
