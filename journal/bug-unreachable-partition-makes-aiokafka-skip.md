@@ -10,8 +10,8 @@ partitions, and aiokafka reads only the partitions' codes. So it saw no offsets,
 a coordinator loads, but here an unreachable data partition does it too.
 
 **Fix.** Up to version 7, each partition that was asked for carries the group's error as well. That is done at the node
-that the client reached, so it covers an earlier build's coordinator, and refusals by ACLs or a lapsed lease.
+that the client reached, so it covers an earlier build's coordinator, and refusals by ACLs.
 
 **Cost.** A failed answer is as large as in version 1.
 
-**Test.** `FetchErrorsTest`.
+**Test.** `OffsetFetchErrorsTest.everyPartitionCarriesTheGroupsError`.

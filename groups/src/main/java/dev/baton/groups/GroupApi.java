@@ -6,7 +6,6 @@ import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
 import dev.baton.groups.request.AnswerRoom;
 import dev.baton.groups.request.Asker;
-import dev.baton.groups.request.FetchErrors;
 import dev.baton.groups.routing.CoordinatorLocator;
 import dev.baton.groups.routing.GroupClient;
 import java.util.ArrayDeque;
@@ -114,13 +113,7 @@ public final class GroupApi {
     if (group == null) {
       split(new Sender(client, asker, header), request, done);
     } else {
-      client
-          .queue(PartitionId.shardOf(group), broker, locator)
-          .send(
-              header,
-              request,
-              asker,
-              response -> done.accept(FetchErrors.spread(request, response)));
+      client.queue(PartitionId.shardOf(group), broker, locator).send(header, request, asker, done);
     }
   }
 

@@ -3,10 +3,10 @@ package dev.baton.kafka.access;
 import dev.baton.core.model.Rights;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.Topic;
-import dev.baton.groups.request.FetchErrors;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.OffsetFetchErrors;
 import dev.baton.kafka.wire.Operations;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -222,7 +222,10 @@ final class Authorization {
       var bytes = MessageUtil.toByteBufferAccessor((ApiMessage) request, version());
       var parsed =
           AbstractRequest.parseRequest(exchange.header().apiKey(), version(), bytes).request;
-      return FetchErrors.spread(parsed.data(), parsed.getErrorResponse(error.exception()).data());
+      return OffsetFetchErrors.adapt(
+          exchange.client().profile().library(),
+          parsed.data(),
+          parsed.getErrorResponse(error.exception()).data());
     } catch (RuntimeException malformed) {
       // Whatever Kafka's own checks throw, it must not pass for a broken invariant.
       throw new InvalidRequestException("The request is malformed", malformed);

@@ -11,9 +11,11 @@ import dev.baton.groups.routing.GroupClient;
 import dev.baton.kafka.fetch.Rejoins;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.wire.Client;
+import dev.baton.kafka.wire.ClientLibrary;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
+import dev.baton.kafka.wire.OffsetFetchErrors;
 import dev.baton.kafka.wire.Operations;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -184,7 +186,9 @@ public final class GroupTraffic {
       rejoins.beforeSendingAway(
           exchange.client(), PartitionId.shardOf(beat.groupId()), () -> exchange.answer(response));
     } else {
-      exchange.answer(Operations.allowAll(request, response));
+      ClientLibrary library = exchange.client().profile().library();
+      exchange.answer(
+          OffsetFetchErrors.adapt(library, request, Operations.allowAll(request, response)));
     }
   }
 
