@@ -141,6 +141,18 @@ final class MemberEpochTest extends RealmFixture {
   }
 
   @Test
+  void anEvictedMembersCommitIsRefusedForGoodAndNotAsLate() {
+    var paused = Connection.ofJava(realm.one);
+    var evicted = new Member("first", paused.subscribe("first", TOPIC).memberEpoch());
+    realm.clock.advance(60_000);
+    var next = Connection.ofJava(realm.one);
+    var successor = new Member("second", next.subscribe("second", TOPIC).memberEpoch());
+    assertThat(next.commit(successor, 100)).isEqualTo(Errors.NONE);
+
+    assertThat(paused.commit(evicted, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
   @ExpectedToFail("Java sends no leave if it closes between being sent on and finding the new node")
   void aMemberThatClosesJustAsItIsSentOnDoesNotKeepItsPartitions() {
     var java = Connection.ofJava(realm.one);

@@ -231,6 +231,9 @@ public final class OffsetWriter {
     }
 
     void sendAfterLearning() {
+      if (refusesMember()) {
+        return;
+      }
       Committers.Group known = committers.of(group);
       long identity = identity();
       for (Write write : writes) {
@@ -283,23 +286,49 @@ public final class OffsetWriter {
         if (stores && topicIndex.of(group).getTopicsCount() == 0) {
           kafka.budget().requireForNewcomer();
         }
-        CommitPartitionValidator validator = kafka.validateCommit(pending, request, stores);
-        for (Write write : writes) {
-          Uuid id = TopicIds.of(broker.catalog(), write.topic);
-          validator.validate(write.topic.getName(), id, write.partition.index());
-        }
+        CommitPartitionValidator validator = validateMember(request, stores);
         // Kafka has nothing to validate in the member's current epoch.
         if (!CommitPartitionValidator.NO_OP.equals(validator)) {
           refuseOvertaken();
         }
         return true;
       } catch (ApiException refusal) {
-        Errors error = Errors.forException(refusal);
-        writes.forEach(write -> write.refuse(error));
-        tooLarge.forEach(result -> result.setErrorCode(error.code()));
-        log.answerProven(pending, response);
+        refuseAll(refusal);
         return false;
       }
+    }
+
+    /**
+     * This comes before any retriable refusal. Java would repeat a former member's offsets as a
+     * non-member's or a new member's, and those would be stored.
+     */
+    private boolean refusesMember() {
+      if (request == null || generation() == 0 || writes.isEmpty()) {
+        return false;
+      }
+      try {
+        validateMember(request, /* stores= */ false);
+        return false;
+      } catch (ApiException refusal) {
+        refuseAll(refusal);
+        return true;
+      }
+    }
+
+    private CommitPartitionValidator validateMember(OffsetCommitRequestData asked, boolean stores) {
+      CommitPartitionValidator validator = kafka.validateCommit(pending, asked, stores);
+      for (Write write : writes) {
+        Uuid id = TopicIds.of(broker.catalog(), write.topic);
+        validator.validate(write.topic.getName(), id, write.partition.index());
+      }
+      return validator;
+    }
+
+    private void refuseAll(ApiException refusal) {
+      Errors error = Errors.forException(refusal);
+      writes.forEach(write -> write.refuse(error));
+      tooLarge.forEach(result -> result.setErrorCode(error.code()));
+      log.answerProven(pending, response);
     }
 
     /**
