@@ -6,6 +6,7 @@ import static dev.baton.kafka.Samples.metadata;
 import static dev.baton.kafka.Samples.produce;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.kafka.login.Credentials;
@@ -32,6 +33,7 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirs
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoginTest extends OnSecuredRealm {
   private static final String NONCE = "mine";
@@ -65,6 +67,21 @@ class LoginTest extends OnSecuredRealm {
       assertThat(hung.isClosedByBroker()).isTrue();
       assertThat(working.call(new MetadataRequestData(), 9, MetadataResponseData.class).brokers())
           .isNotEmpty();
+    }
+  }
+
+  /** kafka-python names itself only on its first connection. */
+  @Test
+  @ExpectedToFail(
+      value = "with a client id of its own it looks like an idle Sarama, which a close would harm",
+      withExceptions = AssertionError.class)
+  void freesOneThatHangsOnALaterConnectionToo() throws Exception {
+    try (var hung = new RawClient(realm.old, "own-id")) {
+      assertThat(tryPlain(hung, "\0root\0" + PASSWORD).errorCode()).isZero();
+      Thread.sleep(4_000);
+
+      assertThatIOException()
+          .isThrownBy(() -> hung.call(new MetadataRequestData(), 9, MetadataResponseData.class));
     }
   }
 
