@@ -13,6 +13,9 @@ commits from one loop, so they stay exempt.
 
 **What was rejected.** Guarding kafkajs only after a failed commit: the coordinator does not hear of one that failed at another node.
 
+**Across a rejoin.** The same tester then saw offsets fall with the first commit of the next generation, as each retry takes the current one. A rejoin that
+a change forces now [keeps the generation](bug-move-skips-uncommitted-partitions.md), and so the guard, and no offset fell in one run. A true rebalance still ends it.
+
 **Cost.** As in the last release, its `seek` back is refused for 10 s after a change.
 
 **Test.** `CommitOrderTest`. On real processes no offset fell in two runs.

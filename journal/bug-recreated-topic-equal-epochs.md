@@ -8,6 +8,18 @@
 epoch is fenced, that epoch is said to end where the log starts, and a commit of it is refused. That is the protocol's own way with a truncated log, so it needs
 nothing of a library but that it validates its position. None of the 8 skipped.
 
+Groups that start from the earliest offset had read 50 records of each partition. The topic came back with 30 and with 150, while they ran or stood still. One run of each of the four:
+
+| Runs that skipped or stalled | Baton | Kafka 4.4 |
+|---|---|---|
+| Java 4.4, with either protocol, and 2.8 | 0 of 12 | 7 |
+| librdkafka 2.14 | 0 of 4 | 1 |
+| librdkafka 1.9 | 1 | 1 |
+| kafka-python | 3 | 3 |
+| kafkajs | 1 | 0 |
+| Sarama 1.50 | 2 | 2 |
+| kafka-go | 4 | 4 |
+
 **What remains.** Libraries that send or validate no epoch. Below feature level 5 all builds must start at 0:
 `RecreatedTopicStoriesTest.belowLevel5TheirEpochsDifferToo` is expected to fail.
 
