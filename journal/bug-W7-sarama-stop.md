@@ -14,4 +14,7 @@ No answer of a broker can prevent the failure. In 1.45.1 the first message after
 behind that one are put aside, and `flushRetryBuffers` then sends them without giving them sequences. The library itself fails them, with "message
 out of sequence added to a batch", before any broker sees them. A lull does not help, as the round starts with the next message, however late.
 
+**On Apache Kafka.** Three such producers wrote through a controlled shutdown of one of three brokers of Kafka 4.4. Each failed sends with that same
+message: 232, 1 and 240. With no shutdown none did. That is one run each.
+
 **Test.** `KnownClientFailuresTest.noNodeLeavesAnOldIdempotentSaramaBehind`, which is expected to fail.

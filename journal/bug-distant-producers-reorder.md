@@ -31,4 +31,14 @@ no crossed close. Each passed when it ran alone.
 closes it after 10 s of silence, and a burst that starts in that round trip can change places. Sarama 1.45 has no handshake to measure, so the lull
 in which a drain or `retire` refuses it is still judged as if it were near.
 
-**Test.** `DistantProducersTest`.
+No node can spare the idle producer that close. Java's `NetworkClient` fails a lost connection's requests from the oldest, and
+`RecordAccumulator.reenqueue` puts each batch without sequences at the head of its queue. A refusal takes the same path, so a Kafka broker that
+stops has the same effect.
+
+| Way | Why it is no better |
+|---|---|
+| Tell it first | An answer needs a request, and any other bytes make it drop the connection |
+| Store the batches that cross the close | Their answers cannot be sent, so they are stored twice |
+| Wait for its own refresh | That takes 5 minutes, and may go to any node. Every drain would have to wait so long, where a client may hold one up for 90 s, and SIGTERM for 25 s |
+
+**Test.** `DistantProducersTest`, of which `noBurstCrossesTheCloseOfADormantOne` is expected to fail.

@@ -25,4 +25,12 @@ a failed send, and each way to fail one queues the same retry:
 | Dropping that second copy | It is merged into a new batch with new timestamps, and another producer may send the same values |
 | Changing the broker's address in Metadata | It closes the connection by itself, and the next send fails |
 
-**Test.** `OldSaramaTest.aMoveNeverRefusesIt` and `aNodeThatIsAboutToStopRefusesItOnlyInALull`.
+The reason is the same in each. `brokerProducer.run` hands its buffer to the sending goroutine as soon as that is free, so by the time that a failure
+is handled, the next batch has left the buffer. `handleSuccess` and `handleError` then queue the failed batch, then the buffer, and only later that
+next batch. No broker can keep the buffer empty, as the application fills it.
+
+**On Apache Kafka.** Three such producers wrote through a controlled shutdown of one of three brokers of Kafka 4.4. Each had a message out of order,
+and with their default `acks=1` they lost 114 of 58,512 acknowledged messages. With no shutdown, nothing was amiss. That is one run each.
+
+**Test.** `OldSaramaTest.aMoveNeverRefusesIt` and `aNodeThatIsAboutToStopRefusesItOnlyInALull`. What remains has
+`aDrainRefusesNoBatchThatHasAnotherInFlightBehindIt`, expected to fail.

@@ -13,7 +13,7 @@ a producer may reach two clusters from different ones. The longest wait in one r
 **Rejected.** One allowance of 2 s for all of a connection's partitions, or not waiting for a request that is half sent. Either gives up order
 for the producer whose own link is slow.
 
-**What remains.** The waits still add up, in the 10 s after a change of leader, behind a stream with the same client id. So they do if the old
-leader is up and does not answer.
+**What remains.** The waits still add up, in the 10 s after a change of leader, behind a stream with the same client id. Those for a silent
+old leader all end 10 s after it fell silent.
 
 **Test.** `UnreadWritesTest`.

@@ -16,7 +16,7 @@ processes. They had 80 disconnections, and 1,152 messages were doubled and 64 re
 **Cost.** Those producers wait for the starved node, where they used to leave it in about 2 s. A deposed leader that hears nothing says "unknown"
 1 to 2 s later than before, or after 20 s while it is starved.
 
-**What remains.** A node that gets so little CPU that its links time out is down to its peers, and answers are lost as in any fault.
+**What remained.** A node that got so little CPU that its links timed out [still lost answers](bug-stalled-node-reorders-plain-batches.md).
 One rerun of the case above, in which that happened, doubled nothing and reordered 36 of 1.5 million messages, with 36 retriable errors.
 
 **Test.** `ConnectionTest.butItAnswersAProducerThatWouldStoreItsBatchesAgain`,

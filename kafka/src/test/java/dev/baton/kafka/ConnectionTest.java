@@ -205,6 +205,33 @@ class ConnectionTest extends OnFakeRealm {
     assertThat(Samples.only(client.receive(ProduceResponseData.class)).baseOffset()).isOne();
   }
 
+  @Test
+  void aPlainProducerOutlastsTheLinksThatAStallHasTakenDown() throws IOException {
+    realm.stopClock();
+    client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+    try (var other = new RawClient(realm.old)) {
+      other.call(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+      realm.skipMs(5_000);
+      realm.run(() -> realm.old.cutOff = true);
+      assertThat(other.isEndedByBroker()).isTrue();
+    }
+    realm.run(() -> realm.old.cutOff = false);
+
+    var answer = client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+
+    assertThat(Samples.only(answer).baseOffset()).isOne();
+  }
+
+  @Test
+  void aStarvedNodeThatStaysWithoutLinksDropsItToo() throws Exception {
+    client.call(produce(0, batch(1)), BY_NAME, ProduceResponseData.class);
+    realm.run(() -> realm.old.starved = realm.old.cutOff = realm.old.linksDown = true);
+
+    realm.awaitConnections(realm.old, 0);
+
+    assertThat(client.isEndedByBroker()).isTrue();
+  }
+
   /** {@link FakeRealm#run} would tell the client loops, as a real node does only of urgent news. */
   @Test
   void clientLoopsFindOutByThemselvesThatTheNodeIsCutOff() throws IOException {

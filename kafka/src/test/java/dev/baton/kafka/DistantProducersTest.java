@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Producers without idempotence, whose batches are still on their way when they are sent on. */
 class DistantProducersTest extends OnFakeRealm {
@@ -59,6 +60,25 @@ class DistantProducersTest extends OnFakeRealm {
     realm.skipMs(1_000);
 
     assertThat(client.isClosedByBroker()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an idle producer gets no answer that could pause it, and its node has to stop",
+      withExceptions = AssertionError.class)
+  void noBurstCrossesTheCloseOfADormantOne() throws Exception {
+    connectAndMove("apache-kafka-java", 70);
+    realm.run(() -> realm.old.vacating = true);
+    realm.move(TOPIC, 1);
+    write();
+    pass(3_000);
+    pass(16_000);
+
+    // The close is on its way, and Java queues what it leaves unanswered again in reverse.
+    client.send(produce(0, batch(1)), 8);
+    client.send(produce(0, batch(1)), 8);
+
+    assertThat(client.isClosedByBroker()).isFalse();
   }
 
   @Test

@@ -41,6 +41,7 @@ final class FakeBroker implements Broker, Broker.Topics {
   boolean vacating;
   boolean cutOff;
   boolean starved;
+  boolean linksDown;
   boolean aboutToStop;
   Set<Integer> silentNodes = Set.of();
   Set<PartitionId> lostLeads = Set.of();
@@ -214,6 +215,11 @@ final class FakeBroker implements Broker, Broker.Topics {
   @Override
   public boolean isCutOff() {
     return cutOff;
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return cutOff && (!starved || linksDown);
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sarama before 1.50, with a client id of its own. Any retry can reorder its messages. */
 class OldSaramaTest extends OnFakeRealm {
@@ -39,6 +40,23 @@ class OldSaramaTest extends OnFakeRealm {
 
     assertThat(nextError()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(endOffset(0)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a failed send moves it, and no node can know that nothing is behind that one",
+      withExceptions = AssertionError.class)
+  void aDrainRefusesNoBatchThatHasAnotherInFlightBehindIt() throws Exception {
+    moveAway();
+    realm.run(() -> realm.old.aboutToStop = true);
+
+    // The second is sent before the first's answer is read.
+    send(1);
+    send(1);
+
+    assertThat(nextError())
+        .as("it would retry what it has queued since, ahead of the second")
+        .isEqualTo(Errors.NONE);
   }
 
   @Test

@@ -148,7 +148,12 @@ record NodeBroker(
 
   @Override
   public boolean isCutOff() {
-    if (isStarved() || staleRoutes.isStranded()) {
+    return isStarved() || isIsolated();
+  }
+
+  @Override
+  public boolean isIsolated() {
+    if (staleRoutes.isStranded()) {
       return true;
     }
     List<NodeInfo> cluster = host.directory().nodesOf(host.cluster());

@@ -71,6 +71,11 @@ public interface RealmView {
   /** Whether this node reaches too few of its cluster's nodes, or too slowly, to know anything. */
   boolean isCutOff();
 
+  /** Whether it is cut off by its links, and not only by a want of CPU. */
+  default boolean isIsolated() {
+    return isCutOff();
+  }
+
   /**
    * Whether the node's heartbeats have stopped with its connection still open, or it is too starved
    * of CPU to answer. Asking makes this node watch it for a while, so that a resting link gives the

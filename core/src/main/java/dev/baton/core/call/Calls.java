@@ -61,12 +61,19 @@ public final class Calls {
     long heldSinceMs;
     long heldForMs;
     boolean mayHaveRun;
+
+    /** Null unless it is a batch without sequence numbers. */
+    BatchLines.@Nullable Key line;
+
     Sender sender = Sender.SELF;
 
     /** Only the node that a call starts from sends it round, so that it cannot circle. */
     boolean mayDetour;
 
     boolean detoured;
+
+    /** Takes the answer of the node that it was forwarded to. */
+    Consumer<Reply> onAnswer = _ -> {};
 
     /** When a producer's batch reached this node. Negative for any other call. */
     long producedAtMs = -1;
@@ -90,6 +97,9 @@ public final class Calls {
   private final Map<Integer, Map<Long, Pending>> forwarded = new HashMap<>();
   private final Map<Integer, Integer> resets = new HashMap<>();
   private final DeadPartitions dead;
+  private final BatchLines<Pending> lines = new BatchLines<>(this::resume);
+  private final NumberedCalls numbered;
+  private final FormerLeaders formerLeaders;
   private final long maxHeldBytes;
   private long lastId;
   private int failedDetours;
@@ -102,6 +112,8 @@ public final class Calls {
   public Calls(Host host) {
     this.host = host;
     dead = new DeadPartitions(host.scheduler());
+    numbered = new NumberedCalls(host);
+    formerLeaders = new FormerLeaders(host, numbered);
     maxHeldBytes = Math.max(host.heapBytes() / 8, 8 << 20);
     host.routes()
         .onChange(
@@ -123,8 +135,12 @@ public final class Calls {
   void call(PartitionId partition, Request request, Sender sender, Consumer<Reply> done) {
     var pending = new Pending(++lastId, partition, request, done);
     pending.sender = sender;
+    pending.line = lineOf(pending, host.node());
     // Nothing would put plain batches in order again that went by different ways.
-    pending.mayDetour = !UnsequencedWrites.isUnsequenced(request);
+    pending.mayDetour = pending.line == null;
+    if (request.hasWriter()) {
+      formerLeaders.onOwnBatch(partition, request.getWriter());
+    }
     if (Requests.isProduce(request)) {
       pending.producedAtMs = host.scheduler().nowMs();
     }
@@ -139,6 +155,11 @@ public final class Calls {
   /** Leaves it to another node, which must be up, to take the request to the leader. */
   void callThrough(int node, Route route, Request request, Consumer<Reply> done) {
     forward(new Pending(++lastId, Routes.partition(route), request, done), route, node);
+  }
+
+  /** Runs {@code done} once that node can store no more of the writer's earlier batches. */
+  void awaitFormerLeader(int node, PartitionId partition, int writer, Runnable done) {
+    formerLeaders.await(node, partition, writer, done);
   }
 
   /** The longest that a producer's batch has waited to be stored, since this was last asked. */
@@ -166,12 +187,17 @@ public final class Calls {
   }
 
   public void onCall(Member from, PartitionId partition, Call call) {
-    Consumer<Reply> answer =
-        reply -> {
-          var message = Answer.newBuilder().setId(call.getId()).setReply(reply);
-          host.peers().send(from, PeerMessage.newBuilder().setAnswer(message).build());
-        };
+    Consumer<Reply> answer = accept(from, call);
+    if (answer == null) {
+      return;
+    }
+    if (call.getRequest().hasWriter()
+        && formerLeaders.isFenced(from.getNode(), partition, call.getRequest().getWriter())) {
+      answer.accept(FormerLeaders.OVERTAKEN);
+      return;
+    }
     var pending = new Pending(++lastId, partition, call.getRequest(), answer);
+    pending.line = lineOf(pending, from.getNode());
     pending.minRouteVersion = call.getRouteVersion();
     pending.holdLeftMs = call.getHoldMs();
     if (call.getRequest().getWrite().hasCatalogChange()) {
@@ -182,12 +208,27 @@ public final class Calls {
     admit(pending);
   }
 
+  /** Gives what takes the call's reply, or null if it is a repeat, or ahead of its turn. */
+  @Nullable Consumer<Reply> accept(Member from, Call call) {
+    if (call.getNumber() > 0) {
+      return numbered.accept(from, call);
+    }
+    return reply -> {
+      var message = Answer.newBuilder().setId(call.getId()).setReply(reply);
+      host.peers().send(from, PeerMessage.newBuilder().setAnswer(message).build());
+    };
+  }
+
   public void onAnswer(Member from, Answer answer) {
+    if (answer.getNumber() > 0) {
+      numbered.onAnswer(from, answer);
+      return;
+    }
     Map<Long, Pending> calls = forwarded.get(from.getNode());
     Pending pending = calls == null ? null : calls.remove(answer.getId());
     if (pending != null) {
       failedDetours += pending.detoured && Replies.hadNoEffect(answer.getReply()) ? 1 : 0;
-      finish(pending, answer.getReply());
+      pending.onAnswer.accept(answer.getReply());
     }
   }
 
@@ -195,8 +236,10 @@ public final class Calls {
     resets.merge(node, 1, Integer::sum);
     Map<Long, Pending> lost = forwarded.remove(node);
     if (lost != null) {
-      lost.values().forEach(pending -> retry(pending, Replies.of(Status.OUTCOME_UNKNOWN)));
+      lost.values().forEach(this::onLost);
     }
+    numbered.onReset(node);
+    formerLeaders.onReset(node);
     List.copyOf(held.keySet()).forEach(this::releaseSoon);
   }
 
@@ -219,8 +262,16 @@ public final class Calls {
                             && !UnsequencedWrites.isUnsequenced(call.request))
                 .toList();
         lost.forEach(pending -> calls.remove(pending.id));
-        lost.forEach(pending -> retry(pending, Replies.of(Status.OUTCOME_UNKNOWN)));
+        lost.forEach(this::onLost);
       }
+    }
+  }
+
+  private void onLost(Pending pending) {
+    if (pending.line == null) {
+      retry(pending, Replies.of(Status.OUTCOME_UNKNOWN));
+    } else {
+      pending.onAnswer.accept(Replies.of(Status.OUTCOME_UNKNOWN));
     }
   }
 
@@ -249,12 +300,21 @@ public final class Calls {
       return true;
     }
     Served local = served.get(pending.partition);
+    BatchLines.Key line = pending.line;
+    if (line != null && lines.delays(line, pending.id, pending, placeOf(pending.partition))) {
+      return true;
+    }
     if (local != null) {
       if (!local.term().takesWrites()) {
         return false;
       }
       dead.onSignOfLife(pending.partition);
-      local.service().handle(pending.request, reply -> retry(pending, reply));
+      if (line == null) {
+        local.service().handle(pending.request, reply -> retry(pending, reply));
+      } else {
+        lines.onSent(line, local.term());
+        local.service().handle(pending.request, reply -> leaveLine(line, pending, reply, true));
+      }
       return true;
     }
     Route route = host.routes().get(pending.partition);
@@ -273,6 +333,39 @@ public final class Calls {
     dead.onSignOfLife(pending.partition);
     forward(pending, route, route.getLeader());
     return true;
+  }
+
+  private static BatchLines.@Nullable Key lineOf(Pending pending, int origin) {
+    return UnsequencedWrites.isUnsequenced(pending.request)
+        ? new BatchLines.Key(pending.partition, origin)
+        : null;
+  }
+
+  /** The term or the node that would take the partition's next batch, if any. */
+  private @Nullable Object placeOf(PartitionId partition) {
+    Served local = served.get(partition);
+    if (local != null) {
+      return local.term().takesWrites() ? local.term() : null;
+    }
+    Route route = host.routes().get(partition);
+    return route != null && host.directory().isUp(route.getLeader()) ? route.getLeader() : null;
+  }
+
+  private void leaveLine(BatchLines.Key line, Pending pending, Reply reply, boolean mayReturn) {
+    if (mayReturn && reply.getStatus() == Status.NO_LEADER) {
+      lines.onReturned(line, pending.id, pending);
+    } else {
+      lines.onAnswered(line, pending.id, Replies.isOk(reply));
+      finish(pending, reply);
+    }
+  }
+
+  private void resume(Pending pending, boolean overtaken) {
+    if (overtaken) {
+      finish(pending, noLeader(pending.partition));
+    } else {
+      holdForRetry(pending);
+    }
   }
 
   /** One broken link must not keep a node from a partition. */
@@ -311,7 +404,7 @@ public final class Calls {
 
   private void forward(Pending pending, Route route, int node) {
     Records batch = pending.request.getWrite().getRecords();
-    boolean ignoresTimes = (batch.hasTooFar() || batch.hasPast()) && !settlesTimes(node);
+    boolean ignoresTimes = (batch.hasTooFar() || batch.hasPast()) && isOfEarlierRelease(host, node);
     if (ignoresTimes && batch.hasTooFar()) {
       // As in that node's release, the port's clock alone decides.
       finish(
@@ -322,7 +415,6 @@ public final class Calls {
       return;
     }
     host.observer().on(Observer.Event.CALL_FORWARDED, pending.partition);
-    forwarded.computeIfAbsent(node, _ -> new LinkedHashMap<>()).put(pending.id, pending);
     Call.Builder call =
         Call.newBuilder()
             .setId(pending.id)
@@ -340,16 +432,29 @@ public final class Calls {
         call.getRequestBuilder().getWriteBuilder().getRecordsBuilder().setReceivedBy(host.node());
       }
     }
+    BatchLines.Key line = pending.line;
+    // Another node's batch may come round to this one again, and must not wait for itself then.
+    if (line != null && line.origin() == host.node()) {
+      lines.onSent(line, node);
+      pending.onAnswer = reply -> leaveLine(line, pending, reply, false);
+    } else {
+      pending.onAnswer = reply -> finish(pending, reply);
+    }
+    if (line != null && !isOfEarlierRelease(host, node)) {
+      numbered.send(node, route.getPartition(), call, pending.onAnswer);
+      return;
+    }
+    forwarded.computeIfAbsent(node, _ -> new LinkedHashMap<>()).put(pending.id, pending);
     host.peers()
         .send(
             node,
             PeerMessage.newBuilder().setPartition(route.getPartition()).setCall(call).build());
   }
 
-  /** Whether the node's build reads what a port notes of a batch's scheduled times. */
-  private boolean settlesTimes(int node) {
+  /** Such a node knows neither numbered calls, nor what a port notes of scheduled times. */
+  static boolean isOfEarlierRelease(Host host, int node) {
     NodeInfo info = host.directory().info(node);
-    return info != null && info.getMaxFeatureLevel() >= FeatureLevel.CLUSTER_LEASES;
+    return info == null || info.getMaxFeatureLevel() < FeatureLevel.CLUSTER_LEASES;
   }
 
   /** Tries the next leader if this one has gone, and if a second try can do no harm. */
@@ -358,13 +463,17 @@ public final class Calls {
     pending.mayHaveRun |= unknown;
     if (pending.holdLeftMs > 0
         && (reply.getStatus() == Status.NO_LEADER || (unknown && isRepeatable(pending.request)))) {
-      if (!held.containsKey(pending.partition)) {
-        host.scheduler().after(RETRY_DELAY_MS, () -> release(pending.partition));
-      }
-      hold(pending);
+      holdForRetry(pending);
     } else {
       finish(pending, reply);
     }
+  }
+
+  private void holdForRetry(Pending pending) {
+    if (!held.containsKey(pending.partition)) {
+      host.scheduler().after(RETRY_DELAY_MS, () -> release(pending.partition));
+    }
+    hold(pending);
   }
 
   private void finish(Pending pending, Reply reply) {
@@ -424,7 +533,9 @@ public final class Calls {
     var expired = new ArrayList<Pending>();
     for (Pending pending = calls.poll(); pending != null; pending = calls.poll()) {
       heldBytes -= pending.request.getSerializedSize();
-      pending.holdLeftMs -= nowMs - pending.heldSinceMs;
+      // A batch is not refused for a stall of this node, after which its leader is soon in reach.
+      long mostMs = Requests.isProduce(pending.request) ? 2 * EXPIRY_INTERVAL_MS : Long.MAX_VALUE;
+      pending.holdLeftMs -= Math.min(nowMs - pending.heldSinceMs, mostMs);
       pending.heldForMs += nowMs - pending.heldSinceMs;
       if (pending.holdLeftMs <= 0) {
         expired.add(pending);

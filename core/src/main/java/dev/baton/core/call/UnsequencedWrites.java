@@ -7,39 +7,30 @@ import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.model.Requests;
-import dev.baton.core.proto.Answer;
 import dev.baton.core.proto.Call;
 import dev.baton.core.proto.Member;
-import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Status;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
- * Keeps batches without sequence numbers in order through a handoff. One sent straight to the new
- * leader would overtake those that the old leader is still forwarding, and nothing could tell. So
- * when a partition's leader changes, later batches wait until the earlier ones are answered.
- *
- * <p>The same holds for a producer that turns to the new leader by itself. That node first asks the
- * old one, which answers once all that has reached it is read, forwarded and answered.
+ * Keeps a producer without sequence numbers in order when it turns to a new leader. Its first batch
+ * there would overtake those that the old leader is still forwarding, and nothing could tell. So
+ * that node first asks the old one, which answers once all that has reached it is read, forwarded
+ * and answered.
  */
 public final class UnsequencedWrites {
   private static final class Line {
-    final Queue<Runnable> waiting = new ArrayDeque<>(1);
-    int leaderEpoch;
-    int unanswered;
     long started;
 
     /** The numbers of the batches without an answer, each with what waits for it. */
@@ -75,25 +66,21 @@ public final class UnsequencedWrites {
       calls.onCall(from, partition, call);
       return;
     }
+    Consumer<Reply> answer = calls.accept(from, call);
+    if (answer == null) {
+      return;
+    }
     Request.Barrier question = call.getRequest().getBarrier();
     if (question.hasPlaceOf()) {
       OptionalLong place = places.apply(question, partition);
-      answer(
-          from,
-          call,
+      answer.accept(
           place.isEmpty()
               ? Replies.of(Status.NOT_FOUND)
               : Reply.newBuilder().setOffset(place.getAsLong()).build());
     } else {
       intake.afterUnreadWrites(
-          call.getRequest().getBarrier().getWriter(),
-          () -> afterAnswers(partition, () -> answer(from, call, Replies.OK)));
+          question.getWriter(), () -> afterAnswers(partition, () -> answer.accept(Replies.OK)));
     }
-  }
-
-  private void answer(Member to, Call call, Reply reply) {
-    var answer = Answer.newBuilder().setId(call.getId()).setReply(reply);
-    host.peers().send(to, PeerMessage.newBuilder().setAnswer(answer).build());
   }
 
   public void setPlaces(BiFunction<Request.Barrier, PartitionId, OptionalLong> places) {
@@ -104,11 +91,13 @@ public final class UnsequencedWrites {
     this.intake = intake;
   }
 
-  /** For a barrier that names a node. One that is down has nothing to confirm. */
+  /** For a barrier that names a node. Only one with a writer awaits a node that is down. */
   public void awaitWritesElsewhere(PartitionId partition, Request barrier, Consumer<Reply> done) {
     int node = barrier.getBarrier().getBehindWritesAt();
     Route route = host.routes().get(partition);
-    if (route == null || node == host.node() || !host.directory().isUp(node)) {
+    if (barrier.hasWriter() && !Calls.isOfEarlierRelease(host, node)) {
+      calls.awaitFormerLeader(node, partition, barrier.getWriter(), () -> done.accept(Replies.OK));
+    } else if (route == null || node == host.node() || !host.directory().isUp(node)) {
       host.scheduler().soon(() -> done.accept(Replies.of(Status.NO_LEADER)));
     } else {
       calls.callThrough(node, route, barrier, done);
@@ -117,7 +106,7 @@ public final class UnsequencedWrites {
 
   private void afterAnswers(PartitionId partition, Runnable done) {
     Line line = lines.get(partition);
-    if (line == null || line.open.isEmpty()) {
+    if (line == null) {
       done.run();
     } else {
       line.open.lastEntry().getValue().add(done);
@@ -132,30 +121,15 @@ public final class UnsequencedWrites {
     Line line = lines.computeIfAbsent(partition, _ -> new Line());
     long number = line.started++;
     line.open.put(number, new ArrayList<>());
-    line.waiting.add(
-        () ->
-            calls.call(
-                partition,
-                request,
-                reply -> {
-                  line.unanswered--;
-                  done.accept(reply);
-                  line.close(number);
-                  host.scheduler().soon(() -> advance(partition, line));
-                }));
-    advance(partition, line);
-  }
-
-  private void advance(PartitionId partition, Line line) {
-    Route route = host.routes().get(partition);
-    int leaderEpoch = route == null ? -1 : route.getLeaderEpoch();
-    while (!line.waiting.isEmpty() && (line.unanswered == 0 || line.leaderEpoch == leaderEpoch)) {
-      line.leaderEpoch = leaderEpoch;
-      line.unanswered++;
-      line.waiting.remove().run();
-    }
-    if (line.unanswered == 0) {
-      lines.remove(partition, line);
-    }
+    calls.call(
+        partition,
+        request,
+        reply -> {
+          done.accept(reply);
+          line.close(number);
+          if (line.open.isEmpty()) {
+            lines.remove(partition, line);
+          }
+        });
   }
 }

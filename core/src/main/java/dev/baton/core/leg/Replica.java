@@ -262,6 +262,7 @@ public final class Replica {
     Route before = route();
     report(Observer.Event.SNAPSHOT_INSTALLED);
     persistent.install(snapshot);
+    persistent.unsettled().onInstalled(snapshot);
     noteChange();
     afterAdvancing(before);
   }

@@ -1,8 +1,11 @@
 package dev.baton.core.leg;
 
+import dev.baton.core.model.Ballot;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Status;
+import dev.baton.core.state.TermHistory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -10,7 +13,8 @@ import java.util.function.Consumer;
 /**
  * Batches without sequence numbers that were appended in a term that has ended. The next leader
  * mostly commits them, and a producer that is told "unknown" stores them again. So their answers
- * wait a little for this replica to fold in their places.
+ * wait a little for this replica to fold in their places. One whose place has gone to another entry
+ * has had no effect, and is sent on to that leader.
  */
 final class UnsettledWrites {
   private static final long WAIT_MS = 1_000;
@@ -21,6 +25,8 @@ final class UnsettledWrites {
   private static final long STARVED_WAIT_MS = 20_000;
 
   private static final Reply UNKNOWN = Replies.of(Status.OUTCOME_UNKNOWN);
+
+  private static final Reply DISPLACED = Replies.of(Status.NO_LEADER);
 
   private record Write(long index, long leg, long term, long sinceMs, Consumer<Reply> done) {}
 
@@ -50,8 +56,22 @@ final class UnsettledWrites {
       if (index < first.index() && !ofLaterTerm) {
         return;
       }
-      answerFirst(index == first.index() && ofItsTerm ? outcome : UNKNOWN);
+      answerFirst(index > first.index() ? UNKNOWN : ofItsTerm ? outcome : DISPLACED);
     }
+  }
+
+  /** By then all that the snapshot vouches for has been folded in. */
+  void onInstalled(Snapshot snapshot) {
+    long index = snapshot.getIndex();
+    var committed = new TermHistory(snapshot);
+    while (!writes.isEmpty() && writes.getFirst().index() <= index) {
+      Write first = writes.getFirst();
+      Ballot stored = committed.at(first.index());
+      boolean mayBeIt = stored.equals(Ballot.NONE) || stored.is(first.leg(), first.term());
+      answerFirst(mayBeIt ? UNKNOWN : DISPLACED);
+    }
+    Ballot last = committed.at(index);
+    onFolded(index, last.leg(), last.term(), UNKNOWN);
   }
 
   private void expireLater() {

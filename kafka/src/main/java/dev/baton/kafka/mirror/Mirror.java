@@ -257,6 +257,11 @@ public final class Mirror implements RealmView {
     return nodes.cutOff();
   }
 
+  @Override
+  public boolean isIsolated() {
+    return nodes.isolated();
+  }
+
   /** Whether it was starved when it last said if it is cut off. */
   public boolean wasStarved() {
     return nodes.starved();

@@ -23,6 +23,7 @@ record NodesSnapshot(
     boolean aboutToStop,
     boolean slow,
     boolean starved,
+    boolean isolated,
     boolean cutOff) {
 
   static NodesSnapshot of(Broker broker, Set<Integer> silent) {
@@ -38,6 +39,7 @@ record NodesSnapshot(
         broker.isAboutToStop(),
         broker.isSlow(),
         broker.isStarved(),
+        broker.isIsolated(),
         broker.isCutOff());
   }
 }

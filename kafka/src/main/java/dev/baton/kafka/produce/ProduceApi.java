@@ -207,7 +207,7 @@ public final class ProduceApi {
       if (shed(write, partition)) {
         partDone();
       } else {
-        call(write, partition, write.request());
+        call(write, partition, ProducerTraffic.signed(exchange.client(), write.request()));
       }
     }
 

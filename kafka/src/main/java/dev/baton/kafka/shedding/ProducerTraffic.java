@@ -37,7 +37,7 @@ public final class ProducerTraffic {
   /** For batches that are still on their way to the old leader, of which no node can know. */
   private static final long HEAD_START_MS = 100;
 
-  /** The longest wait for the old leader's confirmation. Writes may stall for only 3 s. */
+  /** The longest wait for that confirmation, for a producer that is not known to need it. */
   static final long CONFIRMATION_MS = 2_000;
 
   /** A timer is set this much later than the silence that it is to find complete. */
@@ -112,16 +112,32 @@ public final class ProducerTraffic {
     }
   }
 
+  /** Names the writer of a plain batch, if a later one of its may go another way meanwhile. */
+  public static Request signed(Client client, Request request) {
+    return overtakesItself(client)
+        ? request.toBuilder().setWriter(UnreadWrites.writerOf(client)).build()
+        : request;
+  }
+
+  /** The others have one batch of a partition in flight, or keep to a node until it fails them. */
+  static boolean overtakesItself(Client client) {
+    return switch (client.profile().library()) {
+      case JAVA, LIBRDKAFKA, KAFKA_PYTHON, NAMED -> true;
+      default -> false;
+    };
+  }
+
   private void afterFormerLeaders(Client client, PartitionId partition, Runnable release) {
-    Scheduler.Timer limit = scheduler.after(CONFIRMATION_MS, release);
+    Scheduler.Timer limit =
+        overtakesItself(client) ? () -> {} : scheduler.after(CONFIRMATION_MS, release);
     var gather = new Gather();
     for (int node : redirects.formerLeaders(partition)) {
       var barrier =
           Request.Barrier.newBuilder()
               .setBehindWritesAt(node)
               .setWriter(UnreadWrites.writerOf(client));
-      broker.call(
-          partition, Request.newBuilder().setBarrier(barrier).build(), gather.part(_ -> {}));
+      Request question = Request.newBuilder().setBarrier(barrier).build();
+      broker.call(partition, signed(client, question), gather.part(_ -> {}));
     }
     gather.then(
         () -> {

@@ -11,6 +11,12 @@ import java.util.function.Consumer;
 
 /** The clients that are connected to one client loop. */
 public final class Clients {
+  private static final long RELINK_MS = 1_000;
+  private static final long STARVED_RELINK_MS = 10_000;
+
+  /** Of a longer time between two looks, the rest was a stall, in which no link could come up. */
+  private static final long LOOK_MS = 250;
+
   private final Mirror broker;
   private final Scheduler scheduler;
   private final CatalogChecks catalogChecks;
@@ -19,6 +25,8 @@ public final class Clients {
   private final ConnectionPhase firstPhase;
   private final RefusalLog log = new RefusalLog(Clients.class);
   private Consumer<Client> connectListener = _ -> {};
+  private long isolatedMs;
+  private long lookedAtMs;
 
   public Clients(Mirror broker, ConnectionPhase firstPhase) {
     this.firstPhase = firstPhase;
@@ -28,11 +36,18 @@ public final class Clients {
     this.answerTurns = new AnswerTurns(scheduler);
   }
 
-  /** While the node is cut off it has no clients, but for those that a starved one keeps. */
+  /**
+   * While the node is cut off it has no clients. But a node that has stalled loses its links for a
+   * moment, so producers that a close would harm are kept until that has lasted.
+   */
   public void followCutOff() {
+    long nowMs = scheduler.nowMs();
+    isolatedMs = broker.isIsolated() ? isolatedMs + Math.min(nowMs - lookedAtMs, LOOK_MS) : 0;
+    lookedAtMs = nowMs;
     if (broker.isCutOff()) {
+      boolean lasting = isolatedMs > (broker.wasStarved() ? STARVED_RELINK_MS : RELINK_MS);
       for (Client client : connected) {
-        if (!broker.wasStarved() || losesOnlyTime(client)) {
+        if (lasting || losesOnlyTime(client)) {
           client.hangUp();
         }
       }

@@ -2,6 +2,7 @@ package dev.baton.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
@@ -15,6 +16,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a producer is told of a batch that is on its way into the log. */
 class BatchesInDoubtStoriesTest extends Stories {
@@ -30,13 +34,35 @@ class BatchesInDoubtStoriesTest extends Stories {
   }
 
   @Test
-  void butNotOneWhosePlaceHasGoneToAnother() {
+  void andSendsOnOneWhosePlaceHasGoneToAnother() {
     start(3, 0);
 
     Reply reply = writeAcrossADeposal(lose((_, _, it) -> appending(Entry::hasRecords).test(it)));
 
-    assertThat(reply.getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
-    assertThat(scenario.readAll(partition)).hasSize(1);
+    assertThat(reply.getStatus()).isEqualTo(Status.OK);
+    assertThat(reply.getOffset()).as("behind the other").isOne();
+    assertThat(scenario.readAll(partition)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void plainBatchesKeepTheirOrderThroughAStallOfTheirLeader(int moreMs) {
+    start(3, 0);
+
+    assertThat(writeThroughAStall(moreMs))
+        .allMatch(Replies::isOk)
+        .extracting(Reply::getOffset)
+        .isSorted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it no longer folds the log in, and cannot learn what became of its last batches",
+      withExceptions = AssertionError.class)
+  void andThroughOneInWhichItIsReplaced() {
+    start(6, 0);
+
+    assertThat(writeThroughAStall(4_000)).allMatch(Replies::isOk);
   }
 
   @Test
@@ -64,6 +90,34 @@ class BatchesInDoubtStoriesTest extends Stories {
     assertThat(producer.findRetry(3)).map(Reply::getStatus).contains(Status.NOT_YET);
     producer.store(2);
     assertThat(producer.findRetry(3)).map(Reply::getStatus).contains(Status.OK);
+  }
+
+  /** Batches come before the stall, in it, and as the node finds out that it is deposed. */
+  private List<Reply> writeThroughAStall(int moreMs) {
+    Machine stalled = leader();
+    List<Reply> replies = new ArrayList<>();
+    var batches = new ScriptedProducer(scenario, partition);
+    Runnable write =
+        () -> {
+          int place = replies.size();
+          replies.add(Replies.of(Status.NOT_YET));
+          batches.postPlain(place, stalled, reply -> replies.set(place, reply));
+        };
+    Wires.Mend loss = lose((_, _, it) -> appending(Entry::hasRecords).test(it));
+    write.run();
+    scenario.runFor(50);
+    depose(Machine::pause);
+    loss.mend();
+    write.run();
+    new ScriptedProducer(scenario, partition).store(0);
+    scenario.runFor(moreMs);
+    stalled.resume();
+    for (int i = 0; i < 50; i++) {
+      write.run();
+      scenario.runFor(1);
+    }
+    scenario.runFor(5_000);
+    return replies;
   }
 
   private Wires.Mend lose(Wires.Filter which) {

@@ -60,6 +60,13 @@ public final class ScriptedProducer {
     sending(sequence, _ -> {}).accept(leader, _ -> {});
   }
 
+  /** Hands the batch to that node without its id, behind those that it was handed before. */
+  public void postPlain(int sequence, Machine to, Consumer<Reply> done) {
+    Request write =
+        Requests.write(Entry.newBuilder().setRecords(recordsOf(sequence).clearProducerId()));
+    to.process().run(() -> to.process().broker().call(partition, write, done));
+  }
+
   /** Asks the leader whether the batch is stored, as a port does that would refuse it. */
   public Optional<Reply> findRetry(int sequence) {
     var find = Request.newBuilder().setFindRetry(recordsOf(sequence).clearPayload()).build();

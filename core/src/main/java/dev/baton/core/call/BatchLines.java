@@ -1,0 +1,79 @@
+package dev.baton.core.call;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.model.PartitionId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps batches without sequence numbers in order while their partition changes leader. All that
+ * are under way are at one place: a term of this node, or another node. One for any other place
+ * waits until they are answered, as they may yet be stored, or come back to be sent on.
+ *
+ * @param <T> a batch
+ */
+final class BatchLines<T> {
+  /** The batches of a partition that came from one node. */
+  record Key(PartitionId partition, int origin) {}
+
+  interface Resumer<T> {
+    /** Called in the batches' order. One that is overtaken must not be stored any more. */
+    void resume(T batch, boolean overtaken);
+  }
+
+  private static final class Line<T> {
+    final NavigableMap<Long, T> waiting = new TreeMap<>();
+    final Object place;
+    int underWay;
+    long lastStored;
+
+    Line(Object place) {
+      this.place = place;
+    }
+  }
+
+  private final Map<Key, Line<T>> lines = new HashMap<>();
+  private final Resumer<T> resumer;
+
+  BatchLines(Resumer<T> resumer) {
+    this.resumer = resumer;
+  }
+
+  /**
+   * Keeps the batch and returns true, unless it may go to that place now.
+   *
+   * @param number rises in the order of arrival
+   * @param place null if it has none
+   */
+  boolean delays(Key key, long number, T batch, @Nullable Object place) {
+    Line<T> line = lines.get(key);
+    if (line == null || (line.waiting.isEmpty() && line.place.equals(place))) {
+      return false;
+    }
+    line.waiting.put(number, batch);
+    return true;
+  }
+
+  void onSent(Key key, Object place) {
+    lines.computeIfAbsent(key, _ -> new Line<>(place)).underWay++;
+  }
+
+  /** The batch had no effect, and is to be sent again. */
+  void onReturned(Key key, long number, T batch) {
+    requireNonNull(lines.get(key)).waiting.put(number, batch);
+    onAnswered(key, number, false);
+  }
+
+  void onAnswered(Key key, long number, boolean stored) {
+    Line<T> line = requireNonNull(lines.get(key));
+    line.lastStored = Math.max(line.lastStored, stored ? number : 0);
+    if (--line.underWay == 0) {
+      lines.remove(key);
+      line.waiting.forEach((waited, batch) -> resumer.resume(batch, waited < line.lastStored));
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.baton.core.call;
+
+import dev.baton.core.leg.Host;
+import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Replies;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Call;
+import dev.baton.core.proto.Reply;
+import dev.baton.core.proto.Request;
+import dev.baton.core.proto.Status;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The nodes that may still have plain batches of a producer which now writes here.
+ *
+ * <p>Its first batch waits until such a node confirms that it has none, even through a stall of
+ * that node. If the producer writes without a confirmation, the node is <em>fenced</em>: until it
+ * does confirm, all that it forwards for that producer is refused, as a deposed Kafka leader's is.
+ */
+final class FormerLeaders {
+  static final Reply OVERTAKEN =
+      Replies.of(Status.NOT_YET, "later batches may have been stored while this one was held up");
+
+  /** A node that never comes back never confirms. */
+  private static final int MAX_FENCES = 10_000;
+
+  private record Key(int node, PartitionId partition, int writer) {}
+
+  private final Host host;
+  private final NumberedCalls numbered;
+  private final SequencedSet<Key> fenced = new LinkedHashSet<>();
+  private final Set<Key> beingLifted = new HashSet<>();
+  private final Set<Integer> silent = new LinkedHashSet<>();
+
+  FormerLeaders(Host host, NumberedCalls numbered) {
+    this.host = host;
+    this.numbered = numbered;
+  }
+
+  /** Runs {@code done} once the node has confirmed, or is fenced. */
+  void await(int node, PartitionId partition, int writer, Runnable done) {
+    var wait = new Wait(new Key(node, partition, writer), done);
+    long leftMs = numbered.patienceMs(node) - host.directory().downForMs(node);
+    wait.limit = host.scheduler().after(Math.max(leftMs, 0), () -> wait.end(false));
+    if (leftMs > 0) {
+      ask(wait.key, reply -> wait.end(Replies.isOk(reply)));
+    }
+  }
+
+  /** A producer that leaves a silent node at its own timeout comes too late to be awaited. */
+  void onOwnBatch(PartitionId partition, int writer) {
+    for (int node : silent) {
+      if (host.directory().downForMs(node) >= NumberedCalls.STALL_MS) {
+        fence(new Key(node, partition, writer));
+      }
+    }
+  }
+
+  boolean isFenced(int node, PartitionId partition, int writer) {
+    return !fenced.isEmpty() && fenced.contains(new Key(node, partition, writer));
+  }
+
+  void onReset(int node) {
+    if (host.directory().isUp(node)) {
+      silent.remove(node);
+      List.copyOf(fenced).stream().filter(key -> key.node() == node).forEach(this::lift);
+    } else if (host.peers().isSilent(node)) {
+      silent.add(node);
+    }
+  }
+
+  private void fence(Key key) {
+    if (fenced.add(key)) {
+      if (fenced.size() > MAX_FENCES) {
+        fenced.removeFirst();
+      }
+      lift(key);
+    }
+  }
+
+  private void lift(Key key) {
+    if (!host.directory().isUp(key.node()) || !beingLifted.add(key)) {
+      return;
+    }
+    if (Calls.isOfEarlierRelease(host, key.node())) {
+      // Its port names no writer, so there is nothing to refuse.
+      beingLifted.remove(key);
+      fenced.remove(key);
+      return;
+    }
+    ask(
+        key,
+        reply -> {
+          beingLifted.remove(key);
+          if (Replies.isOk(reply)) {
+            fenced.remove(key);
+          }
+        });
+  }
+
+  private void ask(Key key, Consumer<Reply> done) {
+    var question = Request.Barrier.newBuilder().setBehindWritesAt(key.node());
+    var request = Request.newBuilder().setBarrier(question.setWriter(key.writer()));
+    numbered.send(
+        key.node(), key.partition().packed(), Call.newBuilder().setRequest(request), done);
+  }
+
+  private final class Wait {
+    final Key key;
+    final Runnable done;
+    Scheduler.Timer limit = () -> {};
+    boolean over;
+
+    Wait(Key key, Runnable done) {
+      this.key = key;
+      this.done = done;
+    }
+
+    void end(boolean confirmed) {
+      if (!over) {
+        over = true;
+        limit.cancel();
+        if (!confirmed) {
+          fence(key);
+        }
+        done.run();
+      }
+    }
+  }
+}
