@@ -13,7 +13,7 @@ minority, more stop the partition, `status` says why, and `recover` goes on from
 |---|---|
 | No tool copies a file's time of birth | `Origin` notes it. A copy that lies where the original did gets another id |
 | The operator knows | An empty file named `restored` has the same effect |
-| A node that kept running, in a linked cluster or as a member, has seen the journal further on | It tells the restarted node (`JournalWitness`). A leg with most members told holds no election. Each tells of its journal twice a second, and the evidence is only in memory |
+| A node that kept running, in a linked cluster or as a member, has seen the journal further on | It tells the restarted node (`JournalWitness`). A leg with most members told holds no election. Each tells of its journal twice a second, and a node that is told [writes that down](bug-restart-forgets-turned-back-disk.md) |
 | A client's leader epoch | None beyond refusing that client. It counts leaders, not writes, and any client could stop a cluster with it |
 
 **Cost.** Two restored members of three now wait for `recover`. They used to follow the third, which may have lagged. So does

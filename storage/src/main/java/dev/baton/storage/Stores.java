@@ -32,6 +32,7 @@ final class Stores implements DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(Stores.class);
   private static final String ASIDE = "-aside-";
   private static final String SCRUB_FILE = "scrub";
+  private static final String TURN_BACK_FILE = "turn-back";
 
   private final Disk disk;
   private final Disk folder;
@@ -47,6 +48,8 @@ final class Stores implements DataFolder {
 
   private final Set<RecordStore> proved = new LinkedHashSet<>();
   private final ScrubMark scrubMark;
+  private final List<Long> runsSinceTurnBack = new ArrayList<>();
+  private volatile long[] runsToSave = {};
   private StoreOwner owner;
 
   Stores(Disk disk, long diskId, StoreFormat format, StorageSettings settings, Workers workers)
@@ -78,6 +81,14 @@ final class Stores implements DataFolder {
             .loadIfSound(disk, SCRUB_FILE)
             .map(fields -> new ScrubMark(PartitionId.unpack(fields.getLong()), fields.getLong()))
             .orElse(ScrubMark.START);
+    FileKind.TURN_BACK
+        .loadIfSound(disk, TURN_BACK_FILE)
+        .ifPresent(
+            fields -> {
+              while (fields.hasRemaining()) {
+                runsSinceTurnBack.add(fields.getLong());
+              }
+            });
   }
 
   BufferedStore current() {
@@ -132,6 +143,17 @@ final class Stores implements DataFolder {
   }
 
   @Override
+  public List<Long> runsSinceTurnBack() {
+    return runsSinceTurnBack;
+  }
+
+  @Override
+  public void saveRunsSinceTurnBack(List<Long> incarnations) {
+    runsToSave = incarnations.stream().mapToLong(it -> it).toArray();
+    workers.inBackground(this::writeRuns);
+  }
+
+  @Override
   public ScrubMark scrubMark() {
     return scrubMark;
   }
@@ -143,6 +165,11 @@ final class Stores implements DataFolder {
 
   private synchronized void write(ScrubMark mark) throws IOException {
     FileKind.save(disk, SCRUB_FILE, FileKind.SCRUB_MARK.header(mark.key().packed(), mark.offset()));
+  }
+
+  /** Background tasks keep no order, so each writes the latest. */
+  private synchronized void writeRuns() throws IOException {
+    FileKind.save(disk, TURN_BACK_FILE, FileKind.TURN_BACK.header(runsToSave));
   }
 
   private String unusedName() throws IOException {

@@ -61,6 +61,7 @@ import dev.baton.core.peer.Peers;
 import dev.baton.core.peer.Probes;
 import dev.baton.core.peer.RouteTable;
 import dev.baton.core.peer.StaleRoutes;
+import dev.baton.core.peer.TurnBack;
 import dev.baton.core.port.DataFolder;
 import dev.baton.core.port.Journal;
 import dev.baton.core.port.Network;
@@ -122,6 +123,7 @@ public final class Node {
   private final Replicas replicas;
   private final Checkpointer checkpointer;
   private final DiskWatch diskWatch;
+  private final TurnBack turnBack;
   private final Calls calls;
   private final UnsequencedWrites unsequenced;
   private final SharedState shared;
@@ -173,6 +175,7 @@ public final class Node {
     replicas = new Replicas(host, config.relaySettings(), new FromReplicas());
     checkpointer = new Checkpointer(host, replicas, config.checkpointBytes());
     diskWatch = new DiskWatch(scheduler, host.journal(), directory, peers, host.observer());
+    turnBack = new TurnBack(scheduler, directory, peers, routes, ports.folder());
     calls = new Calls(host);
     unsequenced = new UnsequencedWrites(host, calls);
     shared = new SharedState(host, replicas, calls);
@@ -256,6 +259,7 @@ public final class Node {
   public void start() {
     running = gate.isOpen() && lifecycle.mayStart();
     if (running) {
+      turnBack.start();
       replicas.start();
       replicas.all().forEach(this::onAdvanced);
       checkpointer.start();

@@ -1,6 +1,7 @@
 package dev.baton.core.leg;
 
 import dev.baton.core.peer.NodeDirectory;
+import dev.baton.core.peer.TurnBack;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeState;
@@ -42,16 +43,18 @@ public final class Quorum {
   }
 
   /**
-   * Whether most members have restarted on disks that a peer has seen further on. They have their
-   * named ids, but together they may lack what they had acknowledged.
+   * Whether most members are on other disks, or on ones that a peer has seen further on. Those have
+   * their named ids, but may lack what they had acknowledged just the same.
    */
   static boolean isTurnedBack(Leg leg, NodeDirectory directory) {
     int count = 0;
     for (Member named : leg.getMembersList()) {
+      Member actual = directory.incarnation(named.getNode());
       NodeState state = directory.nodeState(named.getNode());
-      if (state != null
-          && state.getTurnedBack()
-          && !named.equals(directory.incarnation(named.getNode()))) {
+      if (actual != null
+          && state != null
+          && named.getDisk() != 0
+          && (actual.getDisk() != named.getDisk() || TurnBack.isBefore(named, state))) {
         count++;
       }
     }

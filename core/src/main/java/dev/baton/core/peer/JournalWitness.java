@@ -12,9 +12,13 @@ final class JournalWitness {
   private Member seen = Member.getDefaultInstance();
   private long position;
 
+  /** Of the run before the one seen, which may have been admitted before it could be told. */
+  private long earlierPosition;
+
   /** A run that is not admitted may start again, and must then be told again. */
   void note(Member peer, NodeState state) {
     if (NodeDirectory.takesPart(state)) {
+      earlierPosition = positionBefore(peer);
       seen = peer;
       position = state.getDurablePosition();
     }
@@ -22,6 +26,9 @@ final class JournalWitness {
 
   /** How far another run had come on the same disk, or zero. */
   long positionBefore(@Nullable Member peer) {
-    return peer != null && peer.getDisk() == seen.getDisk() && !peer.equals(seen) ? position : 0;
+    if (peer == null || peer.getDisk() != seen.getDisk()) {
+      return 0;
+    }
+    return peer.equals(seen) ? earlierPosition : position;
   }
 }

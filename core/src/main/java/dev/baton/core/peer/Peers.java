@@ -67,6 +67,7 @@ public final class Peers {
   private long beats;
   private long startedAtMs = Long.MAX_VALUE;
   private long startPosition = Long.MAX_VALUE;
+  private Runnable onTurnedBack = () -> {};
 
   private boolean aside;
   private boolean dire;
@@ -173,6 +174,11 @@ public final class Peers {
     startPosition = position;
   }
 
+  /** Runs at most once, when a peer has heard of more journal than that. */
+  void whenTurnedBack(Runnable action) {
+    onTurnedBack = action;
+  }
+
   /** While a node stands aside, all its links are down at both ends. */
   void setAside(boolean aside) {
     if (this.aside != aside) {
@@ -230,9 +236,9 @@ public final class Peers {
     link.clock.onEnvelope(envelope, scheduler.nowMs());
     directory.setNodeState(link, envelope.getNodeState());
     link.witness.note(from, envelope.getNodeState());
-    if (envelope.getEarlierPosition() > startPosition && !directory.nodeState().getTurnedBack()) {
-      directory.setNodeState(directory.nodeState().toBuilder().setTurnedBack(true));
-      announceNodeState();
+    if (envelope.getEarlierPosition() > startPosition) {
+      startPosition = Long.MAX_VALUE;
+      onTurnedBack.run();
     }
     update(link, lost, resetByPeer);
     link.outbox.confirm(envelope.getConfirmsSequence());

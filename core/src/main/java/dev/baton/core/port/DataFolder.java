@@ -30,6 +30,12 @@ public interface DataFolder {
   /** Notes, in the background, whose records the store holds. */
   void enterRealm(long realmId);
 
+  /** As earlier runs have left it: those since a peer saw this disk further on, oldest first. */
+  List<Long> runsSinceTurnBack();
+
+  /** Saves them in the background. */
+  void saveRunsSinceTurnBack(List<Long> incarnations);
+
   /** The mark that earlier runs have left. */
   ScrubMark scrubMark();
 

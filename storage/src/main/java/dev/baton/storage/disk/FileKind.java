@@ -27,7 +27,8 @@ public enum FileKind {
   ERASURES("BTER", 1),
   STORE_OWNER("BTOW", 1),
   SCRUB_MARK("BTSC", 1),
-  ORIGIN("BTOR", 1);
+  ORIGIN("BTOR", 1),
+  TURN_BACK("BTTB", 1);
 
   private static final Logger LOG = LoggerFactory.getLogger(FileKind.class);
   private static final int PREFIX_BYTES = 16;

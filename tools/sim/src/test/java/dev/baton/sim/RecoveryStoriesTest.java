@@ -713,6 +713,50 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  void soDoesAPartitionWithOneSuchMemberAndOneThatIsEmptied() {
+    begin(3, 3);
+    List<Batch> saved = turnBackBehindALaggard(1);
+
+    demandThatARestoreWaitsForARecovery(List.copyOf(lostDisks.keySet()), saved);
+  }
+
+  @Test
+  void aRestartDoesNotEndTheWaitAndNoneAfterTheRecoveryBeginsIt() {
+    begin(5, 3);
+    turnBackBehindALaggard(2);
+    List<Machine> restored = List.copyOf(lostDisks.keySet());
+    restored.forEach(it -> check.diskLost(it.id()));
+    restored.forEach(this::restore);
+    realm.heal();
+    scenario.runFor(10_000);
+
+    restored.forEach(Machine::powerOff);
+    realm.heal();
+    scenario.runFor(5_000);
+
+    long gapEnd = recover();
+    realm.machines().forEach(Machine::powerOff);
+    realm.heal();
+    assertThat(produce(0).getOffset()).isEqualTo(gapEnd);
+  }
+
+  /** Two members take writes that the third misses. Those with no snapshot are emptied. */
+  private List<Batch> turnBackBehindALaggard(int snapshots) {
+    write(2);
+    scenario.runFor(1_000);
+    List<Batch> saved = clients.readFrom(partition, 0);
+    List<Machine> ahead = List.of(leader(), follower(0));
+    Machine laggard = follower(1);
+    ahead.subList(0, snapshots).forEach(it -> lostDisks.put(it, it.drive().backup()));
+    ahead.forEach(it -> lostDisks.putIfAbsent(it, new MemoryDisk(1)));
+    wires.drop((_, to, message) -> to == laggard.id() && isOurs(message));
+    write(10);
+    scenario.runFor(1_000);
+    ahead.forEach(Machine::powerOff);
+    return saved;
+  }
+
+  @Test
   void noMemberVotesBeforeSuchANodeHasHadTimeToTellIt() {
     begin(3, 3);
     write(2);

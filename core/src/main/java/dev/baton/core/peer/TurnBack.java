@@ -1,0 +1,85 @@
+package dev.baton.core.peer;
+
+import dev.baton.core.model.Routes;
+import dev.baton.core.port.DataFolder;
+import dev.baton.core.port.Scheduler;
+import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeState;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Remembers that a {@link JournalWitness} has seen this disk further on. Witnesses tell only the
+ * first run after that, so later ones have it from the disk. The disk counts as lost in each leg
+ * that names an earlier run, until no leg does.
+ */
+public final class TurnBack {
+  private static final long CHECK_MS = 5_000;
+
+  /** A leg that names an older one than these only waits for a needless recovery. */
+  private static final int MAX_RUNS = 32;
+
+  private final Scheduler scheduler;
+  private final NodeDirectory directory;
+  private final Peers peers;
+  private final RouteTable routes;
+  private final DataFolder folder;
+  private boolean checking;
+
+  public TurnBack(
+      Scheduler scheduler,
+      NodeDirectory directory,
+      Peers peers,
+      RouteTable routes,
+      DataFolder folder) {
+    this.scheduler = scheduler;
+    this.directory = directory;
+    this.peers = peers;
+    this.routes = routes;
+    this.folder = folder;
+  }
+
+  public void start() {
+    List<Long> runs = folder.runsSinceTurnBack();
+    if (!runs.isEmpty()) {
+      note(runs.subList(Math.max(0, runs.size() - MAX_RUNS), runs.size()));
+    }
+    peers.whenTurnedBack(() -> note(List.of()));
+  }
+
+  private void note(List<Long> earlierRuns) {
+    var runs = new ArrayList<>(earlierRuns);
+    runs.add(directory.self().getIncarnation());
+    folder.saveRunsSinceTurnBack(runs);
+    directory.setNodeState(
+        directory.nodeState().toBuilder().clearRunsSinceTurnBack().addAllRunsSinceTurnBack(runs));
+    peers.announceNodeState();
+    if (!checking) {
+      checking = true;
+      scheduler.after(CHECK_MS, this::check);
+    }
+  }
+
+  /** This run goes on saying it, in case a route has yet to arrive. */
+  private void check() {
+    NodeState state = directory.nodeState();
+    checking =
+        state.getStage() != NodeState.Stage.SERVING
+            || routes.all().stream()
+                .filter(route -> !route.getDeleted())
+                .map(route -> Routes.member(route.getLeg(), directory.self().getNode()))
+                .anyMatch(named -> named != null && isBefore(named, state));
+    if (checking) {
+      scheduler.after(CHECK_MS, this::check);
+    } else {
+      folder.saveRunsSinceTurnBack(List.of());
+    }
+  }
+
+  /** Whether a leg names a run of that node from before its disk was turned back. */
+  public static boolean isBefore(Member named, NodeState state) {
+    return state.getRunsSinceTurnBackCount() > 0
+        && named.getDisk() != 0
+        && !state.getRunsSinceTurnBackList().contains(named.getIncarnation());
+  }
+}
