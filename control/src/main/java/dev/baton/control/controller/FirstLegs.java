@@ -8,6 +8,7 @@ import dev.baton.core.leg.Replica;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
+import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
 import dev.baton.core.proto.Topic;
@@ -71,11 +72,8 @@ public final class FirstLegs {
   }
 
   private void start(PartitionId partition, Topic topic) {
-    var start = RecoveredState.first(partition, topic.getFirstLegs(partition.index())).toBuilder();
-    start
-        .getRouteBuilder()
-        .setLeaderEpoch(start.getRoute().getLeaderEpoch() + topic.getFirstEpoch());
-    Snapshot empty = start.build();
+    Leg leg = topic.getFirstLegs(partition.index());
+    Snapshot empty = RecoveredState.first(partition, leg, topic.getFirstEpoch());
     Route first = empty.getRoute();
     host.routes().offer(first);
     if (!Routes.names(first, host.node())

@@ -50,8 +50,8 @@ public final class RecoveredState {
    * The empty state from which a partition's first leg starts. If that leg has leapt, a lost
    * partition may have had the same id, so all else leaps too.
    */
-  public static Snapshot first(PartitionId partition, Leg leg) {
-    Route route = Routes.first(partition, leg);
+  public static Snapshot first(PartitionId partition, Leg leg, int epoch) {
+    Route route = Routes.first(partition, leg).toBuilder().setLeaderEpoch(epoch).build();
     Snapshot.Builder first = blank(route);
     long leaps = leg.getNumber() / Leaps.LEG;
     if (leaps > 0) {
@@ -62,7 +62,7 @@ public final class RecoveredState {
           .setIndex(index)
           .getRouteBuilder()
           .setVersion(index)
-          .setLeaderEpoch(Leaps.epoch(0, leaps, leg.getLeapTimeS()))
+          .setLeaderEpoch(Leaps.epoch(epoch, leaps, leg.getLeapTimeS()))
           .setRecovered(true);
     }
     return first.build();

@@ -38,7 +38,7 @@ public record SurvivingLog(Snapshot committed, List<Entry> tail) {
    */
   static boolean isBlank(Replica replica) {
     Route route = replica.route();
-    Route first = RecoveredState.first(replica.id(), route.getLeg()).getRoute();
+    Route first = RecoveredState.first(replica.id(), route.getLeg(), 0).getRoute();
     // Only the catalog knows the epoch at which a recreated topic starts.
     return replica.state().index() == route.getVersion()
         && replica.tail().isEmpty()

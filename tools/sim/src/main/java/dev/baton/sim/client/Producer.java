@@ -140,7 +140,7 @@ public final class Producer {
     through.<OptionalLong>ask(
         "producer id",
         (server, done) -> done.accept(server.broker().nextProducerId()),
-        id -> id.ifPresent(value -> checks.producerIds.issued(through.server().id(), value)),
+        id -> id.ifPresent(value -> checks.producerIds.issued(through.server().member(), value)),
         id -> {
           producerId = id.orElse(OptionalLong.empty());
           lastFailure = producerId.isEmpty() ? "no producer id" : lastFailure;

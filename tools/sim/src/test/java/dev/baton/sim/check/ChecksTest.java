@@ -239,8 +239,9 @@ class ChecksTest {
 
   @Test
   void aProducerIdIssuedTwice() {
-    checks.producerIds.issued(1, 7);
-    assertBreaks("ProducerIdsNeverRepeat", () -> checks.producerIds.issued(11, 7));
+    checks.producerIds.issued(NODE, 7);
+    assertBreaks("ProducerIdsNeverRepeat", () -> checks.producerIds.issued(NODE, 7));
+    assertBreaks("ProducerIdsNeverRepeat", () -> checks.producerIds.issued(RESTARTED, 8));
   }
 
   @Test
