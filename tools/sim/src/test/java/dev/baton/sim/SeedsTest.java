@@ -13,11 +13,12 @@ import org.junit.jupiter.api.Test;
 class SeedsTest {
   @Test
   void theQuickSetKeepsEveryPromiseAndReachesTheMainSteps() {
-    List<Outcome> outcomes =
-        LongStream.rangeClosed(1, 100)
-            .parallel()
-            .mapToObj(seed -> Simulation.run(seed, null))
-            .toList();
+    var outcomes = new ArrayList<>(run(1, 100));
+    // One seed in forty finds damage, so any change of timing could leave a hundred without.
+    while (outcomes.size() < 300
+        && outcomes.stream().noneMatch(it -> it.counts().containsKey("DAMAGE_FOUND"))) {
+      outcomes.addAll(run(outcomes.size() + 1, outcomes.size() + 20));
+    }
 
     assertThat(outcomes)
         .filteredOn(outcome -> outcome.violation() != null)
@@ -81,5 +82,12 @@ class SeedsTest {
       assertThat(silent.counts()).isEqualTo(logged.counts());
       assertThat(Simulation.run(seed + 100, null).traceHash()).isNotEqualTo(silent.traceHash());
     }
+  }
+
+  private static List<Outcome> run(long firstSeed, long lastSeed) {
+    return LongStream.rangeClosed(firstSeed, lastSeed)
+        .parallel()
+        .mapToObj(seed -> Simulation.run(seed, null))
+        .toList();
   }
 }
