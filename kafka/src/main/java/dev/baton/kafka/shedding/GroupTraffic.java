@@ -181,14 +181,16 @@ public final class GroupTraffic {
 
   private void tell(Exchange exchange, ApiMessage request, ApiMessage response) {
     if (response instanceof OffsetFetchResponseData commits) {
-      rejoins.beforeTelling(exchange.client(), commits, () -> exchange.answer(commits));
+      ClientLibrary library = exchange.client().profile().library();
+      rejoins.beforeTelling(
+          exchange.client(),
+          commits,
+          () -> exchange.answer(OffsetFetchErrors.adapt(library, request, commits)));
     } else if (request instanceof HeartbeatRequestData beat && isSentAway(response)) {
       rejoins.beforeSendingAway(
           exchange.client(), PartitionId.shardOf(beat.groupId()), () -> exchange.answer(response));
     } else {
-      ClientLibrary library = exchange.client().profile().library();
-      exchange.answer(
-          OffsetFetchErrors.adapt(library, request, Operations.allowAll(request, response)));
+      exchange.answer(Operations.allowAll(request, response));
     }
   }
 
