@@ -7,9 +7,9 @@
 
 **Cause.** The catalog counts a partition's 100 bytes there. A node that leads it holds 4.4 kB, and every other 1.7 kB.
 
-**Fix.** The catalog's leader refuses to go beyond one partition for each 10 KiB of its heap. A realm that already has
-more keeps them.
+**Fix.** The catalog's leader refuses to go beyond one partition for each 10 KiB of the smallest heap that is up. A
+realm that already has more keeps them.
 
-**Cost.** The limit of 200,000 needs heaps of 2 GiB. It assumes that the other nodes' heaps are no smaller.
+**Cost.** The limit of 200,000 needs heaps of 2 GiB. One small node lowers it for the whole realm.
 
-**Test.** `BudgetStoriesTest.partitionsAreRefusedBeforeTheyFillTheHeap`.
+**Test.** `BudgetStoriesTest.partitionsAreRefusedBeforeTheyFillTheHeap`, and the test after it.

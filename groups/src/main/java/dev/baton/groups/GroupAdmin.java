@@ -49,6 +49,7 @@ final class GroupAdmin {
   private static final Logger LOG = LoggerFactory.getLogger(GroupAdmin.class);
 
   private final Broker broker;
+  private final long sweepIntervalMs;
   private final Scheduler scheduler;
   private final ShardLog log;
   private final KafkaShard kafka;
@@ -69,7 +70,9 @@ final class GroupAdmin {
       GroupTopicIndex topicIndex,
       OffsetCleaner cleaner,
       Committers committers,
-      OffsetStore store) {
+      OffsetStore store,
+      long sweepIntervalMs) {
+    this.sweepIntervalMs = sweepIntervalMs;
     this.store = store;
     this.broker = broker;
     this.scheduler = broker.scheduler();
@@ -78,7 +81,7 @@ final class GroupAdmin {
     this.topicIndex = topicIndex;
     this.cleaner = cleaner;
     this.committers = committers;
-    sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
+    sweeper = scheduler.after(sweepIntervalMs, this::sweep);
   }
 
   /** Once the groups have loaded. */
@@ -221,7 +224,7 @@ final class GroupAdmin {
 
   /** Deletes the groups that have neither members nor offsets. */
   private void sweep() {
-    sweeper = scheduler.after(SWEEP_INTERVAL_MS, this::sweep);
+    sweeper = scheduler.after(sweepIntervalMs, this::sweep);
     if (log.isEnded() || log.isCatalogBehind()) {
       return;
     }

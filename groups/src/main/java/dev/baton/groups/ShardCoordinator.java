@@ -60,7 +60,7 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
 
   private boolean loaded;
 
-  ShardCoordinator(GroupShard shard) {
+  ShardCoordinator(GroupShard shard, long sweepIntervalMs) {
     this.shard = shard;
     Broker broker = shard.broker();
     log = new ShardLog(shard);
@@ -73,7 +73,8 @@ final class ShardCoordinator implements GroupShard.Coordinator, PendingRequest.H
     writer = new OffsetWriter(broker, log, kafka, topicIndex, store, sequencer, committers);
     reader = new OffsetReader(broker, log, kafka, topicIndex, store);
     var cleaner = new OffsetCleaner(shard, log, topicIndex, store);
-    admin = new GroupAdmin(broker, log, kafka, topicIndex, cleaner, committers, store);
+    admin =
+        new GroupAdmin(broker, log, kafka, topicIndex, cleaner, committers, store, sweepIntervalMs);
     kafka.load(shard, this::start);
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -157,6 +158,23 @@ final class CostlyRequestTest extends RealmFixture {
 
     assertThat(admitted).isBetween(2L, 12L);
     assertThat(new Connection(realm.one).subscribe("late", names).errorCode())
+        .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED.code());
+  }
+
+  @Test
+  void soDoAMembersAssignors() {
+    shard.heapLimitBytes = 1 << 20;
+    var join = Connection.joinRequest(client.newMemberId());
+    IntStream.range(0, 8_000)
+        .forEach(it -> join.protocols().add(new JoinGroupRequestProtocol().setName("p" + it)));
+    client.sync(client.ask(join, JoinGroupResponseData.class));
+    var newcomer = Connection.joinRequest("");
+
+    assertThat(client.ask(newcomer, JoinGroupResponseData.class).errorCode())
+        .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED.code());
+    shard.handOff(realm.one);
+    realm.clock.advance(100);
+    assertThat(new Connection(realm.one).ask(newcomer, JoinGroupResponseData.class).errorCode())
         .isEqualTo(Errors.GROUP_MAX_SIZE_REACHED.code());
   }
 

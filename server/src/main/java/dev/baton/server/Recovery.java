@@ -71,7 +71,7 @@ record Recovery(
                 storage.journal(),
                 storage.store(),
                 storage.folder(),
-                new Coordinators(),
+                new Coordinators(Long.getLong("baton.sweepMs")),
                 observer));
     storage.replay(node::recover);
     storage.watchSpace(node::setDiskSpace);

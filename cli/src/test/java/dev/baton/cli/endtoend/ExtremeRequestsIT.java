@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.cli.local.NodeListing;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +20,10 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -31,9 +36,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * Extreme strings and numbers in every API and version halt no node, stall no request and flood no
  * log. They are pipelined to any node, so some are served there and some forwarded. What they have
- * stored then meets other coordinators, and a start. {@code -Dseed} and {@code -Drounds} look
- * further. The timed sweep of groups needs a clock that a test can turn, as in {@code
- * ExtremeRequestTest}.
+ * stored then meets other coordinators, a start and the sweep of groups. {@code -Dseed} and {@code
+ * -Drounds} look further.
  */
 class ExtremeRequestsIT {
   private static final long SEED = Long.getLong("seed", 1);
@@ -85,6 +89,9 @@ class ExtremeRequestsIT {
       assertThat(groups).isNotEmpty();
       try (var client = new RawClient(realm.node(1001).kafka(), password)) {
         client.call(RawClient.Request.of(new DescribeGroupsRequestData().setGroups(groups), 5));
+      }
+      sweep(admin);
+      try (var client = new RawClient(realm.node(1001).kafka(), password)) {
         client.call(RawClient.Request.of(new DeleteGroupsRequestData().setGroupsNames(groups), 2));
       }
       assertThat(producer.send(new ProducerRecord<>("calm", "still here")).get().offset()).isZero();
@@ -92,6 +99,26 @@ class ExtremeRequestsIT {
     assertThat(realm.baton("verify")).contains("partitions are intact");
     realm.assertUnharmed();
     realm.kill(1001, 1002, 1003);
+  }
+
+  /** A group that is emptied once all shards are up shows that their sweeps have run. */
+  private void sweep(Admin admin) throws Exception {
+    realm.assertUnharmed();
+    realm.kill(1001, 1002, 1003);
+    for (NodeListing node : realm.nodes()) {
+      Path options = Path.of(node.data()).resolveSibling("jvm.options");
+      Files.writeString(options, "-Dbaton.sweepMs=500\n", StandardOpenOption.APPEND);
+    }
+    realm.local("start", 1001, 1002, 1003);
+    realm.awaitHealthy();
+    var offsets = Map.of(new TopicPartition("calm", 0), new OffsetAndMetadata(0));
+    admin.alterConsumerGroupOffsets("emptied", offsets).all().get();
+    admin.deleteConsumerGroupOffsets("emptied", offsets.keySet()).all().get();
+    Program.await(
+        "the sweep",
+        () ->
+            admin.listGroups().all().get().stream()
+                .noneMatch(it -> it.groupId().equals("emptied")));
   }
 
   private void sendFromAllClients(long seed, Uuid topicId) throws Exception {

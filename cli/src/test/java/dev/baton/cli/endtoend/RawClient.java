@@ -9,9 +9,9 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
@@ -40,7 +40,7 @@ final class RawClient implements AutoCloseable {
   }
 
   private final Socket socket;
-  private final Queue<RequestHeader> unanswered = new ArrayDeque<>();
+  private final Queue<RequestHeader> unanswered = new ConcurrentLinkedQueue<>();
   private int correlationId;
 
   /** For a realm without logins. */
@@ -82,8 +82,14 @@ final class RawClient implements AutoCloseable {
     socket
         .getOutputStream()
         .write(ByteBuffer.allocate(4 + head.remaining()).putInt(size).put(head).array());
-    socket.getOutputStream().write(request.body());
     unanswered.add(header);
+    socket.getOutputStream().write(request.body());
+  }
+
+  /** Sends only the start of a request of this size. */
+  void announce(int bytes) throws IOException {
+    var start = ByteBuffer.allocate(64).putInt(bytes).putShort(ApiKeys.API_VERSIONS.id);
+    socket.getOutputStream().write(start.array());
   }
 
   ApiMessage receive() throws IOException {

@@ -8,10 +8,17 @@ public final class BatchLimit {
   /** Every node takes this, which is more than a topic does by default. */
   public static final int MIN_BYTES = 5 << 18;
 
+  private static final int HEAP_DIVISOR = 48;
+
   private BatchLimit() {}
 
   public static long of(long heapBytes) {
-    return Math.max(heapBytes / 48, MIN_BYTES);
+    return Math.max(heapBytes / HEAP_DIVISOR, MIN_BYTES);
+  }
+
+  /** The most heap that a node with this limit can have. */
+  public static long heapOf(long limitBytes) {
+    return (limitBytes + 1) * HEAP_DIVISOR - 1;
   }
 
   public static String refusal(long batchBytes, long limitBytes) {

@@ -1,11 +1,15 @@
 package dev.baton.core.service;
 
 import dev.baton.core.call.Service;
+import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Leadership;
 import dev.baton.core.leg.Replica;
+import dev.baton.core.model.BatchLimit;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.CatalogChange;
+import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Status;
@@ -41,8 +45,7 @@ final class CatalogService implements Service {
   private final Replica replica;
   private final Leadership term;
   private final LogService log;
-  private final long maxBytes;
-  private final long maxPartitions;
+  private final Host host;
 
   /** How many proposals that have yet to commit alter each subject, by their effects. */
   private final Map<Integer, Map<UUID, Integer>> proposed = new HashMap<>();
@@ -50,12 +53,11 @@ final class CatalogService implements Service {
   private long proposedBytes;
   private long proposedPartitions;
 
-  CatalogService(Replica replica, Leadership term, long heapBytes) {
+  CatalogService(Host host, Replica replica, Leadership term) {
+    this.host = host;
     this.replica = replica;
     this.term = term;
     this.log = new LogService(term);
-    this.maxBytes = Math.clamp(heapBytes / HEAP_SHARE, MIN_BYTES, MAX_BYTES);
-    this.maxPartitions = Math.max(heapBytes / HEAP_BYTES_PER_PARTITION, MIN_PARTITIONS);
   }
 
   @Override
@@ -69,6 +71,9 @@ final class CatalogService implements Service {
     Reply first = catalog.recent().replyTo(change);
     long growth = growth(catalog, change);
     UUID effect = RecentChanges.effectOf(change);
+    long heapBytes = leastHeapBytes();
+    long maxBytes = Math.clamp(heapBytes / HEAP_SHARE, MIN_BYTES, MAX_BYTES);
+    long maxPartitions = Math.max(heapBytes / HEAP_BYTES_PER_PARTITION, MIN_PARTITIONS);
     if (first != null) {
       done.accept(first.toBuilder().setIndex(replica.state().index()).build());
     } else if (change.hasSeenVersion() && isOvertaken(catalog.recent(), change, effect)) {
@@ -97,6 +102,20 @@ final class CatalogService implements Service {
               : request;
       propose(amended, subjects, effect, growth, done);
     }
+  }
+
+  /** Of the nodes that are up, since each holds the catalog and every route. */
+  private long leastHeapBytes() {
+    long least = host.heapBytes();
+    for (NodeInfo node : host.directory().nodes()) {
+      NodeState state = host.directory().nodeState(node.getId());
+      if (state != null
+          && state.getLargestBatch() > 0
+          && state.getStage() != NodeState.Stage.RETIRED) {
+        least = Math.min(least, BatchLimit.heapOf(state.getLargestBatch()));
+      }
+    }
+    return least;
   }
 
   private boolean isOvertaken(RecentChanges recent, CatalogChange change, UUID effect) {

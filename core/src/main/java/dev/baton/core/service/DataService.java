@@ -85,7 +85,8 @@ final class DataService implements Service {
     this.retention = retention;
     this.log = new LogService(term);
     this.loadMeter = new LoadMeter(host, replica, term);
-    this.outOfOrder = new OutOfOrderBatches(host, replica.id(), this::appendUnparked);
+    this.outOfOrder =
+        new OutOfOrderBatches(host, replica.id(), producerBudget.gaps(), this::appendUnparked);
     term.whenEnded(outOfOrder::unparkAll);
   }
 

@@ -28,7 +28,6 @@ public final class LeaderServices {
   private final WriteBudget writes;
   private final WriteBudget deliveries;
   private final RetentionChecks retentionChecks;
-  private final long heapBytes;
   private final Calls calls;
   private final CatalogCopy catalog;
   private final Broker broker;
@@ -56,7 +55,6 @@ public final class LeaderServices {
     this.groupBudget = new GroupBudget(host, replicas, heapBytes);
     this.retentionChecks = new RetentionChecks(host, catalog);
     this.calls = calls;
-    this.heapBytes = heapBytes;
     this.catalog = catalog;
     this.broker = broker;
     this.coordinators = coordinators;
@@ -95,8 +93,7 @@ public final class LeaderServices {
       configure(partition, parts);
       calls.serve(partition, term, parts.service());
     } else if (partition.equals(PartitionId.CATALOG)) {
-      term.whenOpen(
-          () -> calls.serve(partition, term, new CatalogService(replica, term, heapBytes)));
+      term.whenOpen(() -> calls.serve(partition, term, new CatalogService(host, replica, term)));
     } else if (partition.topic() != PartitionId.GROUPS_TOPIC) {
       calls.serve(partition, term, new LogService(term));
     } else if (catalogIsCurrent) {

@@ -37,17 +37,39 @@ final class OutOfOrderBatches {
   /** A producer may never fill its gap. One whose gap is forgotten only retries for longer. */
   static final int MAX_GAPS = 50_000;
 
+  /** The gaps of all the partitions that a node leads. They get about a sixteenth of its heap. */
+  static final class Room {
+    private static final int HEAP_BYTES_PER_GAP = 4 << 10;
+
+    /** So that crowded partitions keep no other from calling a gap real. */
+    private static final int FREE_GAPS = 4;
+
+    private final long limit;
+    private long gaps;
+
+    Room(long heapBytes) {
+      limit = heapBytes / HEAP_BYTES_PER_GAP;
+    }
+
+    private boolean isOverdrawnBy(int ownGaps) {
+      return ownGaps > MAX_GAPS || (gaps > limit && ownGaps > FREE_GAPS);
+    }
+  }
+
   private record Parked(Records records, Consumer<Reply> done, Scheduler.Timer timeout) {}
 
   private record Gap(long sinceMs, Map<Long, Parked> parked) {}
 
   private final Host host;
   private final PartitionId partition;
+  private final Room room;
   private final BiConsumer<Records, Consumer<Reply>> append;
   private final SequencedMap<Long, Gap> gaps = new LinkedHashMap<>();
   private long lastTicket;
 
-  OutOfOrderBatches(Host host, PartitionId partition, BiConsumer<Records, Consumer<Reply>> append) {
+  OutOfOrderBatches(
+      Host host, PartitionId partition, Room room, BiConsumer<Records, Consumer<Reply>> append) {
+    this.room = room;
     this.host = host;
     this.partition = partition;
     this.append = append;
@@ -77,31 +99,42 @@ final class OutOfOrderBatches {
 
   private void park(Records records, Reply gapReply, Consumer<Reply> done) {
     long nowMs = host.scheduler().nowMs();
-    Gap gap =
-        gaps.computeIfAbsent(records.getProducerId(), _ -> new Gap(nowMs, new LinkedHashMap<>()));
-    if (gaps.size() > MAX_GAPS) {
-      gaps.pollFirstEntry();
+    Gap gap = gaps.get(records.getProducerId());
+    if (gap == null) {
+      gap = new Gap(nowMs, new LinkedHashMap<>());
+      add(records.getProducerId(), gap);
     }
+    Map<Long, Parked> parked = gap.parked();
     if (nowMs - gap.sinceMs() > REAL_GAP_MS) {
       done.accept(Replies.of(Status.OUT_OF_SEQUENCE, gapReply.getReason()));
     } else if (records.getPredecessor() == Records.Predecessor.REFUSED
-        || gap.parked().size() == MAX_PARKED_PER_PRODUCER) {
+        || parked.size() == MAX_PARKED_PER_PRODUCER) {
       done.accept(gapReply);
     } else {
       host.observer().on(Observer.Event.BATCH_PARKED, partition);
       long ticket = ++lastTicket;
       Runnable giveUp =
           () -> {
-            gap.parked().remove(ticket);
+            parked.remove(ticket);
             done.accept(gapReply);
           };
-      gap.parked().put(ticket, new Parked(records, done, host.scheduler().after(PARK_MS, giveUp)));
+      parked.put(ticket, new Parked(records, done, host.scheduler().after(PARK_MS, giveUp)));
+    }
+  }
+
+  private void add(long producer, Gap gap) {
+    gaps.put(producer, gap);
+    room.gaps++;
+    if (room.isOverdrawnBy(gaps.size())) {
+      gaps.pollFirstEntry();
+      room.gaps--;
     }
   }
 
   private void unpark(long producer) {
     Gap gap = gaps.remove(producer);
     if (gap != null) {
+      room.gaps--;
       gap.parked().values().stream()
           .sorted(Comparator.comparingInt(parked -> parked.records().getFirstSequence()))
           .forEach(

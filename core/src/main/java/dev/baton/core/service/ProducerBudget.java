@@ -23,17 +23,23 @@ final class ProducerBudget {
   private final Host host;
   private final Replicas replicas;
   private final ProducerLimits limits;
+  private final OutOfOrderBatches.Room gaps;
   private final Set<ProducerAdmission> led = new LinkedHashSet<>();
 
   ProducerBudget(Host host, Replicas replicas, ProducerLimits limits) {
     this.host = host;
     this.replicas = replicas;
     this.limits = limits;
+    gaps = new OutOfOrderBatches.Room(host.heapBytes());
     host.scheduler().after(RECOUNT_MS, this::recount);
   }
 
   ProducerLimits limits() {
     return limits;
+  }
+
+  OutOfOrderBatches.Room gaps() {
+    return gaps;
   }
 
   void add(ProducerAdmission partition) {

@@ -2,6 +2,7 @@ package dev.baton.core.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.leg.Host;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Records;
@@ -13,9 +14,9 @@ import org.junit.jupiter.api.Test;
 
 class OutOfOrderBatchesTest {
   private final TestRealm realm = new TestRealm();
-  private final OutOfOrderBatches outOfOrder =
-      new OutOfOrderBatches(
-          realm.start(1).host, new PartitionId(PartitionId.FIRST_USER_TOPIC, 0), (_, _) -> {});
+  private final Host host = realm.start(1).host;
+  private final OutOfOrderBatches.Room room = new OutOfOrderBatches.Room(256 << 20);
+  private final OutOfOrderBatches outOfOrder = partition(0);
   private final Map<Long, Status> answers = new HashMap<>();
 
   @Test
@@ -33,8 +34,36 @@ class OutOfOrderBatchesTest {
     assertThat(answers.get(0L)).isEqualTo(Status.SEQUENCE_GAP);
   }
 
+  @Test
+  void allOfANodesPartitionsShareItsRoomForGaps() {
+    OutOfOrderBatches second = partition(1);
+    OutOfOrderBatches quiet = partition(2);
+    for (long producer = 0; producer < 40_000; producer++) {
+      sendAhead(producer);
+      sendAhead(second, producer);
+    }
+    sendAhead(quiet, -1);
+    realm.scheduler.runFor(11_000);
+
+    sendAhead(second, 0);
+    sendAhead(quiet, -1);
+    realm.scheduler.runFor(1_000);
+
+    assertThat(answers.get(0L)).isEqualTo(Status.SEQUENCE_GAP);
+    assertThat(answers.get(-1L)).isEqualTo(Status.OUT_OF_SEQUENCE);
+  }
+
+  private OutOfOrderBatches partition(int index) {
+    return new OutOfOrderBatches(
+        host, new PartitionId(PartitionId.FIRST_USER_TOPIC, index), room, (_, _) -> {});
+  }
+
   private void sendAhead(long producer) {
-    outOfOrder.answerOrPark(
+    sendAhead(outOfOrder, producer);
+  }
+
+  private void sendAhead(OutOfOrderBatches partition, long producer) {
+    partition.answerOrPark(
         Records.newBuilder().setProducerId(producer).setFirstSequence(1).build(),
         Replies.of(Status.SEQUENCE_GAP),
         reply -> answers.put(producer, reply.getStatus()));

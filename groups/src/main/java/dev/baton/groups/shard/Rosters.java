@@ -170,6 +170,7 @@ final class Rosters {
               roster.members.put(id, protocols);
             }
           });
+      budget.onChanged(name, group);
     }
   }
 

@@ -40,6 +40,10 @@ public final class ShardBudget {
   private static final int BYTES_PER_GROUP_TOPIC = 400;
   private static final int BYTES_PER_TARGET_PARTITION = 50;
   private static final int BYTES_PER_OWNED_PARTITION = 120;
+  private static final int BYTES_PER_PROTOCOL = 200;
+
+  /** Stock clients offer no more, and a member's timer pays for these. */
+  private static final int FREE_PROTOCOLS = 4;
 
   private final GroupShard shard;
   private final LoopTasks tasks;
@@ -136,16 +140,23 @@ public final class ShardBudget {
         replace(objects, key, record.value() == null ? 0 : weigh(record.value().message()));
   }
 
-  /** Counts a group's topics anew. */
+  /** Counts a group's topics and protocols anew. */
   void onChanged(String name, @Nullable Group group) {
     long bytes =
         switch (group) {
           case ConsumerGroup it -> (long) it.subscribedTopicNames().size() * BYTES_PER_GROUP_TOPIC;
           case ClassicGroup it ->
-              (long) it.subscribedTopics().map(Set::size).orElse(0) * BYTES_PER_NAME;
+              (long) it.subscribedTopics().map(Set::size).orElse(0) * BYTES_PER_NAME
+                  + extraProtocols(it) * BYTES_PER_PROTOCOL;
           case null, default -> 0;
         };
     objectBytes += replace(objects, name, bytes);
+  }
+
+  private static long extraProtocols(ClassicGroup group) {
+    return group.allMembers().stream()
+        .mapToLong(member -> Math.max(member.supportedProtocols().size() - FREE_PROTOCOLS, 0))
+        .sum();
   }
 
   private static long weigh(ApiMessage value) {

@@ -291,7 +291,11 @@ final class Connection implements ClientSocket.Owner {
           break;
         }
         refuse("a request of " + size + " bytes, where the limit is " + phase.requestBytes(apiKey));
-      } else if (state == State.FINISHING || (reservedBytes == 0 && !reserve(size, apiKey))) {
+      } else if (isPausedBefore(size, apiKey)) {
+        budget.returnPartitions();
+        wantsBytes = false;
+        break;
+      } else if (reservedBytes == 0 && !reserve(size, apiKey)) {
         wantsBytes = false;
         break;
       } else if (bytes.remaining() < RequestCodec.PREFIX_BYTES + size) {
@@ -356,10 +360,15 @@ final class Connection implements ClientSocket.Owner {
     return apiKey == ApiKeys.PRODUCE.id || apiKey == ApiKeys.OFFSET_COMMIT.id;
   }
 
+  /** Whether the connection waits for its own client or requests, which may take any time. */
+  private boolean isPausedBefore(int size, short apiKey) {
+    return state == State.FINISHING
+        || (reservedBytes == 0
+            && (budget.mustAwaitAnswers(size, apiKey)
+                || (state == State.OPEN && !socket.isWritable())));
+  }
+
   private boolean reserve(int size, short apiKey) {
-    if (budget.isConnectionFull() || (state == State.OPEN && !socket.isWritable())) {
-      return false;
-    }
     if (budget.reserve(size, apiKey)) {
       reservedBytes = size;
       return true;
@@ -445,7 +454,8 @@ final class Connection implements ClientSocket.Owner {
     newest = exchange;
     requestsStarted++;
     toHandlers.execute(() -> client.received(exchange));
-    boolean write = isWrite(exchange.header().apiKey().id);
+    // A commit that queues behind a join would hold the writes' room without writing.
+    boolean write = isWrite(exchange.header().apiKey().id) && !budget.awaitsOtherMembers();
     exchange.writingWork = write ? work : 0;
     if (takesTurns(exchange.header().apiKey().id)) {
       admission.started(work, write);

@@ -18,6 +18,13 @@ final class ConnectionBudget {
   private int requests;
   private long bytes;
 
+  // Of the requests in flight, those that may rightly go unanswered for long.
+  private int joins;
+  private int fetches;
+
+  /** What has been reserved since the oldest join or sync in flight. */
+  private long bytesBehindJoin;
+
   /** The next request's part of {@link NodeRoom#partitions}. */
   private int reservedPartitionBytes;
 
@@ -28,9 +35,26 @@ final class ConnectionBudget {
     this.resume = resume;
   }
 
-  boolean isConnectionFull() {
-    return requests >= Limits.CONNECTION_REQUESTS_IN_FLIGHT
-        || bytes >= Limits.CONNECTION_BYTES_IN_FLIGHT;
+  /**
+   * Whether the next request must wait for earlier ones. Answers go in order, so whatever starts
+   * behind a join or a long poll keeps its part of the node's room for as long as that lasts.
+   */
+  boolean mustAwaitAnswers(int requestBytes, short apiKey) {
+    if (requests >= Limits.CONNECTION_REQUESTS_IN_FLIGHT
+        || bytes >= Limits.CONNECTION_BYTES_IN_FLIGHT) {
+      return true;
+    }
+    if (joins > 0) {
+      return apiKey == ApiKeys.PRODUCE.id
+          || bytesBehindJoin + requestBytes > Limits.SMALL_REQUEST_BYTES
+          || partitionBytes(apiKey, requestBytes) > 0;
+    }
+    // A request of any other kind ends the poll.
+    return fetches > 0 && apiKey == ApiKeys.FETCH.id && partitionBytes(apiKey, requestBytes) > 0;
+  }
+
+  boolean awaitsOtherMembers() {
+    return joins > 0;
   }
 
   /** False while the node has no room for the request. The connection is resumed when it has. */
@@ -47,6 +71,7 @@ final class ConnectionBudget {
     stopWaiting();
     requests++;
     bytes += requestBytes;
+    bytesBehindJoin = joins > 0 ? bytesBehindJoin + requestBytes : 0;
     return true;
   }
 
@@ -57,8 +82,15 @@ final class ConnectionBudget {
   /** The next request will not start. */
   void skipNext() {
     stopWaiting();
-    room.partitions.add(-reservedPartitionBytes);
-    reservedPartitionBytes = 0;
+    returnPartitions();
+  }
+
+  /** The next request will not start soon. */
+  void returnPartitions() {
+    if (hasReservedPartitions()) {
+      room.partitions.add(-reservedPartitionBytes);
+      reservedPartitionBytes = 0;
+    }
   }
 
   /** False while clients have too much unread for a large answer to be made. It is then resumed. */
@@ -71,7 +103,7 @@ final class ConnectionBudget {
   }
 
   private boolean reservePartitions(int requestBytes, short apiKey) {
-    int wanted = ApiKeys.hasId(apiKey) ? partitionBytes(ApiKeys.forId(apiKey), requestBytes) : 0;
+    int wanted = partitionBytes(apiKey, requestBytes);
     if (wanted == 0 || hasReservedPartitions()) {
       return true;
     }
@@ -81,8 +113,11 @@ final class ConnectionBudget {
     return hasReservedPartitions();
   }
 
-  private static int partitionBytes(ApiKeys api, int requestBytes) {
-    return switch (api) {
+  private static int partitionBytes(short apiKey, int requestBytes) {
+    if (!ApiKeys.hasId(apiKey)) {
+      return 0;
+    }
+    return switch (ApiKeys.forId(apiKey)) {
       case FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH ->
           requestBytes > Limits.FEW_PARTITIONS_BYTES
               ? Limits.PARTITION_EXPANSION * requestBytes
@@ -130,19 +165,25 @@ final class ConnectionBudget {
   }
 
   void expectAnswer(Exchange exchange) {
-    bytes += answerBytes(exchange.header().apiKey());
+    count(exchange.header().apiKey(), 1);
     exchange.partitionBytes = reservedPartitionBytes;
     reservedPartitionBytes = 0;
   }
 
   void answered(Exchange exchange) {
-    bytes -= answerBytes(exchange.header().apiKey());
+    count(exchange.header().apiKey(), -1);
     if (exchange.partitionBytes > 0) {
       room.partitions.add(-exchange.partitionBytes);
     }
     if (exchange.whenWritten != null) {
       exchange.whenWritten.run();
     }
+  }
+
+  private void count(ApiKeys api, int more) {
+    bytes += (long) more * answerBytes(api);
+    joins += api == ApiKeys.JOIN_GROUP || api == ApiKeys.SYNC_GROUP ? more : 0;
+    fetches += api == ApiKeys.FETCH ? more : 0;
   }
 
   /** These requests are small, but a client that pipelines them could pile up huge answers. */

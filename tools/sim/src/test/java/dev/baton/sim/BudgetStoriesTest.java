@@ -159,6 +159,24 @@ class BudgetStoriesTest extends Stories {
     scenario.write(scenario.createTopic("narrow", 1), 1);
   }
 
+  @Test
+  void andBeforeTheyFillThatOfANodeWhichDoesNotLeadTheCatalog() {
+    start(Layout.roomy(3, 0), 1);
+    Machine small = scenario.followers(PartitionId.CATALOG).getFirst();
+    realm.limitHeap(HEAP_BYTES);
+    small.kill();
+    small.start();
+    scenario.runFor(2_000);
+    var replies = new ArrayList<Reply>();
+    Incarnation node = small.process();
+
+    node.run(() -> node.broker().topics().create("wide", 7_000, 1, Map.of(), replies::add));
+    scenario.runUntil("an answer", () -> !replies.isEmpty());
+
+    assertThat(scenario.leader(PartitionId.CATALOG)).isNotEqualTo(small);
+    assertThat(replies.getFirst().getReason()).contains("room for 6553 partitions");
+  }
+
   private void startSmall(int partitions) {
     start(Layout.roomy(3, 0), partitions, realm -> realm.limitHeap(HEAP_BYTES));
     scenario.runFor(1_000);
