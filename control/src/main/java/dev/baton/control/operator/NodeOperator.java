@@ -16,11 +16,8 @@ import dev.baton.core.call.Calls;
 import dev.baton.core.call.CatalogCopy;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
-import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Move;
-import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Reply;
-import dev.baton.core.proto.Status;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -154,26 +151,22 @@ public final class NodeOperator implements Operator {
 
   @Override
   public void recover(boolean acceptLoss, Consumer<RecoveryPlan> done, Consumer<Reply> failed) {
-    unlessRetired(
-        failed,
-        () ->
-            new UncleanRecovery(host, replicas, catalog, calls, inquiries, acceptLoss, done, failed)
-                .run());
+    new CatalogReferral(host, catalog, inquiries)
+        .unlessBehind(
+            acceptLoss,
+            failed,
+            () ->
+                new UncleanRecovery(
+                        host, replicas, catalog, calls, inquiries, acceptLoss, done, failed)
+                    .run());
   }
 
   @Override
   public void abandon(AbandonRequest request, Consumer<Losses> done, Consumer<Reply> failed) {
-    unlessRetired(
-        failed, () -> new Abandonment(host, catalog, calls, inquiries, request).run(done, failed));
-  }
-
-  /** Losses are judged by this node's own catalog, and a signpost's has stopped following. */
-  private void unlessRetired(Consumer<Reply> failed, Runnable action) {
-    if (host.directory().nodeState().getStage() == NodeState.Stage.RETIRED) {
-      String reason = "node " + host.node() + " is retired; ask a node that serves";
-      failed.accept(Replies.of(Status.NOT_YET, reason));
-    } else {
-      action.run();
-    }
+    new CatalogReferral(host, catalog, inquiries)
+        .unlessBehind(
+            request.acceptLoss(),
+            failed,
+            () -> new Abandonment(host, catalog, calls, inquiries, request).run(done, failed));
   }
 }

@@ -28,7 +28,6 @@ import dev.baton.core.proto.Cluster;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Entry;
 import dev.baton.core.proto.Finding;
-import dev.baton.core.proto.Holdings.Copy;
 import dev.baton.core.proto.Inquiry;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.MaintenanceChange;
@@ -135,7 +134,7 @@ final class UncleanRecovery {
       failed.accept(
           Replies.refused("nodes " + old + " cannot recover: start them with this build"));
     } else if (round.getId() == 0) {
-      survey(this::plan);
+      survey((_, lost) -> answer(lost, Set.of()));
     } else {
       holdingsPoll().claim(round, Replies.then(_ -> survey((_, lost) -> act(lost)), failed));
     }
@@ -225,19 +224,6 @@ final class UncleanRecovery {
                 .withoutOverruled(requireNonNull(routes.get(PartitionId.CATALOG)))
                 .fold(BatchSink.NONE)
                 .content();
-  }
-
-  /** A list from any copy of a lost catalog but the best could leave topics out. */
-  private void plan(Inventory inventory, List<LostPartition> lost) {
-    Copy best = inventory.best(PartitionId.CATALOG).orElseThrow();
-    if (lost.stream().anyMatch(it -> it.id().equals(PartitionId.CATALOG))
-        && inventory.copies(PartitionId.CATALOG).stream()
-            .anyMatch(it -> it.getNode() == host.node() && !it.getLast().equals(best.getLast()))) {
-      String address = requireNonNull(directory.info(best.getNode())).getAdminAddress();
-      notYet("node " + best.getNode() + " has a later copy of the catalog: ask " + address);
-    } else {
-      answer(lost, Set.of());
-    }
   }
 
   private void act(List<LostPartition> lost) {

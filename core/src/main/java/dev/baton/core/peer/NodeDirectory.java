@@ -247,11 +247,19 @@ public final class NodeDirectory {
     return nodesByCluster.getOrDefault(cluster, List.of());
   }
 
-  /** Without those that are removed: one that is up is only a signpost, and takes no part. */
+  /**
+   * Without those that are removed, or say that they have retired, which a restored node may not
+   * know. One that is up is only a signpost, and takes no part.
+   */
   public List<NodeInfo> keepersOf(String cluster) {
     return nodesOf(cluster).stream()
-        .filter(node -> duties.of(node.getId()) != Duty.REMOVED)
+        .filter(node -> duties.of(node.getId()) != Duty.REMOVED && !isSignpost(node.getId()))
         .toList();
+  }
+
+  private boolean isSignpost(int node) {
+    NodeState state = nodeState(node);
+    return state != null && state.getStage() == NodeState.Stage.RETIRED;
   }
 
   public @Nullable NodeInfo info(int node) {

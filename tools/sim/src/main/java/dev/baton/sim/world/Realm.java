@@ -165,7 +165,7 @@ public final class Realm {
 
   /** Some node has said that a cluster may be switched off for good, so it is, disks and all. */
   public void retired(String cluster) {
-    if (retired.add(cluster)) {
+    if (retired.add(cluster) && !keepsRemovedNodes) {
       timeline.afterMicros(0, () -> destroy(cluster));
     }
   }
@@ -174,7 +174,10 @@ public final class Realm {
     return retired.contains(cluster);
   }
 
-  /** Leaves decommissioned nodes running, as an operator does who wants them as signposts. */
+  /**
+   * Leaves decommissioned and retired nodes running, as an operator does who wants them as
+   * signposts.
+   */
   public void keepRemovedNodes() {
     keepsRemovedNodes = true;
   }

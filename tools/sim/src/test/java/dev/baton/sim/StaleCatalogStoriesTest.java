@@ -1,0 +1,144 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Losses;
+import dev.baton.core.api.Operator.AbandonRequest;
+import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.model.Replies;
+import dev.baton.core.proto.Reply;
+import dev.baton.sim.client.MoveAdmin;
+import dev.baton.sim.world.Incarnation;
+import dev.baton.sim.world.Layout;
+import dev.baton.sim.world.Machine;
+import dev.baton.storage.simulated.MemoryDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** An operator asks a node whose copy of the catalog is old what has been lost. */
+class StaleCatalogStoriesTest extends Stories {
+  private static final String REFERRAL = "has a later copy of the catalog";
+
+  private final Map<Machine, MemoryDisk> backups = new LinkedHashMap<>();
+
+  @Test
+  void aBackupFromBeforeALinkForgetsNothingThatTheLinkedClusterKnows() throws IOException {
+    start(
+        Layout.of(3, 3),
+        1,
+        booting ->
+            booting.prepareMachines(
+                machine -> {
+                  if (machine.cluster().equals(NEW) && backups.isEmpty()) {
+                    backUp(booting.cluster(OLD));
+                  }
+                }));
+    scenario.runFor(1_000);
+    goBack();
+
+    assertThat(scenario.askToRecover(realm.cluster(OLD).getFirst(), true))
+        .asString()
+        .contains(REFERRAL);
+    scenario.recoverLostDisks();
+    assertThat(realm.serving())
+        .hasSize(6)
+        .allMatch(server -> server.broker().catalog().topic("orders") != null);
+  }
+
+  @Test
+  void aRestoredNodeGivesNoListThatLacksALaterTopic() throws IOException {
+    start(3, 3);
+    backUp(realm.cluster(NEW));
+    scenario.createTopic("invoices", 1);
+    goBack();
+
+    assertThat(scenario.askToRecover(realm.cluster(NEW).getFirst(), false))
+        .asString()
+        .contains(REFERRAL);
+    assertThat(scenario.askToRecover(realm.cluster(OLD).getFirst(), false))
+        .isInstanceOf(RecoveryPlan.class);
+  }
+
+  @Test
+  void norDoesASurvivorThatWasDown() {
+    start(3, 3);
+    Machine absent = realm.cluster(NEW).getFirst();
+    absent.kill();
+    scenario.createTopic("invoices", 1);
+    scenario.runFor(1_000);
+    realm.cluster(OLD).forEach(Machine::powerOff);
+    scenario.runFor(3_000);
+    absent.start();
+    scenario.runFor(15_000);
+
+    assertThat(abandonOld(absent, false)).asString().contains(REFERRAL);
+    assertThat(((Losses) abandonOld(realm.cluster(NEW).getLast(), false)).partitions())
+        .anyMatch(loss -> loss.partition().equals("invoices-0"));
+  }
+
+  @Test
+  void signpostsThatABackupTakesForMembersAreNotWaitedFor() throws IOException {
+    start(3, 3);
+    scenario.write(partition, 3);
+    scenario.startMove(OLD, NEW);
+    new Recovery(scenario).demandThatTheMoveEnds();
+    scenario.runFor(1_000);
+    backUp(realm.cluster(NEW));
+    retireButKeepRunning();
+    goBack();
+    Machine asked = realm.cluster(NEW).getFirst();
+
+    realm.demand(
+        "only the old cluster is left",
+        Scenario.STEP_LIMIT_MS,
+        () -> {
+          String answer = scenario.askToRecover(asked, true).toString();
+          return answer.contains("baton abandon old") ? null : answer;
+        });
+    scenario.runUntil(
+        "it is abandoned", () -> abandonOld(asked, true) instanceof Losses it && it.abandoned());
+    assertThat(scenario.askToRecover(asked, false)).matches(it -> ((RecoveryPlan) it).done());
+    assertThat(asked.process().broker().catalog().topic("orders")).isNotNull();
+  }
+
+  private void retireButKeepRunning() {
+    realm.keepRemovedNodes();
+    var admin = new MoveAdmin(scenario.clients());
+    scenario.<Reply>insist("retire", (via, next) -> admin.retire(via, OLD, next), Replies::isOk);
+    scenario.runFor(3_000);
+    assertThat(realm.cluster(OLD)).allMatch(it -> it.process().status().stage().equals("retired"));
+  }
+
+  private void backUp(List<Machine> machines) {
+    machines.forEach(machine -> backups.put(machine, machine.drive().backup()));
+  }
+
+  private void goBack() throws IOException {
+    // They would stop the run at the first leg that is led twice.
+    scenario.checks().witnesses().forEach(realm::removeWitness);
+    backups.keySet().forEach(Machine::powerOff);
+    for (var backup : backups.entrySet()) {
+      backup.getValue().openOrCreate("restored").close();
+      backup.getKey().restore(backup.getValue());
+    }
+    realm.heal();
+    scenario.runFor(10_000);
+  }
+
+  /** Gives the losses, or the reason why not. */
+  private Object abandonOld(Machine via, boolean acceptLoss) {
+    Incarnation server = via.process();
+    var answers = new ArrayList<>();
+    var request = new AbandonRequest(OLD, acceptLoss);
+    server.run(
+        () -> server.operator().abandon(request, answers::add, it -> answers.add(it.getReason())));
+    scenario.runUntil("the round ends", () -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+}
