@@ -11,6 +11,12 @@
 
 The second has one restored disk and network faults, and must lose nothing. Going on in the first means going on in the second, where the write is lost and its offset is used again. That A was the leader does not help, as B and C may have elected another. A mark of a clean stop does not, as a backup has it too. Only giving up the promise about restored disks would, or a counter that cannot be rolled back, which a data folder is not.
 
+| Further ways, reasoned and not built | Why not |
+|---|---|
+| Record each election in the control partition, so that a surviving leader can rule out the second history | B and C could then no longer go on by themselves, which the fault bound promises. And if the survivor is a follower, it may lack a write with no election at all |
+| Ask other nodes how far they saw B's journal | They hear of it only now and then. That can prove a disk old, but never current |
+| Let B, as it stops cleanly, leave its last position with the others | Both hold that word, so each could go on with B's next run, and B can be restored in between. Left with one only, it is a new kind of vote, and no help after a kill |
+
 **Why the third is left.** Two of three members are down, so the one left may lack acknowledged writes. It can only be prevented, by giving a drained node's seats to others before it stops. That copies all of a cluster's data in each upgrade, and is impossible with three nodes. An operator who wants it can use five replicas, or `decommission`.
 
 **What was tried for the third.**

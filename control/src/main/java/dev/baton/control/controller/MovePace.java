@@ -3,7 +3,9 @@ package dev.baton.control.controller;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.Move;
+import dev.baton.core.proto.NodeInfo;
 import dev.baton.core.proto.NodeState;
+import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** How many handoffs a move may start, and when. */
@@ -43,7 +45,10 @@ public final class MovePace {
   private double allowance;
   private long allowanceAtMs;
   private long pacedMoveId;
-  private long pacedSinceMs;
+
+  /** The time for which the pace has been rising. It passes only as fast as the move may go. */
+  private double rampMs;
+
   private double easyWaitMs;
 
   /** How many plain handoffs this partition's counts as. */
@@ -61,35 +66,51 @@ public final class MovePace {
     return seconds;
   }
 
+  /** The source whose writes wait longest, among those that are not judged slow, or zero. */
+  static int busiestSource(NodeDirectory directory, Move move) {
+    return directory.nodesOf(move.getFrom()).stream()
+        .map(NodeInfo::getId)
+        .filter(node -> !directory.isSlow(node))
+        .max(Comparator.comparingInt(node -> waitMsOf(directory, node)))
+        .orElse(0);
+  }
+
   /**
-   * The longest recent wait of writes on any node but a slow source. That one's waits are not the
-   * move's doing, so only the operator's limit makes it yield to them.
+   * The longest recent wait of writes on any node but a slow source and the one that is left out.
+   * Only the operator's limit makes a move yield to those too.
    */
-  static int waitToYieldTo(NodeDirectory directory, Move move) {
+  static int waitToYieldTo(NodeDirectory directory, Move move, int leftOut) {
     if (move.getMaxWaitMs() > 0) {
       return HealthGate.worstWait(directory, move).ms();
     }
     return Stream.concat(
             directory.nodesOf(move.getFrom()).stream().filter(it -> !directory.isSlow(it.getId())),
             directory.nodesOf(move.getTo()).stream())
-        .flatMap(node -> Stream.ofNullable(directory.nodeState(node.getId())))
-        .mapToInt(NodeState::getWriteWaitMs)
+        .mapToInt(NodeInfo::getId)
+        .filter(node -> node != leftOut)
+        .map(node -> waitMsOf(directory, node))
         .max()
         .orElse(0);
   }
 
+  private static int waitMsOf(NodeDirectory directory, int node) {
+    NodeState stands = directory.nodeState(node);
+    return stands == null ? 0 : stands.getWriteWaitMs();
+  }
+
   /** {@code waitMs} is the {@link #waitToYieldTo}. */
   void refill(Move move, int targetNodes, long nowMs, int waitMs) {
-    if (pacedMoveId != move.getFirstId()) {
+    boolean isNew = pacedMoveId != move.getFirstId();
+    if (isNew) {
       pacedMoveId = move.getFirstId();
-      pacedSinceMs = nowMs;
       easyWaitMs = Math.clamp(2.0 * waitMs, MIN_EASY_WAIT_MS, MAX_EASY_WAIT_MS);
     }
     int limitMs = move.getMaxWaitMs() > 0 ? move.getMaxWaitMs() : Integer.MAX_VALUE;
     double easyMs = Math.min(easyWaitMs, limitMs / 2.0);
     double ease = easyMs / Math.max(easyMs, waitMs);
     double share = Math.max(SLOWEST_SHARE, ease * ease);
-    double perMs = handoffsPerSecond(move, targetNodes, nowMs - pacedSinceMs) * share / 1000.0;
+    rampMs = isNew ? 0 : rampMs + (nowMs - allowanceAtMs) * share;
+    double perMs = handoffsPerSecond(move, targetNodes, rampMs) * share / 1000.0;
     double burst = Math.max(1, perMs * 2 * STEP_MS);
     allowance = Math.min(allowance + (nowMs - allowanceAtMs) * perMs, waitMs > limitMs ? 0 : burst);
     allowanceAtMs = nowMs;
@@ -103,8 +124,8 @@ public final class MovePace {
     allowance -= costOf(moved, partitionsInRealm);
   }
 
-  private static double handoffsPerSecond(Move move, int targetNodes, long ageMs) {
-    double ramp = FIRST_HANDOFFS_PER_SECOND * StrictMath.pow(2, (double) ageMs / DOUBLING_MS);
+  private static double handoffsPerSecond(Move move, int targetNodes, double ageMs) {
+    double ramp = FIRST_HANDOFFS_PER_SECOND * StrictMath.pow(2, ageMs / DOUBLING_MS);
     int asked = move.getHandoffsPerSecond();
     double full = Math.max(FULL_HANDOFFS_PER_SECOND, FULL_HANDOFFS_PER_NODE_SECOND * targetNodes);
     return asked > 0 ? asked : Math.min(ramp, full);

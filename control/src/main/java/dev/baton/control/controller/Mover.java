@@ -7,10 +7,12 @@ import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.Plan;
 import dev.baton.core.proto.Route;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,13 @@ final class Mover {
   private final PlacementClient placementClient;
   private final BiConsumer<Move, Consumer<Map<Integer, NodeCount>>> counter;
   private final MovePace pace = new MovePace();
+
+  /**
+   * The busiest source's waits hold back only the partitions that it leads. The others cost it
+   * little, and one congested node would otherwise slow them all.
+   */
+  private final MovePace busiestPace = new MovePace();
+
   private Scheduler.@Nullable Timer nextStep;
 
   private long completeMoveId;
@@ -55,12 +64,17 @@ final class Mover {
   final class Backlog {
     private final MoveScope scope;
     private final MoveQueue waiting = new MoveQueue();
+    private final Queue<Survey.Item> heldBack = new ArrayDeque<>();
     private final List<Survey.Item> shadowing = new ArrayList<>();
     private final List<Survey.Item> withoutQuorum = new ArrayList<>();
     private boolean allReleased = true;
 
     Backlog(MoveScope scope) {
       this.scope = scope;
+    }
+
+    private boolean hasUnplanned() {
+      return !waiting.isEmpty() || !heldBack.isEmpty();
     }
 
     void add(Survey.Item item) {
@@ -123,26 +137,42 @@ final class Mover {
     MoveScope scope = left.scope;
     left.shadowing.removeIf(item -> !scope.isOnSource(afresh(item)));
     int nodes = host.directory().nodesOf(host.cluster()).size();
-    int waitMs = MovePace.waitToYieldTo(host.directory(), scope.move());
-    pace.refill(scope.move(), nodes, host.scheduler().nowMs(), waitMs);
+    int busiest = MovePace.busiestSource(host.directory(), scope.move());
+    refill(pace, scope.move(), nodes, busiest);
+    refill(busiestPace, scope.move(), nodes, /* leftOut= */ 0);
     int maxShadowing = Math.max(MIN_SHADOWING, SHADOWING_PER_NODE * nodes);
-    while (!left.waiting.isEmpty() && pace.allows() && left.shadowing.size() < maxShadowing) {
-      Survey.Item item = afresh(left.waiting.remove());
+    while (pace.allows() && left.shadowing.size() < maxShadowing) {
+      boolean resumes = !left.heldBack.isEmpty() && busiestPace.allows();
+      if (!resumes && left.waiting.isEmpty()) {
+        break;
+      }
+      Survey.Item item = afresh(resumes ? left.heldBack.remove() : left.waiting.remove());
       if (!scope.isOnSource(item) || !isLed(item)) {
         continue;
       }
+      boolean ofBusiest = item.route().getLeader() == busiest;
       // The steps of the survey before went on while this one was taken.
       if (isUnderWay(item, scope.move())) {
         left.shadowing.add(item);
+      } else if (ofBusiest && !busiestPace.allows()) {
+        left.heldBack.add(item);
       } else if (plan(item, scope.move(), placer)) {
         pace.spend(item.id(), host.routes().all().size());
+        if (ofBusiest) {
+          busiestPace.spend(item.id(), host.routes().all().size());
+        }
         left.shadowing.add(item);
       }
     }
     nextStep =
-        left.waiting.isEmpty()
-            ? null
-            : host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer));
+        left.hasUnplanned()
+            ? host.scheduler().after(MovePace.STEP_MS, () -> step(left, placer))
+            : null;
+  }
+
+  private void refill(MovePace which, Move move, int nodes, int leftOut) {
+    int waitMs = MovePace.waitToYieldTo(host.directory(), move, leftOut);
+    which.refill(move, nodes, host.scheduler().nowMs(), waitMs);
   }
 
   private Survey.Item afresh(Survey.Item item) {

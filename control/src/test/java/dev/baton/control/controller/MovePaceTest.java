@@ -44,6 +44,21 @@ class MovePaceTest {
   }
 
   @Test
+  void theDefaultPaceHardlyRisesWhileWritesWait() {
+    move = MOVE.toBuilder().clearHandoffsPerSecond().build();
+    pace.refill(move, NODES, 0, 0);
+
+    int started = 0;
+    for (long nowMs = MovePace.STEP_MS; nowMs <= 20_000; nowMs += MovePace.STEP_MS) {
+      for (pace.refill(move, NODES, nowMs, 1_500); pace.allows(); started++) {
+        pace.spend(DATA, 24_000);
+      }
+    }
+
+    assertThat(started).isBetween(50, 80);
+  }
+
+  @Test
   void theDefaultPaceTakes24000PartitionsTo90NodesWithinAMinute() {
     long cost =
         24_000

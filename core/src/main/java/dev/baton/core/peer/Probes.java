@@ -9,6 +9,7 @@ import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Probe;
 import dev.baton.core.proto.ProbeReply;
 import dev.baton.core.proto.Suspect;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +67,7 @@ public final class Probes {
   private final Scheduler scheduler;
   private final Journal journal;
   private final Map<Integer, Peer> probed = new TreeMap<>();
+  private final Crowding crowding;
   private long journalPosition;
   private long wroteAtMs;
   private long activeUntilMs;
@@ -77,6 +79,7 @@ public final class Probes {
     this.peers = peers;
     this.scheduler = scheduler;
     this.journal = journal;
+    this.crowding = directory.starvation().crowding();
   }
 
   public void start() {
@@ -92,6 +95,7 @@ public final class Probes {
     }
     if (nowMs < activeUntilMs) {
       followNeighbours();
+      crowding.update(directory, neighbourhood(), nowMs);
       judge(nowMs);
       publish();
       directory.starvation().setBehind(isBehindAll(nowMs));
@@ -155,6 +159,12 @@ public final class Probes {
     }
   }
 
+  private List<Integer> neighbourhood() {
+    var nodes = new ArrayList<>(probed.keySet());
+    nodes.add(directory.self().getNode());
+    return nodes;
+  }
+
   private void judge(long nowMs) {
     for (Peer peer : probed.values()) {
       // A link that goes down and up again has not answered any sooner for that.
@@ -170,7 +180,7 @@ public final class Probes {
       long limitMs = Math.max(MIN_LATE_MS, TIMES_THE_USUAL * usualMs(peer, RoundTrips::recentMs));
       Throttle throttle = peer.link.throttle;
       Evidence evidence =
-          isHeir(peer) && Evidence.mayComeFromLoad(peer.link.nodeState, peer.trips.diskMs())
+          isExcused(peer)
               ? Evidence.LOADED
               : Evidence.against(
                   peer.link.nodeState,
@@ -220,6 +230,13 @@ public final class Probes {
         && !Starvation.isShortOfCpu(directory.nodeState())
         && Starvation.isFarShorterOfCpu(peer.link.nodeState, directory.nodeState())
         && (peer.suspicion.isSuspected() || peer.trips.waitMs() >= Evidence.FALLING_BEHIND_MS);
+  }
+
+  private boolean isExcused(Peer peer) {
+    NodeState stands = peer.link.nodeState;
+    return crowding.isOn()
+        ? !(Starvation.isDire(stands) && Starvation.isLasting(stands))
+        : isHeir(peer) && Evidence.mayComeFromLoad(stands, peer.trips.diskMs());
   }
 
   /**

@@ -20,11 +20,16 @@ public final class Starvation {
 
   private static final int DIRE_CPU_PERCENT = 10;
 
+  // A loop that has a core to itself is this late only when it is far busier.
+  private static final int NOTICEABLE_LAG_MS = 10;
+  private static final int MODEST_CPU_PERCENT = 35;
+
   /** Long enough for its peers to depose it, and for its clients to hear of that. */
   private static final long AFTER_ACCUSATION_MS = 3_000;
 
   private final int self;
   private final Scheduler scheduler;
+  private final Crowding crowding = new Crowding();
   private Runnable listener = () -> {};
   private boolean behind;
   private long untilMs;
@@ -43,8 +48,17 @@ public final class Starvation {
     this.listener = listener;
   }
 
+  Crowding crowding() {
+    return crowding;
+  }
+
   static boolean isShortOfCpu(NodeState node) {
     return node.getLagMs() >= LAG_MS && node.getBusyPercent() < CPU_PERCENT;
+  }
+
+  /** The least sign of a shortage, which says little unless many nodes show it. */
+  static boolean waitsForCpu(NodeState node) {
+    return node.getLagMs() >= NOTICEABLE_LAG_MS && node.getBusyPercent() < MODEST_CPU_PERCENT;
   }
 
   static boolean isLasting(NodeState node) {
@@ -71,6 +85,9 @@ public final class Starvation {
   }
 
   void begin() {
+    if (crowding.isOn()) {
+      return;
+    }
     boolean wasOn = isOn();
     untilMs = scheduler.nowMs() + AFTER_ACCUSATION_MS;
     tellUnless(wasOn);
@@ -79,7 +96,7 @@ public final class Starvation {
   /** A node that is far behind all its peers may take many seconds to read their accusations. */
   void setBehind(boolean behind) {
     boolean wasOn = isOn();
-    this.behind = behind;
+    this.behind = behind && !crowding.isOn();
     tellUnless(wasOn);
   }
 

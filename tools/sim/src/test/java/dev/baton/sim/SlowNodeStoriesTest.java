@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that run, but make others wait. Times are simulated. */
 class SlowNodeStoriesTest extends MaintenanceStories {
@@ -245,6 +246,23 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     assertThat(count(Event.RENEWED) + count(Event.DEPOSED)).isEqualTo(handoffs);
   }
 
+  @Test
+  void norWhenNodesThatShareTheirCpuFallBehindByTurns() {
+    startBusy(5, 0, PARTITIONS);
+    realm.machines().forEach(machine -> machine.starve(10, 50));
+    scenario.runFor(2_000);
+
+    for (Machine last : realm.machines()) {
+      last.starve(20, 170);
+      List<Machine> others = realm.allBut(List.of(last));
+      for (int ms = 0; ms < 2_000; ms += 100) {
+        wires.stall(others, List.of(last), 600);
+        assertThat(realm.timeline().runUntil(this::isAnySlowOrClosed, 100)).isFalse();
+      }
+      last.starve(10, 50);
+    }
+  }
+
   /** A node times its disk at its own ticks, which may come well into a sync. */
   @ParameterizedTest
   @ValueSource(ints = {0, 25, 50, 75})
@@ -376,6 +394,18 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     assertThat(realm.machines()).allSatisfy(each -> assertThat(leads(each)).isLessThan(56));
   }
 
+  @Test
+  void inALargeClusterItsFewHeirsPassTheExcessOn() {
+    startBusy(15, 0, 600);
+    Machine slow = leader();
+
+    afflict(slow, Ailment.DISK);
+    scenario.runFor(4_000);
+
+    assertThat(leads(slow)).isZero();
+    assertThat(realm.machines()).allSatisfy(each -> assertThat(leads(each)).isLessThan(50));
+  }
+
   @ParameterizedTest
   @CsvSource({"30, 45, 60", "90, 80, 80"})
   void anOverloadedNodeShedsOnlyWhatItMustAndItsHeirsHaveRoomFor(
@@ -420,6 +450,23 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     scenario.runFor(14_000);
 
     assertThat(realm.cluster(OLD)).allMatch(source -> leads(source) == 0);
+  }
+
+  @Test
+  void norDoesOneThatIsTooBusyToBeJudgedSlow() {
+    startBusy(5, 3, 120);
+    Machine busy = realm.cluster(OLD).getLast();
+
+    assertThatAllButItMoveAtThePace(busy);
+    assertThat(leads(busy)).as("its own partitions go slowly").isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("The pace is the whole target's, as any handoff may seat that node")
+  void norDoesOneSuchTarget() {
+    startBusy(3, 6, 120);
+
+    assertThatAllButItMoveAtThePace(realm.cluster(NEW).getLast());
   }
 
   @Test
@@ -536,6 +583,19 @@ class SlowNodeStoriesTest extends MaintenanceStories {
     scenario.runFor(1_000);
   }
 
+  /** At its pace the move takes 8 s. */
+  private void assertThatAllButItMoveAtThePace(Machine busy) {
+    var request = new MoveRequest(OLD, NEW, List.of(), 20, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runFor(500);
+    keepWorking(busy, () -> 400, 10);
+
+    BooleanSupplier moved =
+        () -> realm.cluster(OLD).stream().allMatch(it -> it == busy || leads(it) == 0);
+    assertThat(realm.timeline().runUntil(moved, 10_000)).isTrue();
+    assertThat(isAnySlow()).isFalse();
+  }
+
   private void keepWorking(Machine machine, LongSupplier turnMs, long restMs) {
     machine.work(
         turnMs.getAsLong(),
@@ -554,6 +614,11 @@ class SlowNodeStoriesTest extends MaintenanceStories {
 
   private boolean isAnySlow() {
     return realm.machines().stream().anyMatch(SlowNodeStoriesTest::isSlow);
+  }
+
+  private boolean isAnySlowOrClosed() {
+    return isAnySlow()
+        || realm.machines().stream().anyMatch(it -> it.process().broker().isStarved());
   }
 
   private static boolean isSlow(Machine machine) {
