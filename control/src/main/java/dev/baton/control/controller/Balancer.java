@@ -71,7 +71,7 @@ final class Balancer {
   static boolean isWarmingUp(Host host, int node) {
     return host.directory().isUp(node)
         && !host.directory().isSlow(node)
-        && backForMs(host, node) < WARM_AFTER_MS;
+        && (backForMs(host, node) < WARM_AFTER_MS || Placer.isJoining(host.directory(), node));
   }
 
   private static long backForMs(Host host, int node) {
@@ -244,6 +244,7 @@ final class Balancer {
   private boolean isFit(int node) {
     return isUp(node)
         && isSettled(host, node)
+        && !Placer.isJoining(host.directory(), node)
         && !host.directory().isDraining(node)
         && !host.directory().isSlow(node)
         && !offload.spares(node);

@@ -8,6 +8,7 @@ import dev.baton.core.port.Slices;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
 import java.util.ArrayList;
@@ -91,6 +92,12 @@ public final class Placer {
   /** A drained node takes none, since its operator may have been told that it is safe to stop. */
   public static boolean takesSeats(NodeDirectory directory, int node, PartitionId partition) {
     return directory.participant(node, partition) != null && !directory.isDraining(node);
+  }
+
+  /** It keeps partitions, but its Kafka port is closed until it has the catalog. */
+  static boolean isJoining(NodeDirectory directory, int node) {
+    NodeState stands = directory.nodeState(node);
+    return stands != null && stands.getStage() == NodeState.Stage.ADMITTED;
   }
 
   /** Counts every partition, a few in each turn of the loop. */
@@ -215,6 +222,7 @@ public final class Placer {
         Collections.min(
             chosen,
             Comparator.comparing((Integer node) -> !directory.isUp(node))
+                .thenComparing(node -> isJoining(directory, node))
                 .thenComparing(directory::isSlow)
                 .thenComparing(directory::isDraining)
                 .thenComparing(node -> spared.contains((int) node))

@@ -18,6 +18,7 @@ import dev.baton.core.api.Operator.Risk;
 import dev.baton.core.api.RealmStatus;
 import dev.baton.core.leg.Host;
 import dev.baton.core.model.FeatureLevel;
+import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.Move;
 import dev.baton.core.proto.NodeCount;
 import dev.baton.core.proto.NodeInfo;
@@ -28,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -49,6 +51,7 @@ final class Preflight {
   // What the survey has found so far.
   private final List<Survey.Item> withoutQuorum = new ArrayList<>();
   private final List<Survey.Item> lowered = new ArrayList<>();
+  private final SortedSet<String> unwritable = new TreeSet<>();
   private final Map<String, MovePlan.TopicShare> topics = new TreeMap<>();
   private MoveCounts makeup = MoveCounts.NONE;
   private int moving;
@@ -84,6 +87,9 @@ final class Preflight {
         && placer.replicas(item.id(), topic.getReplicas())
             < item.route().getLeg().getMembersCount()) {
       lowered.add(item);
+      if (placer.replicas(item.id(), topic.getReplicas()) < TopicSetting.minInSyncReplicas(topic)) {
+        unwritable.add(topic.getName());
+      }
     }
     if (item.id().isData()) {
       topics
@@ -199,13 +205,17 @@ final class Preflight {
       Survey.Item first = lowered.getFirst();
       return risk(
           Risk.REPLICATION,
-          "%s has %s nodes, so %s partitions would lose replicas, such as %s, which has %s"
+          "%s has %s nodes, so %s partitions would lose replicas, such as %s, which has %s%s"
               .formatted(
                   move.getTo(),
                   targets.size(),
                   lowered.size(),
                   first.name(),
-                  first.route().getLeg().getMembersCount()));
+                  first.route().getLeg().getMembersCount(),
+                  unwritable.isEmpty()
+                      ? ""
+                      : "; writes would stop for %s topics with a higher min.insync.replicas, such as %s"
+                          .formatted(unwritable.size(), unwritable.getFirst())));
     }
     long sourceZones =
         host.directory().keepersOf(move.getFrom()).stream()

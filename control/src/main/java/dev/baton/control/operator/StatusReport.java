@@ -221,6 +221,12 @@ public final class StatusReport {
     }
     int leader = item.route().getLeader();
     List<Integer> members = Routes.nodes(item.route().getLeg());
+    if (members.size() < wanted) {
+      return new RealmStatus.Problem(
+          item.name(),
+          "it has " + members.size() + " replicas, which is fewer than its min.insync.replicas",
+          "add nodes to its cluster, or lower that config");
+    }
     List<Integer> missing = members.stream().filter(it -> lacks(leader, it)).sorted().toList();
     if (missing.isEmpty() || members.size() - missing.size() >= wanted) {
       return null;

@@ -7,6 +7,7 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.proto.Duty;
 import dev.baton.core.proto.Leg;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Seats;
 import java.util.LinkedHashSet;
@@ -37,6 +38,9 @@ final class Handoff {
 
   /** A member that only its relay finds late is not judged slow, yet is fed as if it were. */
   private static final long MINORITY_WAIT_MS = 3_000;
+
+  /** A node that has a copy of the catalog serves by then, even in a cut. */
+  private static final long LONGEST_START_MS = 10_000;
 
   private final Replica replica;
   private final Host host;
@@ -69,6 +73,14 @@ final class Handoff {
       List<Integer> successors = replica.election().successors();
       wanted = successors.isEmpty() ? null : renewalLedBy(successors.getFirst());
     }
+    if (wanted == null && replica.id().isData() && cannotServe()) {
+      wanted =
+          replica.election().successors().stream()
+              .filter(node -> stageOf(node) == NodeState.Stage.SERVING)
+              .findFirst()
+              .map(this::renewalLedBy)
+              .orElse(null);
+    }
     boolean planIsDue =
         route.hasPlanned()
             && !route.getCopyFirst()
@@ -95,6 +107,16 @@ final class Handoff {
         host.scheduler().after(MINORITY_WAIT_MS + 1, this::wakeIfWaiting);
       }
     }
+  }
+
+  /** A node that lacks the catalog can win an election, but has no Kafka port. */
+  private boolean cannotServe() {
+    return stageOf(host.node()) == NodeState.Stage.ADMITTED
+        && host.directory().upForMs(host.node()) > LONGEST_START_MS;
+  }
+
+  private NodeState.Stage stageOf(int node) {
+    return Objects.requireNonNull(host.directory().nodeState(node)).getStage();
   }
 
   private void wakeIfWaiting() {

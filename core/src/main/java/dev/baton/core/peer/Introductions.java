@@ -1,6 +1,7 @@
 package dev.baton.core.peer;
 
 import dev.baton.core.proto.PeerMessage;
+import java.util.HashSet;
 import java.util.List;
 
 /** How a node that starts comes to know the others: it greets its seeds, and they name the rest. */
@@ -21,9 +22,17 @@ record Introductions(NodeDirectory directory, List<String> seedAddresses) {
             || seedAddresses.contains(link.info.getPeerAddress()));
   }
 
+  /**
+   * Those that are down are named too. A newcomer asks only once, and a catalog that was out of
+   * reach then could never hear of it.
+   */
   List<PeerMessage> to(Link newcomer) {
+    var known = new HashSet<>(directory.nodes());
     return directory.links().stream()
-        .filter(other -> other.isHeard() && !other.equals(newcomer))
+        .filter(other -> !other.equals(newcomer))
+        .filter(
+            other ->
+                other.isHeard() || (known.contains(other.info) && !directory.isGoneForGood(other)))
         .map(other -> PeerMessage.newBuilder().setIntroduction(other.info).build())
         .toList();
   }

@@ -190,6 +190,17 @@ class PeersTest {
   }
 
   @Test
+  void aNewcomerIsAlsoToldOfNodesThatAreDown() {
+    realm.stop(2);
+    realm.scheduler.runFor(10_000);
+
+    TestNode three = realm.start(3);
+    realm.settle();
+
+    assertThat(three.host.directory().info(2)).isNotNull();
+  }
+
+  @Test
   void aNodeOfAnotherRealmIsIgnored() {
     one.host.directory().setNodeState(NodeState.newBuilder().setRealmId(7));
     two.host.directory().setNodeState(NodeState.newBuilder().setRealmId(8));

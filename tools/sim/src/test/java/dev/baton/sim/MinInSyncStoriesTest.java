@@ -1,7 +1,12 @@
 package dev.baton.sim;
 
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.api.Operator.Risk;
+import dev.baton.core.api.RealmStatus;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.TopicSetting;
 import dev.baton.core.proto.PeerMessage;
@@ -12,11 +17,12 @@ import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Topics that are created with a min.insync.replicas above a majority. */
-class MinInSyncStoriesTest extends Stories {
+class MinInSyncStoriesTest extends OperatorStories {
   @Test
   void aMemberThatStaysBehindPutsNoOtherOutOfSync() {
     start(5, 0);
@@ -61,6 +67,22 @@ class MinInSyncStoriesTest extends Stories {
     scenario.runFor(100);
 
     assertThat(producer.send(0, follower(1))).map(Reply::getStatus).contains(Status.OVERLOADED);
+  }
+
+  @Test
+  void aMoveToAClusterThatIsTooSmallForItSaysThatWritesStop() {
+    start(3, 2);
+    create(scenario.anyServer(), 3, 3);
+    assertThat(start(new MoveRequest(OLD, NEW, List.of(), 0, 0)).getReason())
+        .contains(
+            "writes would stop for 1 topics with a higher min.insync.replicas, such as strict");
+
+    List<Risk> accepted = List.of(Risk.REPLICATION);
+    finish(start(new MoveRequest(OLD, NEW, List.of(), List.of(), 0, 0, 0, false, false, accepted)));
+
+    RealmStatus status = leader().process().status();
+    assertThat(status.unavailable()).isOne();
+    assertThat(status.problems()).anyMatch(it -> it.cause().contains("min.insync.replicas"));
   }
 
   private Wires.Mend dropAcksOf(Machine member) {

@@ -1,0 +1,46 @@
+package dev.baton.sim;
+
+import static dev.baton.sim.world.Layout.NEW;
+import static dev.baton.sim.world.Layout.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.api.Operator.MoveRequest;
+import dev.baton.core.model.PartitionId;
+import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node with an empty disk joins its cluster and cannot get the catalog. */
+class JoiningStoriesTest extends OperatorStories {
+  @Test
+  void itLeadsNothingUntilItServes() {
+    start(3, 5, 30);
+    finish(start(new MoveRequest(OLD, NEW, List.of("orders"), 0, 0)));
+    Machine blank = realm.cluster(NEW).getLast();
+    Wires.Mend cut =
+        wires.alter(
+            (_, to, it) -> to == blank.id() && it.getPartition() == PartitionId.CATALOG.packed(),
+            it -> it.toBuilder().clearKind().build());
+    blank.wipe();
+    blank.start();
+
+    assertThat(realm.timeline().runUntil(() -> leads(blank) == 0, 5_000)).isTrue();
+    assertThat(realm.timeline().runUntil(() -> leads(blank) > 0, 20_000)).isFalse();
+
+    realm.cluster(NEW).getFirst().kill();
+    scenario.runUntil("it wins an election", () -> leads(blank) > 0);
+    scenario.runFor(1_000);
+    assertThat(leads(blank)).isZero();
+    assertThat(blank.process().isServing()).isFalse();
+
+    realm.cluster(NEW).getFirst().start();
+    cut.mend();
+    scenario.runUntil("it leads", () -> leads(blank) > 0);
+  }
+
+  private long leads(Machine machine) {
+    List<PartitionId> partitions = List.copyOf(scenario.clients().partitions());
+    return partitions.stream().filter(it -> scenario.route(it).getLeader() == machine.id()).count();
+  }
+}
