@@ -61,7 +61,7 @@ public final class MovePace {
   public static long secondsFor(long cost, Move move, int targetNodes) {
     long seconds = 0;
     for (double left = cost; left > 0; seconds++) {
-      left -= handoffsPerSecond(move, targetNodes, seconds * 1000 + 500);
+      left -= handoffsPerSecond(move, targetNodes, seconds * 1000.0 + 500);
     }
     return seconds;
   }
