@@ -275,8 +275,8 @@ final class UncleanRecovery {
   private boolean needsLevel(List<LostPartition> lost) {
     return (!incomplete.isEmpty() || lost.stream().anyMatch(it -> it.id().isData()))
         && (catalog.content().maintenance().featureLevel() < FeatureLevel.FENCES
-            || clusters.stream()
-                .flatMap(directory::nodeStatesOf)
+            || nodes()
+                .flatMap(node -> Stream.ofNullable(directory.nodeState(node.getId())))
                 .anyMatch(
                     it -> it.getFeatureLevel() != 0 && it.getFeatureLevel() < FeatureLevel.FENCES));
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.api.Losses;
 import dev.baton.core.api.Operator.AbandonRequest;
 import dev.baton.core.api.RecoveryPlan;
+import dev.baton.core.model.FeatureLevel;
 import dev.baton.core.model.Replies;
 import dev.baton.core.proto.Reply;
 import dev.baton.sim.client.MoveAdmin;
@@ -22,7 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** An operator asks a node whose copy of the catalog is old what has been lost. */
-class StaleCatalogStoriesTest extends Stories {
+class StaleCatalogStoriesTest extends MaintenanceStories {
   private static final String REFERRAL = "has a later copy of the catalog";
 
   private final Map<Machine, MemoryDisk> backups = new LinkedHashMap<>();
@@ -105,6 +106,25 @@ class StaleCatalogStoriesTest extends Stories {
         "it is abandoned", () -> abandonOld(asked, true) instanceof Losses it && it.abandoned());
     assertThat(scenario.askToRecover(asked, false)).matches(it -> ((RecoveryPlan) it).done());
     assertThat(asked.process().broker().catalog().topic("orders")).isNotNull();
+  }
+
+  @Test
+  void norIsOneThatStoppedFollowingAtAnEarlierLevel() {
+    start(Layout.of(4, 0), 1, booting -> booting.foundAt(FeatureLevel.STEADY_AGES));
+    realm.keepRemovedNodes();
+    realm.machines().forEach(Machine::kill);
+    realm.machines().forEach(machine -> machine.install("v2", FeatureLevel.LATEST));
+    realm.heal();
+    realm.demandAllServing(Scenario.STEP_LIMIT_MS);
+    order((core, done) -> core.decommission(ids(realm.machines().getLast()), done));
+    scenario.runFor(2_000);
+    List<Machine> lost = scenario.followers(partition);
+    scenario.checks().witnesses().forEach(realm::removeWitness);
+    lost.forEach(Machine::powerOff);
+    lost.forEach(Machine::wipe);
+    realm.heal();
+
+    assertThat(scenario.recoverLostDisks()).anyMatch(it -> it.partition().equals("orders-0"));
   }
 
   private void retireButKeepRunning() {
