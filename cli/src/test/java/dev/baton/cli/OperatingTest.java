@@ -209,6 +209,18 @@ class OperatingTest {
   }
 
   @Test
+  void aBlankNodesReferralDoesNotHideWhatTheSurvivorSays() throws IOException {
+    node.on(AdminRoute.PLAN_RECOVERY, Answer.notYet("node 7 has no copy: ask one that has"));
+    try (var survivor = new ScriptedNode()) {
+      survivor.on(AdminRoute.PLAN_RECOVERY, Answer.notYet("nodes [9] may hold the best copies"));
+      String both = node.address() + "," + survivor.address();
+
+      Invocation.of("recover", "--admin", both, "--secret-file", dir + "/secret")
+          .assertFailsWith("nodes [9] may hold the best copies");
+    }
+  }
+
+  @Test
   void namesAMissingSecretFile() throws IOException {
     Files.delete(dir.resolve("secret"));
     run("status").assertFailsWith("secret does not exist");

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Asks a realm's nodes what {@link Operator} describes, and waits for the answer.
@@ -49,6 +50,8 @@ public final class AdminClient {
    */
   private static final Set<AdminRoute> FOR_CERTAIN_NODES =
       Set.of(AdminRoute.INIT, AdminRoute.PLAN_RECOVERY, AdminRoute.RECOVER, AdminRoute.ABANDON);
+
+  private static final Pattern REFERRAL = Pattern.compile("[:;] ask ");
 
   /** A node of a released build would judge these by its own routes and links. */
   private static final Set<AdminRoute> VERDICTS =
@@ -234,7 +237,9 @@ public final class AdminClient {
       if (!isWorthAnotherNode(route, answer.code())) {
         throw latest;
       }
-      if (failure == null || failure.kind() == Kind.REFUSED) {
+      if (failure == null
+          || failure.kind() == Kind.REFUSED
+          || (refersOn(failure) && !refersOn(latest))) {
         failure = latest;
       }
       opinions++;
@@ -245,6 +250,11 @@ public final class AdminClient {
     throw failure != null
         ? failure
         : new AdminException(Kind.UNREACHABLE, "cannot reach " + search.failures());
+  }
+
+  /** Such an answer says nothing of what stands in the way, which the other node's does. */
+  private static boolean refersOn(AdminException failure) {
+    return REFERRAL.matcher(String.valueOf(failure.getMessage())).find();
   }
 
   private static boolean isWorthAnotherNode(AdminRoute route, int code) {

@@ -13,12 +13,18 @@ final class FakeAudit implements Audit {
   final List<OperatorAction> saved = new CopyOnWriteArrayList<>();
   volatile Runnable beforeAnswer = () -> {};
   volatile Reply reply = Replies.OK;
+  volatile boolean hasCatalog = true;
 
   @Override
   public void save(OperatorAction action, Consumer<Reply> done) {
     saved.add(action);
     beforeAnswer.run();
     done.accept(reply);
+  }
+
+  @Override
+  public boolean hasCatalog() {
+    return hasCatalog;
   }
 
   @Override

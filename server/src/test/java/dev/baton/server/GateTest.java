@@ -112,6 +112,16 @@ class GateTest {
   }
 
   @Test
+  void aBlankNodeSpendsNoTimeOnRecordingARecoveryThatItWillRefuse() throws IOException {
+    node.audit.hasCatalog = false;
+
+    send(AdminRoute.RECOVER, Loopback.SECRET, "{\"acceptLoss\": true}");
+
+    assertThat(node.asked).isNotEmpty();
+    assertThat(node.audit.saved).isEmpty();
+  }
+
+  @Test
   void aChangeWhoseClientHasHungUpIsNotMade() throws Exception {
     var outcomes = new LinkedBlockingQueue<Outcome>();
     try (Socket client = Loopback.connect(node.port)) {

@@ -44,6 +44,11 @@ public final class NodeAudit implements Audit {
   }
 
   @Override
+  public boolean hasCatalog() {
+    return !catalog.content().clusters().isEmpty();
+  }
+
+  @Override
   public void list(Consumer<Trail> done) {
     catalog.confirm(confirmed -> done.accept(new Trail(Replies.isOk(confirmed), known())));
   }

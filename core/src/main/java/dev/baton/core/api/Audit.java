@@ -30,5 +30,8 @@ public interface Audit {
   /** Adds the action with this node's id and time, or else its outcome. Answered once durable. */
   void save(OperatorAction action, Consumer<Reply> done);
 
+  /** False on a blank disk, until another node has given it a copy. */
+  boolean hasCatalog();
+
   void list(Consumer<Trail> done);
 }

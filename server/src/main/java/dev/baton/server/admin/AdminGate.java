@@ -86,14 +86,14 @@ public final class AdminGate {
     AdminRoute route = request.route();
     // Before init there is no realm to record anything in.
     var intent =
-        route == AdminRoute.INIT ? CompletableFuture.completedFuture(Replies.OK) : save(action);
+        route == AdminRoute.INIT
+            ? CompletableFuture.completedFuture(Replies.OK)
+            : save(action, route);
     var _ =
         intent.thenAcceptAsync(
             saved -> {
               // The catalog may be among the losses. The repeats that follow are recorded.
-              if (!Replies.isOk(saved)
-                  && route != AdminRoute.ABANDON
-                  && route != AdminRoute.RECOVER) {
+              if (!Replies.isOk(saved) && !followsALoss(route)) {
                 String reason = "nothing was done, as the catalog could not record the request";
                 answer.complete(
                     new Answer(SERVICE_UNAVAILABLE, new Bodies.Outcome("NOT_RECORDED", reason)));
@@ -125,10 +125,12 @@ public final class AdminGate {
     boolean malformed = result.code().equals(BAD_REQUEST);
     String reason = !malformed && result.body() instanceof Bodies.Outcome it ? it.reason() : "";
     return save(
-        action.toBuilder()
-            .setOutcome(outcomeOf(result))
-            .setReason(Recordable.line(reason))
-            .build());
+        action.toBuilder().setOutcome(outcomeOf(result)).setReason(Recordable.line(reason)).build(),
+        route);
+  }
+
+  private static boolean followsALoss(AdminRoute route) {
+    return route == AdminRoute.ABANDON || route == AdminRoute.RECOVER;
   }
 
   private static OperatorAction.Outcome outcomeOf(Answer result) {
@@ -142,9 +144,17 @@ public final class AdminGate {
     };
   }
 
-  private CompletableFuture<Reply> save(OperatorAction action) {
+  /** A blank node will only refer to another, and waiting would use up the command's time. */
+  private CompletableFuture<Reply> save(OperatorAction action, AdminRoute route) {
     var saved = new CompletableFuture<Reply>();
-    protocolLoop.execute(() -> audit.save(action, saved::complete));
+    protocolLoop.execute(
+        () -> {
+          if (followsALoss(route) && !audit.hasCatalog()) {
+            saved.complete(Replies.of(Status.NOT_YET));
+          } else {
+            audit.save(action, saved::complete);
+          }
+        });
     return saved;
   }
 
