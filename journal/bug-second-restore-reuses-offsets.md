@@ -23,7 +23,8 @@ cannot go by the clock, since the last release multiplies their numbers by 10^12
 **Cost.** Offsets are larger, and a plan can only say "or later". A gap used to hold 10^12 lost records, and now holds 5 million for each
 second since the last leap, or since 2025. The best copy's node must run this build. A node's block has a quarter fewer producer ids at worst.
 
-**What is left.** If the clocks go back with the disks, nothing differs between the two recoveries.
+**What is left.** If the clocks go back with the disks, nothing differs between the two recoveries. And a leap by the last release, after going
+back to it, runs days ahead of the clock, so a recovery with no copy in those days resumes below it.
 
 **Tests.** `RecoveryStoriesTest.aRecoveryFromABackupPassesThoseThatTheBackupLacks`, `soDoesItsLeaderEpochThoughOneClockIsBehind`,
 `aRecoveryWithNoCopyPassesTheLastWhateverAllClocksSay` and `nothingIsRecoveredWhileMostClocksDiffer`.
