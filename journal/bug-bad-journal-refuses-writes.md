@@ -16,6 +16,8 @@ chunks came four times as slowly as before.
 
 **Open.** Where less than twice the reserve was free to begin with, the new journal and one merge can still make the
 disk full for a moment. With one and a half times the reserve free, 6 writes of 471 were refused, against 58 of 481.
+In the simulator the new journal takes 119 of the 150 kB beside the reserve, and a merge 66 more. Deleting the damaged journal would
+free 154, but until every partition has caught up it may hold the last copy of an entry, so it stays.
 
 **Tests.** `FullDiskStoriesTest.takingPacksBackAfterABadJournalDoesNotFillADiskThatHadRoom`, and for what is open
 `takingPacksBackDoesNotFillADiskWithUnderTwiceItsReserveFree`, which is expected to fail.
