@@ -18,8 +18,9 @@ does. A wide Fetch waits for the Fetch before it.
 
 **Cost.** A Produce behind a JoinGroup on the same connection starts only after it, as on Kafka.
 
-**Still open.** A client with many connections has as many turns, and large joins keep their own room while they wait.
-One client can also fill a partition's producers or offsets. A fair share there needs to know which connections, ids
-and groups are one client's, which is a quota.
+**Still open.** A client with many connections has as many turns, and joins keep their own room while they wait: twelve
+of 4 MB stop all requests over 16 KiB on 256 MiB, until their rebalances end. A smaller room for joins was considered
+and not built, as a large group must have all its joins in at once. One client can also fill a partition's producers or
+offsets. A fair share there needs to know which connections, ids and groups are one client's, which is a quota.
 
-**Test.** `FairRoomIT`.
+**Test.** `FairRoomIT`, of which `norDoLargeJoinsOnManyConnections` is expected to fail.

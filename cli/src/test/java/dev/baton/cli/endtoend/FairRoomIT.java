@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.cli.endtoend.RawClient.Request;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that cannot be answered yet, for their own client's sake, take no room from others. */
 class FairRoomIT {
@@ -62,22 +64,11 @@ class FairRoomIT {
 
   @Test
   void behindAJoin() throws Exception {
-    var join =
-        new JoinGroupRequestData()
-            .setGroupId("stuck")
-            .setProtocolType("test")
-            .setSessionTimeoutMs(300_000)
-            .setRebalanceTimeoutMs(300_000);
-    join.protocols().add(new JoinGroupRequestProtocol().setName("any"));
-    RawClient silent = connect();
-    Program.await(
-        "a first member",
-        () -> ((JoinGroupResponseData) silent.call(Request.of(join, 1))).errorCode() == 0);
-
+    Request join = joinThatWaits("stuck", 0);
     var listing = Request.of(new DescribeLogDirsRequestData().setTopics(null), 1);
-    pipeline(Request.of(join, 1), Collections.nCopies(5, listing));
+    pipeline(join, Collections.nCopies(5, listing));
     for (int i = 0; i < 6; i++) {
-      pipeline(Request.of(join, 1), Collections.nCopies(10, produce(1)));
+      pipeline(join, Collections.nCopies(10, produce(1)));
     }
 
     assertOthersAreServed();
@@ -110,6 +101,36 @@ class FairRoomIT {
     }
 
     assertOthersAreServed();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing says that these connections and groups are one client's",
+      withExceptions = SocketTimeoutException.class)
+  void norDoLargeJoinsOnManyConnections() throws Exception {
+    for (int i = 0; i < 12; i++) {
+      pipeline(joinThatWaits("stuck-" + i, 4_000_000), List.of());
+    }
+
+    assertOthersAreServed();
+  }
+
+  /** The group gets a first member, which will not join again. */
+  private Request joinThatWaits(String group, int metadataBytes) throws Exception {
+    var protocol = new JoinGroupRequestProtocol().setName("any");
+    var join =
+        new JoinGroupRequestData()
+            .setGroupId(group)
+            .setProtocolType("test")
+            .setSessionTimeoutMs(300_000)
+            .setRebalanceTimeoutMs(300_000);
+    join.protocols().add(protocol);
+    RawClient silent = connect();
+    Program.await(
+        "a first member",
+        () -> ((JoinGroupResponseData) silent.call(Request.of(join, 1))).errorCode() == 0);
+    protocol.setMetadata(new byte[metadataBytes]);
+    return Request.of(join, 1);
   }
 
   private void assertOthersAreServed() throws Exception {
