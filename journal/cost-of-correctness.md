@@ -23,3 +23,15 @@ scripts/measure move --load depot --warm-up 20s
 
 A message costs about a tenth more CPU at the median, and 40% more garbage. The thread that replicates sets a node's highest rate, and takes
 about a fifth more, so that rate has probably fallen as much. It was not measured. The p99 was worse in each pair of runs. A move is much the same.
+
+## Catching up
+
+One `segments` node with a heap of 1 GiB served a cached backlog of 480 MB, in batches of 100 kB on eight partitions, to raw clients with Java's
+fetch sizes. Node and clients shared three cores of a busy machine, and the builds took turns for runs of 5 s. The later one is `f5189d2f`.
+
+| MB a second | `dee16b6c` | With the fixes |
+|---|---|---|
+| One consumer | 1,561, 1,636, 1,587 | 1,002, 970, 983 |
+| 16 consumers | 2,519, 1,805, 1,761 | 1,432, 1,382, 1,801 |
+
+So one consumer catches up at about three fifths of its earlier rate. That was not split between the checksums and the budgets.
