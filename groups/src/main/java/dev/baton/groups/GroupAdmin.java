@@ -222,12 +222,21 @@ final class GroupAdmin {
     return result;
   }
 
-  /** Deletes the groups that have neither members nor offsets. */
+  /** A commit to a new partition leaves no mark in the shard, so only the catalog knows of it. */
   private void sweep() {
     sweeper = scheduler.after(sweepIntervalMs, this::sweep);
-    if (log.isEnded() || log.isCatalogBehind()) {
-      return;
-    }
+    broker
+        .topics()
+        .confirm(
+            reply -> {
+              if (Replies.isOk(reply) && !log.isEnded() && !log.isCatalogBehind()) {
+                sweepWithCurrentCatalog();
+              }
+            });
+  }
+
+  /** Deletes the groups that have neither members nor offsets. */
+  private void sweepWithCurrentCatalog() {
     cleaner.dropAll();
     committers.forgetDeletedTopics(broker.catalog());
     boolean idle = unchecked.isEmpty();

@@ -164,6 +164,24 @@ final class GroupAdminTest extends RealmFixture {
     assertThat(client.committed()).isEqualTo(8);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSweepSparesAnOffsetOnAPartitionThatItsCatalogLacks(boolean catalogDown) {
+    client.commit(Member.NONE, 7);
+    assertThat(deleteOffset()).isEqualTo(Errors.NONE);
+    realm.two.lagging = true;
+    realm.topic(TOPIC, 3);
+    assertThat(client.await(client.sendCommit(Connection.commitRequest(Member.NONE, 2, 8))))
+        .isEqualTo(Errors.NONE);
+
+    realm.catalogDown = catalogDown;
+    shard.elect(realm.two);
+    realm.clock.advance(GroupAdmin.SWEEP_INTERVAL_MS + 10_000);
+    realm.catalogDown = false;
+
+    assertThat(new Connection(realm.two).committed(2)).isEqualTo(8);
+  }
+
   private Errors deleteOffset() {
     var request = new OffsetDeleteRequestData().setGroupId(GROUP);
     request
