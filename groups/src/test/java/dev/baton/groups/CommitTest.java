@@ -351,6 +351,27 @@ final class CommitTest extends RealmFixture {
     assertThat(client.committed()).isEqualTo(-1);
   }
 
+  /** The partition would refuse that epoch, as one of the deleted topic. */
+  @Test
+  void inARecreatedTopicAnEpochOfZeroIsNoneIfItMayBeADefault() {
+    assertThat(storedForZero(Connection.ofSarama(realm.one), 1)).isZero();
+    realm.topics.put(TOPIC, orders.toBuilder().setFirstEpoch(1).build());
+    realm.topic("other", 1);
+
+    assertThat(storedForZero(Connection.ofSarama(realm.one), 2)).isEqualTo(-1);
+    assertThat(storedForZero(new Connection(realm.one), 3)).isEqualTo(-1);
+    assertThat(storedForZero(Connection.ofLibrdkafka(realm.one), 4)).isZero();
+    assertThat(storedForZero(Connection.ofJava(realm.one), 5)).isZero();
+  }
+
+  private static int storedForZero(Connection by, long offset) {
+    var request = Connection.commitRequest(Member.NONE, 0, offset);
+    request.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(0);
+    assertThat(by.await(by.sendCommit(request))).isEqualTo(Errors.NONE);
+    var read = by.await(by.sendFetch(0));
+    return read.topics().getFirst().partitions().getFirst().committedLeaderEpoch();
+  }
+
   @Test
   void commitsAndFetchesByTopicId() {
     Uuid id = TopicIds.of(realm.one.catalog(), orders);

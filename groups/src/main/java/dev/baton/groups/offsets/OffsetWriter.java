@@ -100,7 +100,7 @@ public final class OffsetWriter {
           batch
               .add(topic, offset.partitionIndex(), result::setErrorCode)
               .setOffset(offset.committedOffset())
-              .setLeaderEpoch(offset.committedLeaderEpoch())
+              .setLeaderEpoch(meantEpoch(pending.origin(), topic, offset.committedLeaderEpoch()))
               .setMetadata(metadata);
         }
       }
@@ -151,6 +151,11 @@ public final class OffsetWriter {
     return pending.version() >= TOPIC_IDS_VERSION
         ? TopicIds.find(broker.catalog(), asked.topicId())
         : broker.catalog().topic(asked.name());
+  }
+
+  /** A recreated topic's partitions would take a 0 for a position in the deleted topic. */
+  private static int meantEpoch(Origin origin, Topic topic, int epoch) {
+    return epoch == 0 && topic.getFirstEpoch() > 0 && origin.getEpochDefaultsToZero() ? -1 : epoch;
   }
 
   private static Errors unknown(PendingRequest pending, @Nullable Topic topic) {

@@ -43,6 +43,8 @@ public final class GroupClient {
             .setUser(user)
             .setJava(kind == Kind.JAVA)
             .setKeepsOrder(kind == Kind.KEEPS_ORDER)
+            // The Go libraries are among these.
+            .setEpochDefaultsToZero(kind == Kind.AWAITS_ANSWERS || kind == Kind.KEEPS_ORDER)
             // Java repeats a refused reset or deletion by itself.
             .setCanConfirm(kind != Kind.JAVA)
             .setOpenedAtMs(opened.ms())
