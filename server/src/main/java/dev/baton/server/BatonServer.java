@@ -17,9 +17,6 @@ public final class BatonServer {
   /** The exit status after a bug or a failed disk: EX_SOFTWARE. */
   private static final int HALTED = 70;
 
-  /** Below this, what a node needs anyway and one largest request of each kind do not fit. */
-  public static final long MIN_HEAP_BYTES = 256 << 20;
-
   private BatonServer() {}
 
   /**
@@ -28,12 +25,6 @@ public final class BatonServer {
    * @throws StartupException if the node cannot start, or finds that it can never serve
    */
   public static void run(NodeConfig config) throws StartupException {
-    long heapBytes = Runtime.getRuntime().maxMemory();
-    if (heapBytes < MIN_HEAP_BYTES) {
-      throw new StartupException(
-          "the heap is %d MiB, and a node needs at least %d: raise its -Xmx"
-              .formatted(heapBytes >> 20, MIN_HEAP_BYTES >> 20));
-    }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
     Thread.ofPlatform().daemon().name("warm-up").start(Coordinators::warmUp);
     try (var node = RunningNode.start(config, BatonServer::halt)) {

@@ -3,7 +3,6 @@ package dev.baton.cli.local;
 import static dev.baton.cli.console.Failure.require;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.baton.server.BatonServer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -23,12 +22,13 @@ import org.jspecify.annotations.Nullable;
 public record JvmOptions(
     long heapBytes, boolean touched, @Nullable Integer cores, @Nullable Integer pauseThreads) {
   private static final long DEFAULT_HEAP_BYTES = 1L << 30;
+  private static final long MIN_HEAP_BYTES = 64L << 20;
 
   /** A local cluster touches its heaps only if the machine has room for so many like it. */
   private static final int CLUSTERS_THAT_FIT = 8;
 
   public JvmOptions {
-    require(heapBytes >= BatonServer.MIN_HEAP_BYTES, "--heap must be at least 256m");
+    require(heapBytes >= MIN_HEAP_BYTES, "--heap must be at least 64m");
     require(cores == null || cores >= 1, "--cores must be at least 1");
   }
 

@@ -34,17 +34,15 @@ class SmallHeapIT {
   @RegisterExtension final TestRealm realm = new TestRealm();
 
   @Test
-  void aHeapThatCannotCarryTheLimitsIsRefusedAtTheStart() throws Exception {
-    realm.up("main", 1);
-    stopAndSetHeap("128m");
+  void theLargestBatchesAreStoredOrRefusedAndEndNoNode() throws Exception {
+    sendLargestBatches("64m");
 
-    assertThatThrownBy(() -> realm.local("start", 1001))
-        .hasMessageContaining("the heap is 128 MiB, and a node needs at least 256");
+    realm.assertUnharmed();
   }
 
   @Test
   void aBatchThatIsTooLargeForTheHeapIsRefusedWithItsCause() throws Exception {
-    List<Future<RecordMetadata>> sent = sendLargestBatches();
+    List<Future<RecordMetadata>> sent = sendLargestBatches("256m");
 
     assertThat(sent)
         .allSatisfy(
@@ -125,8 +123,8 @@ class SmallHeapIT {
     return joined;
   }
 
-  private List<Future<RecordMetadata>> sendLargestBatches() throws Exception {
-    realm.up("main", 1, "--heap", "256m");
+  private List<Future<RecordMetadata>> sendLargestBatches(String heap) throws Exception {
+    realm.up("main", 1, "--heap", heap);
     String servers = realm.bootstrap("main");
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
       var topic = new NewTopic(TOPIC, PARTITIONS, (short) 1);
