@@ -17,7 +17,7 @@ forwarded what it had. For libraries that turn to a new leader with batches in f
 |---|---|
 | Is up, or silent for less than 10 s | Waits. The question [outlasts a reset of the link](bug-stalled-node-reorders-plain-batches.md) |
 | Is silent for longer, or its connection has been closed for 500 ms | Goes on, and refuses what that node forwards for that partition and client id, until it does confirm |
-| Has been silent for 10 s when a producer comes, at its own timeout | The same |
+| Has been silent for 10 s to 10 minutes when a producer comes, at its own timeout | The same |
 
 And while such a producer is still connected, the old leader lets 250 ms pass before it looks, and Java's measured round trip, up to 500 ms.
 

@@ -10,6 +10,7 @@
 | One of three runs for 80 ms in each 1.2 s | 3 reordered | None |
 | The source of a move runs for 1 s in each 4 s | 54 reordered, 63 doubled | None |
 | One of three for 14 s, with `retries=0` | 3 reordered | None, and 15 sends failed |
+| One of three for 36 s, so that requests time out | 38 reordered, 35 doubled | 31 reordered, 6 doubled |
 
 **Cause.** Peers take a node for down after 0.6 s of silence. When it ran again, each of these made a producer retry, or let a batch overtake.
 
@@ -31,7 +32,8 @@ table's limits would apply to clients that have no id.
 it. A cut-off node closes those producers 1 s later. Calls have new fields, which an earlier release is not sent.
 
 **What remains.** A leader that stalls for 3 s is replaced if another node fits. It then folds nothing in, and says "unknown" for what it had
-appended, as Kafka's would. And a node that ends takes its answers with it.
+appended, as Kafka's would. A node that ends takes its answers with it, and after a stall of 10 s a retry comes behind later batches.
+The first could be mended by asking the present leader, but that one forgets an earlier leg's terms when it is released. It was not tried.
 
 **Test.** `PlainBatchesTest`, `BatchesInDoubtStoriesTest.plainBatchesKeepTheirOrderThroughAStallOfTheirLeader`,
 `ConnectionTest.aPlainProducerOutlastsTheLinksThatAStallHasTakenDown` and `aStarvedNodeThatStaysWithoutLinksDropsItToo`.

@@ -29,6 +29,11 @@ final class FormerLeaders {
   /** A node that never comes back never confirms. */
   private static final int MAX_FENCES = 10_000;
 
+  /**
+   * By then every producer has left a silent node, and further fences would only crowd theirs out.
+   */
+  private static final long LAST_TIMEOUT_MS = 600_000;
+
   private record Key(int node, PartitionId partition, int writer) {}
 
   private final Host host;
@@ -54,6 +59,7 @@ final class FormerLeaders {
 
   /** A producer that leaves a silent node at its own timeout comes too late to be awaited. */
   void onOwnBatch(PartitionId partition, int writer) {
+    silent.removeIf(node -> host.directory().downForMs(node) > LAST_TIMEOUT_MS);
     for (int node : silent) {
       if (host.directory().downForMs(node) >= NumberedCalls.STALL_MS) {
         fence(new Key(node, partition, writer));

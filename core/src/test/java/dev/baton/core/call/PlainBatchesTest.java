@@ -135,6 +135,16 @@ class PlainBatchesTest {
     assertThat(isRefused(WRITER)).isTrue();
   }
 
+  @Test
+  void butNotForOneThatStartsLongAfterwards() {
+    realm.setWeather(SILENCE);
+    realm.scheduler.runFor(700_000);
+    fresh.calls.call(Samples.PARTITION, batch("new", WRITER), _ -> {});
+    heal();
+
+    assertThat(isRefused(WRITER)).isFalse();
+  }
+
   private TestNode start(int id) {
     return realm.start(Samples.node(id, "zone").setMaxFeatureLevel(FeatureLevel.LATEST));
   }
