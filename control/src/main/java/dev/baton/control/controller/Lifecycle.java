@@ -3,6 +3,7 @@ package dev.baton.control.controller;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.call.CatalogCopy;
+import dev.baton.core.call.CatalogTeachers;
 import dev.baton.core.call.SharedState;
 import dev.baton.core.leg.Host;
 import dev.baton.core.leg.Replicas;
@@ -154,6 +155,7 @@ public final class Lifecycle {
           if (stage() == NodeState.Stage.STARTING) {
             enter(NodeState.Stage.ADMITTED);
             replicas.onAdmitted();
+            new CatalogTeachers(host, replicas).start();
             checkCatalog(host.scheduler().nowMs());
           }
         });

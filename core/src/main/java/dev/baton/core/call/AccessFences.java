@@ -14,10 +14,7 @@ import dev.baton.core.proto.AccessChange;
 import dev.baton.core.proto.Acl;
 import dev.baton.core.proto.ControlChange;
 import dev.baton.core.proto.Entry;
-import dev.baton.core.proto.FactsRequest;
-import dev.baton.core.proto.Member;
 import dev.baton.core.proto.NodeInfo;
-import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Reply;
 import dev.baton.core.proto.Request;
 import dev.baton.core.proto.Route;
@@ -25,7 +22,6 @@ import dev.baton.core.proto.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Lets a cluster that is cut from the catalog confirm its users and ACLs by itself.
@@ -62,7 +58,7 @@ public record AccessFences(
 
   /** After {@code OK}, this node's copy shows all revocations acknowledged before the call. */
   public void confirm(Consumer<Reply> done) {
-    learnFromAPeer();
+    new CatalogTeachers(host, replicas).askForFacts();
     shared.call(
         PartitionId.control(host.cluster()),
         Requests.BARRIER,
@@ -151,24 +147,5 @@ public record AccessFences(
                         .formatted(untold.getFirst())));
           }
         });
-  }
-
-  /** Nobody feeds a copy during a cut, and one that was down before it may be behind the fence. */
-  private void learnFromAPeer() {
-    List<Member> peers =
-        host.directory().nodesOf(host.cluster()).stream()
-            .filter(node -> node.getId() != host.node())
-            .flatMap(node -> Stream.ofNullable(host.directory().incarnation(node.getId())))
-            .toList();
-    var copy = replicas.state(PartitionId.CATALOG);
-    if (copy != null && !peers.isEmpty()) {
-      host.peers()
-          .send(
-              peers.get(host.random().nextInt(peers.size())),
-              PeerMessage.newBuilder()
-                  .setPartition(PartitionId.CATALOG.packed())
-                  .setFactsRequest(FactsRequest.newBuilder().setAfterIndex(copy.index()))
-                  .build());
-    }
   }
 }

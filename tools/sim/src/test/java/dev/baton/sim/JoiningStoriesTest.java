@@ -10,8 +10,10 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Wires;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node with an empty disk joins its cluster and cannot get the catalog. */
+/** A node joins its cluster while the catalog is out of its reach. */
 class JoiningStoriesTest extends OperatorStories {
   @Test
   void itLeadsNothingUntilItServes() {
@@ -37,6 +39,26 @@ class JoiningStoriesTest extends OperatorStories {
     realm.cluster(NEW).getFirst().start();
     cut.mend();
     scenario.runUntil("it leads", () -> leads(blank) > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsClusterTeachesItWhatItHasMissed(boolean withNewDisk) {
+    start(3, 4);
+    Machine absent = realm.cluster(NEW).getLast();
+    absent.kill();
+    if (withNewDisk) {
+      absent.wipe();
+    }
+    scenario.createTopic("later", 1);
+    scenario.runFor(1_000);
+    realm.cluster(OLD).forEach(Machine::kill);
+    scenario.runFor(5_000);
+
+    absent.start();
+
+    scenario.runUntil("it serves", () -> absent.process().isServing());
+    assertThat(absent.process().broker().catalog().topic("later")).isNotNull();
   }
 
   private long leads(Machine machine) {
