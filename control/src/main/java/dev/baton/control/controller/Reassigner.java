@@ -29,11 +29,18 @@ final class Reassigner {
   /** Takes each of this cluster's partitions that may be steered now. */
   void consider(Survey.Item item, Placer placer) {
     if (copies < Balancer.MAX_COPIES
-        && !item.route().hasPlanned()
+        && (!item.route().hasPlanned() || isHeldUpByAMove(item.route()))
         && !placementClient.awaits(item)
         && reassign(item, placer)) {
       copies++;
     }
+  }
+
+  /** The other cluster plans anew once it has the nodes, which a leaving member need not await. */
+  private boolean isHeldUpByAMove(Route route) {
+    return !Routes.isPlannedOn(route, host.cluster())
+        && Routes.wouldSeat(route, node -> Repairer.isLostToPlans(host, node))
+        && Routes.nodes(route.getLeg()).stream().anyMatch(host.directory().duties()::isLeaving);
   }
 
   private boolean reassign(Survey.Item item, Placer placer) {

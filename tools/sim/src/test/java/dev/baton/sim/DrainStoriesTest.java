@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.api.Maintenance.StopCheck;
+import dev.baton.core.api.Operator.MoveRequest;
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.model.Routes;
 import dev.baton.core.peer.RouteTable;
@@ -19,6 +20,7 @@ import dev.baton.sim.client.NodeAdmin;
 import dev.baton.sim.world.Incarnation;
 import dev.baton.sim.world.Layout;
 import dev.baton.sim.world.Machine;
+import dev.baton.sim.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -268,6 +270,32 @@ class DrainStoriesTest extends MaintenanceStories {
     realm.machines().forEach(Machine::powerOff);
     scenario.recover();
     assertThat(scenario.readAll(partition)).hasSizeGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  void aMoveThatWaitsForADrainedTargetHoldsUpNoDecommissionOnItsSource() {
+    start(5, 3);
+    scenario.write(partition, 5);
+    Wires.Mend unheard =
+        wires.drop(
+            (_, to, message) ->
+                realm.machine(to).cluster().equals(Layout.NEW)
+                    && isOurs(message)
+                    && message.hasAppend());
+    var request = new MoveRequest(Layout.OLD, Layout.NEW, List.of("orders"), 0, 0);
+    scenario.order("start move", (operator, done) -> operator.startMove(request, done));
+    scenario.runUntil("it shadows", () -> route().hasPlanned());
+    Machine drained = realm.cluster(Layout.NEW).getLast();
+    drain(drained);
+    scenario.runFor(1_000);
+    unheard.mend();
+    Machine leaving = follower(0);
+
+    assertThat(order((core, done) -> core.decommission(ids(leaving), done)).getStatus())
+        .isEqualTo(Status.OK);
+
+    order((core, done) -> core.undrain(ids(drained), done));
+    awaitOpenOn(Layout.NEW);
   }
 
   @Test
