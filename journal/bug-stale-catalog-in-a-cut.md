@@ -16,4 +16,4 @@ second for what it lacks (`CatalogTeachers`). Committed entries may come from an
 not serve until it is back.
 
 **Test.** `JoiningStoriesTest.itsClusterTeachesItWhatItHasMissed`, which failed before in both cases. The tester's two
-scripts now pass.
+scripts now pass. Two stories of `abandon` need a node that stays untaught, and now keep the lessons from it.

@@ -10,6 +10,9 @@ reseating of a leaving node passed over every partition that had a plan.
 
 **Fix.** The reseating replaces it too (`Reassigner`). The move plans the partition again later.
 
+**What failed.** The first fix passed a story with one partition, and did nothing on real processes with 56. The
+waiting plans also counted as copies under way, which left no room for any other.
+
 **Cost.** With `--copy-first`, that partition's copies are made again.
 
 **Test.** `DrainStoriesTest.aMoveThatWaitsForADrainedTargetHoldsUpNoDecommissionOnItsSource`, which failed before.

@@ -185,7 +185,8 @@ public final class Controller {
       if (isOursToSteer(item)) {
         ours.add(item);
         someStay |= item.id().isData() && !item.topic().getDeleting() && !scope.selects(item);
-        copies += Balancer.isCopying(item.route()) ? 1 : 0;
+        copies +=
+            Balancer.isCopying(item.route()) && !reassigner.isBlockedMove(item.route()) ? 1 : 0;
       }
     }
 

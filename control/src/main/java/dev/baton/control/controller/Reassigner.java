@@ -36,10 +36,15 @@ final class Reassigner {
     }
   }
 
-  /** The other cluster plans anew once it has the nodes, which a leaving member need not await. */
+  /** Such a plan stays until the other cluster has the nodes for a new one. */
+  boolean isBlockedMove(Route route) {
+    return route.hasPlanned()
+        && !Routes.isPlannedOn(route, host.cluster())
+        && Routes.wouldSeat(route, node -> Repairer.isLostToPlans(host, node));
+  }
+
   private boolean isHeldUpByAMove(Route route) {
-    return !Routes.isPlannedOn(route, host.cluster())
-        && Routes.wouldSeat(route, node -> Repairer.isLostToPlans(host, node))
+    return isBlockedMove(route)
         && Routes.nodes(route.getLeg()).stream().anyMatch(host.directory().duties()::isLeaving);
   }
 

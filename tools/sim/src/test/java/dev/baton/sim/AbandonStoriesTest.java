@@ -489,6 +489,7 @@ class AbandonStoriesTest extends Stories {
     Machine blank = realm.cluster(OLD).getFirst();
     blank.powerOff();
     blank.wipe();
+    keepCatalogFrom(blank);
     blank.start();
     scenario.runFor(11_000);
     var refusal = new AtomicReference<Reply>();

@@ -274,17 +274,20 @@ class DrainStoriesTest extends MaintenanceStories {
 
   @Test
   void aMoveThatWaitsForADrainedTargetHoldsUpNoDecommissionOnItsSource() {
-    start(5, 3);
+    start(5, 3, 30);
     scenario.write(partition, 5);
-    Wires.Mend unheard =
-        wires.drop(
-            (_, to, message) ->
-                realm.machine(to).cluster().equals(Layout.NEW)
-                    && isOurs(message)
-                    && message.hasAppend());
-    var request = new MoveRequest(Layout.OLD, Layout.NEW, List.of("orders"), 0, 0);
+    Wires.Mend unheard = wires.drop((_, _, message) -> message.hasHistoryCopied());
+    var request =
+        new MoveRequest(
+            Layout.OLD, Layout.NEW, List.of("orders"), List.of(), 0, 0, 0, true, false, List.of());
     scenario.order("start move", (operator, done) -> operator.startMove(request, done));
-    scenario.runUntil("it shadows", () -> route().hasPlanned());
+    scenario.runUntil(
+        "all shadow",
+        () ->
+            scenario.clients().partitions().stream()
+                    .filter(it -> scenario.route(it).hasPlanned())
+                    .count()
+                == 30);
     Machine drained = realm.cluster(Layout.NEW).getLast();
     drain(drained);
     scenario.runFor(1_000);

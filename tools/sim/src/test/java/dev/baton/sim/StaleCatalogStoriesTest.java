@@ -75,6 +75,7 @@ class StaleCatalogStoriesTest extends MaintenanceStories {
     scenario.runFor(1_000);
     realm.cluster(OLD).forEach(Machine::powerOff);
     scenario.runFor(3_000);
+    keepCatalogFrom(absent);
     absent.start();
     scenario.runFor(15_000);
 

@@ -134,6 +134,14 @@ abstract class Stories {
     return stale;
   }
 
+  /** Its own cluster's nodes would soon teach it. */
+  void keepCatalogFrom(Machine pupil) {
+    wires.alter(
+        (_, to, it) ->
+            to == pupil.id() && it.hasAppend() && it.getPartition() == PartitionId.CATALOG.packed(),
+        it -> it.toBuilder().clearKind().build());
+  }
+
   /** It no longer says in a poll that it leaves gaps. */
   void answerAsAnEarlierRelease(Machine earlier) {
     wires.alter(
