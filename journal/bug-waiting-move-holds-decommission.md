@@ -8,11 +8,11 @@ them. `decommission` of a source node then waited until that one was undrained, 
 **Cause.** Such a plan cannot be sealed, and stays until the target can make another. A repair replaces it, but the
 reseating of a leaving node passed over every partition that had a plan.
 
-**Fix.** The reseating replaces it too (`Reassigner`). The move plans the partition again later.
+**Fix.** The reseating replaces it too (`Reassigner`). The move plans the partition again later. Such plans no
+longer count as copies under way either, as 16 of them would leave room for no other.
 
-**What failed.** The first fix passed a story with one partition, and did nothing on real processes with 56. The
-waiting plans also counted as copies under way, which left no room for any other.
-
-**Cost.** With `--copy-first`, that partition's copies are made again.
+**Cost.** With `--copy-first`, that partition's copies are made again. The seats' history is still copied at the move's
+`--copy-rate`.
 
 **Test.** `DrainStoriesTest.aMoveThatWaitsForADrainedTargetHoldsUpNoDecommissionOnItsSource`, which failed before.
+On real processes, with 56 partitions shadowing, the command gave up after 40 s before, and now takes 4 s.

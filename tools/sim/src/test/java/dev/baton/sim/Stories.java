@@ -137,8 +137,10 @@ abstract class Stories {
   /** Its own cluster's nodes would soon teach it. */
   void keepCatalogFrom(Machine pupil) {
     wires.alter(
-        (_, to, it) ->
-            to == pupil.id() && it.hasAppend() && it.getPartition() == PartitionId.CATALOG.packed(),
+        (from, _, it) ->
+            from == pupil.id()
+                && it.hasFactsRequest()
+                && it.getPartition() == PartitionId.CATALOG.packed(),
         it -> it.toBuilder().clearKind().build());
   }
 
