@@ -22,11 +22,11 @@ import dev.baton.sim.world.Machine;
 import dev.baton.sim.world.Realm;
 import dev.baton.sim.world.Trace;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -76,17 +76,22 @@ final class Recovery {
         "every node is in service or removed",
         () -> {
           Incarnation server = scenario.anyServer();
-          return server.status().clusters().stream()
-              .filter(cluster -> !cluster.retired())
-              .flatMap(cluster -> nextToEnd(cluster).stream())
+          var clusters = server.status().clusters().stream().filter(it -> !it.retired()).toList();
+          Stream<RealmStatus.NodeStatus> needed =
+              clusters.stream()
+                  .filter(this::isCramped)
+                  .flatMap(cluster -> cluster.nodes().stream())
+                  .filter(node -> node.duty().startsWith("drain"));
+          return Stream.concat(needed, clusters.stream().flatMap(it -> it.nodes().stream()))
+              .filter(node -> !node.duty().isEmpty())
               .findFirst()
               .map(node -> node + " after " + endDuty(admin, server, node))
               .orElse(null);
         });
   }
 
-  /** A drained node goes first only where a leaving node's seats may have no other place. */
-  private Optional<RealmStatus.NodeStatus> nextToEnd(RealmStatus.ClusterStatus cluster) {
+  /** Whether a leaving node's seats, here or in a move, may have no place but a drained node. */
+  private boolean isCramped(RealmStatus.ClusterStatus cluster) {
     int widestLeg =
         Stream.concat(Stream.of(PartitionId.control(cluster.name())), clients.partitions().stream())
             .map(scenario::route)
@@ -94,14 +99,12 @@ final class Recovery {
             .max()
             .orElseThrow();
     List<String> serving = zonesOf(cluster, String::isEmpty);
-    List<String> staying = zonesOf(cluster, duty -> duty.isEmpty() || duty.startsWith("drain"));
-    // No zone takes a second seat while a drained node's could take a first.
-    boolean cramped =
-        serving.size() < widestLeg
-            || Set.copyOf(serving).size() < Math.min(widestLeg, Set.copyOf(staying).size());
-    return cluster.nodes().stream()
-        .filter(node -> !node.duty().isEmpty())
-        .min(Comparator.comparing(node -> cramped && !node.duty().startsWith("drain")));
+    List<String> drained = zonesOf(cluster, duty -> duty.startsWith("drain"));
+    int zones = (int) Stream.concat(serving.stream(), drained.stream()).distinct().count();
+    // No zone takes more than its share of the seats while a drained node's has less.
+    return serving.size() < widestLeg
+        || drained.stream()
+            .anyMatch(zone -> Collections.frequency(serving, zone) * zones < widestLeg);
   }
 
   /** One for each node with such a duty. */
