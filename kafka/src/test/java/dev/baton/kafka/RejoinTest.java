@@ -24,6 +24,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,39 @@ class RejoinTest extends OnFakeRealm {
 
       assertThat(end(realm.old, "app", READ_COMMITTED)).isOne();
     }
+  }
+
+  @Test
+  void aFormerOwnersPlaceDoesNotLeadItBack() throws IOException {
+    waitThere(READ_COMMITTED);
+    realm.skipMs(20_000);
+    var other = fetch(0, 0).setMaxWaitMs(0);
+    other.topics().getFirst().partitions().removeFirst();
+    consumer.call(other, 11, FetchResponseData.class);
+    realm.moveGroups();
+    rejoin(-1);
+
+    assertThat(end(realm.old, "app", READ_COMMITTED)).isEqualTo(2);
+  }
+
+  @Test
+  void saramaIsNotMadeToRejoinJustAsItsLeadersChange() throws IOException {
+    consumer.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+    realm.answerGroupsWith(new HeartbeatResponseData(), 4);
+    realm.moveGroups();
+    assertThat(heartbeat()).isEqualTo(Errors.NONE);
+    realm.skipMs(100_000);
+
+    realm.run(() -> realm.old.vacating = true);
+
+    assertThat(heartbeat()).isEqualTo(Errors.NONE);
+    realm.skipMs(61_000);
+    assertThat(heartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+  }
+
+  private Errors heartbeat() throws IOException {
+    var beat = consumer.call(new HeartbeatRequestData(), 4, HeartbeatResponseData.class);
+    return Errors.forCode(beat.errorCode());
   }
 
   @Test

@@ -24,6 +24,9 @@ public final class Places {
   /** As long as a rebalance may take. */
   static final long KEEP_MS = 60_000;
 
+  /** A consumer that has fetched only other partitions for so long no longer has this one. */
+  private static final long GIVEN_UP_MS = 15_000;
+
   /** From being told that it has no commit until it has asked for the end, retries included. */
   private static final long OWED_MS = 10_000;
 
@@ -127,6 +130,7 @@ public final class Places {
       return OptionalLong.empty();
     }
     return places.getOrDefault(key, List.of()).stream()
+        .filter(it -> it.client().profile().servedAtMs() - it.atMs() <= GIVEN_UP_MS)
         .filter(
             it -> !isOld(it) && it.isolationLevel() == isolationLevel && counts.test(it.client()))
         .mapToLong(Place::offset)

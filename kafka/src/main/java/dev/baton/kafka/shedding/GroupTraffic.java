@@ -73,6 +73,7 @@ public final class GroupTraffic {
   private final Rejoins rejoins;
   private final GroupApi groups;
   private final AnswerRooms rooms;
+  private long leavingSinceMs = Long.MAX_VALUE;
 
   /** The groups and rooms belong to the protocol loop. */
   public GroupTraffic(Mirror broker, Rejoins rejoins, GroupApi groups, AnswerRooms rooms) {
@@ -91,7 +92,7 @@ public final class GroupTraffic {
     if (request instanceof JoinGroupRequestData join) {
       profile.sentJoin(join.memberId(), exchange.version());
     }
-    long sparedMs = followsByCommits(profile) ? commitAwaitedMs() : sparedMs(profile, nowMs);
+    long sparedMs = followsByCommits(profile) ? commitAwaitedMs(nowMs) : sparedMs(profile, nowMs);
     AnswerRoom room = AnswerRooms.small();
     var asker = askerOf(exchange, sparedMs, room);
     GroupClient sender = client.groupClient();
@@ -222,13 +223,20 @@ public final class GroupTraffic {
     return profile.isClassicMember() && profile.has(Trait.FOLLOWS_BY_COMMITS);
   }
 
-  /** A member that commits nothing must rejoin in the end, but only if this node is to go. */
-  private long commitAwaitedMs() {
+  /**
+   * A member that commits nothing must rejoin in the end, but only if this node is to go. Its group
+   * may have left long before, so the wait also runs from when the node began to hand over.
+   */
+  private long commitAwaitedMs(long nowMs) {
     if (!broker.isDraining() && !broker.isVacating()) {
+      leavingSinceMs = Long.MAX_VALUE;
       return Long.MAX_VALUE;
     }
-    return (broker.isDraining() ? DRAINING_MS : BUSY_NODE_MS)
-        + (rejoins.areLeadersSettling() ? SETTLING_MS : 0);
+    leavingSinceMs = Math.min(leavingSinceMs, nowMs);
+    long waitMs =
+        (broker.isDraining() ? DRAINING_MS : BUSY_NODE_MS)
+            + (rejoins.areLeadersSettling() ? SETTLING_MS : 0);
+    return nowMs - leavingSinceMs < waitMs ? Long.MAX_VALUE : waitMs;
   }
 
   /** Kafka gives a coordinator's error to all partitions, but here each is stored by itself. */

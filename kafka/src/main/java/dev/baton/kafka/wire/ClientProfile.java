@@ -48,7 +48,7 @@ public final class ClientProfile {
   private boolean doneWork;
   private int roundTripMs = Integer.MAX_VALUE;
 
-  private long servedAtMs = NEVER;
+  private volatile long servedAtMs = NEVER;
   private @Nullable PartitionId lastProducedTo;
   private short produceVersion = -1;
   private boolean producedWithoutIdempotence;
@@ -275,6 +275,7 @@ public final class ClientProfile {
     return doneWork;
   }
 
+  /** Any thread may ask. */
   public long servedAtMs() {
     return servedAtMs;
   }
