@@ -20,6 +20,8 @@ Groups that start from the earliest offset had read 50 records of each partition
 | Sarama 1.50 | 2 | 2 |
 | kafka-go | 4 | 4 |
 
+kafkajs is a race on both: in ten more runs it skipped 4 times on Baton, and 7 times on Kafka.
+
 **What remains.** Libraries that send or validate no epoch. Below feature level 5 all builds must start at 0:
 `RecreatedTopicStoriesTest.belowLevel5TheirEpochsDifferToo` is expected to fail.
 
