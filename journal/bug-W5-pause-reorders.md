@@ -24,7 +24,8 @@ And while such a producer is still connected, the old leader lets 250 ms pass be
 **Rejected.** Only fencing, after 2 s. A refused batch is retried behind the later ones, so a producer at its defaults is reordered all the same.
 Fencing after a confirmation too. Default client ids are shared, and other producers' batches would be refused in every move.
 
-**Cost.** One round trip for each plain producer and partition that moves, and up to 750 ms more. Up to 10 s after a leader has fallen silent or
+**Cost.** One round trip for each plain producer and partition that moves, and up to 750 ms more. Those waits add up for librdkafka with few
+requests in flight, as each of its requests has one partition. Up to 10 s after a leader has fallen silent or
 been cut off, also for a producer that never wrote there. A producer that shares its client id can be refused by another's fence. An earlier
 release just passes the question on, which shows only that the node runs.
 
