@@ -22,7 +22,7 @@ clients (`Crowding`). The pace rises only as fast as the move may go (`MovePace`
 | The move | 4.2 | 4.1, 3.5 | 2.0, 3.3 |
 | Verdicts of slowness in it | | 5, 1 | 0, 0 |
 
-Others' work shared the machine, and runs of one build differ by half.
+Others' work shared the machine, so the waits say little. The verdicts are the firmer figure.
 
 **Cost.** On a crowded host, a node with a bad disk or link is not relieved. A move that makes writes wait from its
 start takes up to two minutes longer.
