@@ -64,10 +64,10 @@ public final class Limits {
 
   public static final int CONNECTION_REQUESTS_IN_FLIGHT = 256;
   public static final int CONNECTION_BYTES_IN_FLIGHT = 32 << 20;
-  public static final int NODE_BYTES_IN_FLIGHT = partOfHeap(8, 128 << 20);
+  public static final int NODE_BYTES_IN_FLIGHT = partOfRoom(8, 128 << 20);
 
   /** The objects for the partitions that fetches and look-ups of offsets name, until answered. */
-  public static final int NODE_PARTITION_BYTES = partOfHeap(8, 512 << 20);
+  public static final int NODE_PARTITION_BYTES = partOfRoom(8, 512 << 20);
 
   /** They take about this many times the request's size. */
   public static final int PARTITION_EXPANSION = 16;
@@ -104,7 +104,7 @@ public final class Limits {
   /**
    * Records that are read for clients, and not yet written. A large array may take twice its size.
    */
-  public static final int NODE_READ_BYTES = partOfHeap(16, 256 << 20);
+  public static final int NODE_READ_BYTES = partOfRoom(16, 256 << 20);
 
   /** A fetch that has waited this long for that room, and its own time, is answered empty. */
   public static final int READ_ROOM_WAIT_MS = 2_000;
@@ -132,7 +132,7 @@ public final class Limits {
   public static final int FETCH_WAIT_MS = 30_000;
 
   /** The partitions in all of a node's fetch sessions. */
-  public static final int SESSION_PARTITIONS = partOfHeap(2 << 10, 500_000);
+  public static final int SESSION_PARTITIONS = partOfRoom(2 << 10, 500_000);
 
   /** What a session may keep for partitions that do not exist, all of which each answer names. */
   public static final int SESSION_MISSING_BYTES = 64 << 10;
@@ -143,6 +143,19 @@ public final class Limits {
   public static final int IDLE_MS = 600_000;
 
   private Limits() {}
+
+  /** For what all clients share. */
+  private static int partOfRoom(int divisor, int most) {
+    return (int) Math.min(roomIn(HEAP_BYTES) / divisor, most);
+  }
+
+  /**
+   * What a node needs anyway does not shrink with its heap. So under 256 MiB the rooms must shrink
+   * faster, down to half of their parts at 128 MiB.
+   */
+  static long roomIn(long heapBytes) {
+    return (long) (heapBytes * Math.clamp((double) heapBytes / (256 << 20), 0.5, 1));
+  }
 
   private static int partOfHeap(int divisor, int most) {
     return (int) Math.min(HEAP_BYTES / divisor, most);
