@@ -209,6 +209,22 @@ class OperatingTest {
   }
 
   @Test
+  void norDoesItAbandonWhileAnUpgradedOneIsListedThatDoesNotServe() throws IOException {
+    List<String> oldNodeAsked =
+        node.on(AdminRoute.ABANDON, new Answer(200, new Losses("new", true, false, List.of())));
+    try (var upgraded = new ScriptedNode()) {
+      upgraded.takesCensus = true;
+      upgraded.on(AdminRoute.READY, Answer.notYet("it is starting"));
+      upgraded.on(AdminRoute.ABANDON, Answer.notYet("start node 7 with this build"));
+      String both = node.address() + "," + upgraded.address();
+
+      Invocation.of("abandon", "new", "--admin", both, "--secret-file", dir + "/secret")
+          .assertFailsWith("start node 7 with this build");
+    }
+    assertThat(oldNodeAsked).isEmpty();
+  }
+
+  @Test
   void aBlankNodesReferralDoesNotHideWhatTheSurvivorSays() throws IOException {
     node.on(AdminRoute.PLAN_RECOVERY, Answer.notYet("node 7 has no copy: ask one that has"));
     try (var survivor = new ScriptedNode()) {

@@ -207,7 +207,9 @@ public final class AdminClient {
     AdminException failure = null;
     int opinions = 0;
     boolean judged = false;
-    if (VERDICTS.contains(route)) {
+    // A released build would give lost offsets to new records.
+    boolean needsUpgraded = route == AdminRoute.ABANDON;
+    if (needsUpgraded || VERDICTS.contains(route)) {
       search.preferCensus();
     }
     while (opinions < MAX_OPINIONS || FOR_CERTAIN_NODES.contains(route)) {
@@ -215,7 +217,7 @@ public final class AdminClient {
       if (node == null) {
         break;
       }
-      if (judged && !search.takesCensus(node)) {
+      if ((judged || (needsUpgraded && search.anyTakesCensus())) && !search.takesCensus(node)) {
         continue;
       }
       Response answer;

@@ -72,8 +72,14 @@ record CatalogReferral(Host host, CatalogCopy catalog, Inquiries inquiries) {
       Copy best = inventory.best(PartitionId.CATALOG).orElseThrow();
       if (own.getNode() == host.node() && !own.getLast().equals(best.getLast())) {
         String address = requireNonNull(host.directory().info(best.getNode())).getAdminAddress();
+        // An earlier release would do as it is asked, and could use lost offsets again.
+        String first =
+            inventory.nodesThatLeaveNoGaps().contains(best.getNode())
+                ? "start it with this build, and then "
+                : "";
         return notYet(
-            "node " + best.getNode() + " has a later copy of the catalog: ask " + address);
+            "node %d has a later copy of the catalog: %sask %s"
+                .formatted(best.getNode(), first, address));
       }
     }
     return Replies.OK;

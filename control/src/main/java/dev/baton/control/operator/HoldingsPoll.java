@@ -39,7 +39,9 @@ record HoldingsPoll(
 
   static Reply noCatalog(int node) {
     return Replies.of(
-        Status.NOT_YET, "node " + node + " has no copy of the catalog: ask one that kept its disk");
+        Status.NOT_YET,
+        "node %d has no copy of the catalog: ask one that kept its disk and runs this build"
+            .formatted(node));
   }
 
   /** A leap goes by the time, so it could fall short of one that no disk remembers. */

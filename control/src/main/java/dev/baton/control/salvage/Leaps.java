@@ -35,6 +35,9 @@ public final class Leaps {
   private static final long INDEX = 1L << 40;
   private static final int COUNT = 1_000;
 
+  /** The least step of a leader epoch. It can put the epoch so many seconds ahead of the clock. */
+  private static final int EPOCHS = 20;
+
   /** An index begins with the time of its partition's last leap. */
   private static final int TIME_SHIFT = 32;
 
@@ -122,8 +125,9 @@ public final class Leaps {
     return timeS << TIME_SHIFT > index ? timeS << TIME_SHIFT : index + leaps * INDEX;
   }
 
+  /** An order from an earlier release has no time. */
   static int epoch(int epoch, long leaps, long timeS) {
-    return Math.toIntExact(Math.max(epoch, timeS) + leaps * COUNT);
+    return Math.toIntExact(timeS == 0 ? epoch + leaps * COUNT : Math.max(epoch + EPOCHS, timeS));
   }
 
   static long producerBlock(long block, long leaps, long timeS) {

@@ -72,6 +72,10 @@ public final class NodeSearch {
     return censusTakers.contains(node);
   }
 
+  public boolean anyTakesCensus() {
+    return !censusTakers.isEmpty();
+  }
+
   public long remainingMs() {
     return (deadlineNanos - System.nanoTime()) / 1_000_000;
   }

@@ -819,6 +819,39 @@ class RecoveryStoriesTest extends Stories {
   }
 
   @Test
+  void andAfterSeveralRecoveriesInARow() throws IOException {
+    MemoryDisk backup = beginWithABackup();
+    for (int forgotten = 0; forgotten < 3; forgotten++) {
+      lose(scenario.followers(partition));
+      scenario.recoverLostDisks();
+      scenario.runFor(20_000);
+    }
+    int epoch = route().getLeaderEpoch();
+
+    goBackTo(backup);
+
+    assertThat(route().getLeaderEpoch()).isGreaterThan(epoch);
+  }
+
+  @Test
+  void nobodyIsSentToANodeOfAnEarlierRelease() {
+    begin(3, 3);
+    Machine absent = realm.cluster(NEW).getFirst();
+    absent.kill();
+    scenario.createTopic("invoices", 1);
+    scenario.runFor(1_000);
+    realm.cluster(OLD).forEach(Machine::powerOff);
+    scenario.runFor(3_000);
+    absent.start();
+    realm.allBut(List.of(absent)).forEach(this::answerAsAnEarlierRelease);
+    scenario.runFor(5_000);
+
+    assertThat(scenario.askToRecover(absent, false))
+        .asString()
+        .contains("has a later copy of the catalog: start it with this build");
+  }
+
+  @Test
   @ExpectedToFail("Nothing that is left knows of the first recovery, not even a clock")
   void soDoesOneForWhichTheClocksHaveGoneBackToo() throws IOException {
     MemoryDisk backup = beginWithABackup();
