@@ -217,6 +217,25 @@ class DismissalTest extends OnFakeRealm {
   }
 
   @Test
+  void waitsForTheOwnRefreshOfFranzGoWithoutAcks() throws Exception {
+    realm.stopClock();
+    vacate();
+    realm.skipMs(300_000);
+    client.call(hello("kgo"), 3, ApiVersionsResponseData.class);
+    client.send(produce(0, batch(1)).setAcks((short) 0), 12);
+    realm.await(() -> realm.log(TOPIC, 0).endOffset == 1);
+
+    assertThat(stats().getDependentExamplesList())
+        .singleElement()
+        .asString()
+        .contains("franz-go producer without acknowledgements");
+    realm.skipMs(20_000);
+    Thread.sleep(600);
+    assertThat(stats().getDependentClients()).as("once it writes elsewhere").isZero();
+    assertThat(client.call(metadata(), 13, MetadataResponseData.class).brokers()).isNotEmpty();
+  }
+
+  @Test
   void aCloseFailsTheNextWriteOfAProducerThatReadsNothing() throws Exception {
     client.send(produce(0, batch(1)).setAcks((short) 0), 7);
     realm.await(() -> realm.log(TOPIC, 0).endOffset == 1);

@@ -11,6 +11,7 @@ import static dev.baton.kafka.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -93,6 +94,33 @@ class KnownClientFailuresTest extends OnFakeRealm {
       client.send(produce(0, batch(1)), BY_NAME);
 
       assertThat(only(client.receive(ProduceResponseData.class)).baseOffset()).isLessThan(second);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each partition's first batch waits for one that may be on its way to the old leader",
+      withExceptions = AssertionError.class)
+  void aPlainProducerWithOneRequestInFlightIsNotStalledByAMove() throws IOException {
+    int partitions = 32;
+    realm.stopClock();
+    realm.createTopic("wide", partitions);
+    try (var direct = new RawClient(realm.fresh)) {
+      direct.call(hello("librdkafka"), 3, ApiVersionsResponseData.class);
+      direct.call(Samples.metadata("wide"), 13, MetadataResponseData.class);
+      for (int index = 0; index < partitions; index++) {
+        realm.move("wide", index);
+      }
+      long startNanos = System.nanoTime();
+
+      for (int index = 0; index < partitions; index++) {
+        var request = produce(index, batch(1));
+        request.topicData().forEach(topic -> topic.setName("wide"));
+        direct.call(request, BY_NAME, ProduceResponseData.class);
+      }
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(3));
     }
   }
 

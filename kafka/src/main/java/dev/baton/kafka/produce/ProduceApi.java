@@ -188,7 +188,7 @@ public final class ProduceApi {
           .client()
           .profile()
           .produced(partition, exchange.version(), write.records().hasProducerId());
-      exchange.client().profile().recognize(write.records().getPayload());
+      exchange.client().profile().recognize(write.records().getPayload(), !message.isSentOnce());
       if (isTooLarge(write, topic)) {
         refuseUnlessStored(write, topic, partition);
       } else if (refresh.refusesBatch(exchange.client())) {

@@ -99,7 +99,7 @@ final class SheddingPolicy {
   /** Longer than it takes to send on any client that follows at all, a slow monitor included. */
   static final long PATIENCE_MS = 90_000;
 
-  /** Longer than kafkajs and kafka-python take by default to refresh their metadata. */
+  /** Longer than kafkajs, kafka-python and franz-go take by default to refresh their metadata. */
   private static final long FRAGILE_PRODUCER_PATIENCE_MS = 360_000;
 
   private SheddingPolicy() {}
@@ -272,6 +272,9 @@ final class SheddingPolicy {
       case OLD_SARAMA ->
           "is a producer of an old Sarama, which follows only in a lull, and whose sends a close"
               + " can reorder: pause or restart it, as the node waits only 6 minutes";
+      case FRANZ_GO_WITHOUT_ACKS ->
+          "is a franz-go producer without acknowledgements, which nothing can send on: restart it,"
+              + " or wait for its own metadata refresh, by default every 5 minutes";
       case KAFKA_PYTHON ->
           "is a producer of an old kafka-python, whose sends a close can fail: restart it, or wait"
               + " for its own metadata refresh, by default every 5 minutes";
@@ -295,7 +298,7 @@ final class SheddingPolicy {
   /** A producer that no answer is sure to send on, and that suffers if its node just goes. */
   private static boolean isFragile(ClientProfile profile) {
     return switch (profile.library()) {
-      case OLD_SARAMA, OLD_IDEMPOTENT_SARAMA -> true;
+      case OLD_SARAMA, OLD_IDEMPOTENT_SARAMA, FRANZ_GO_WITHOUT_ACKS -> true;
       case KAFKA_PYTHON -> profile.isOldProducer();
       default -> profile.mayBeKafkajsProducer();
     };

@@ -72,6 +72,10 @@ public enum ClientLibrary {
       RETRIES_LOOKUPS,
       REUSES_COORDINATOR_CONNECTION,
       RETRIES_BY_FIRST_PARTITION),
+
+  /** After a close it dials the same node again, and it soon stops reading from the connection. */
+  FRANZ_GO_WITHOUT_ACKS(
+      Redirection.NONE, "it holds up retire until its own metadata refresh", OVERLOOKS_CLOSE),
   SARAMA(
       Redirection.REFUSE,
       "a member that commits nothing rejoins its group",

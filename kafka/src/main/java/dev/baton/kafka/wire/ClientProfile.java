@@ -143,7 +143,7 @@ public final class ClientProfile {
   }
 
   /** Takes the first batch as evidence of the library. */
-  public void recognize(ByteString batch) {
+  public void recognize(ByteString batch, boolean answered) {
     if (recognized) {
       return;
     }
@@ -151,6 +151,9 @@ public final class ClientProfile {
     if (library == ClientLibrary.UNKNOWN) {
       library =
           ClientLibrary.producing(batch.asReadOnlyByteBuffer(), produceVersion, apiVersionsVersion);
+    }
+    if (library == ClientLibrary.FRANZ_GO && !answered) {
+      library = ClientLibrary.FRANZ_GO_WITHOUT_ACKS;
     }
     if (library == ClientLibrary.SARAMA && isOldSarama()) {
       library =
