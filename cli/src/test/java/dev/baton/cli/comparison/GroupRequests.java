@@ -95,10 +95,16 @@ final class GroupRequests {
     if (future) {
       session.mark("future epoch");
     }
+    boolean recreated = topics.mayBeRecreated(name);
+    boolean earlier =
+        recreated && topic.partitions().stream().anyMatch(it -> it.committedLeaderEpoch() >= 0);
+    if (earlier) {
+      session.mark("earlier epoch");
+    }
     session.compare(request, version, OffsetCommitResponseData.class);
-    if (future) {
+    if (future || earlier) {
       // Whatever became of it, both brokers must hold the same for later reads.
-      topic.partitions().forEach(it -> it.setCommittedLeaderEpoch(0));
+      topic.partitions().forEach(it -> it.setCommittedLeaderEpoch(recreated ? -1 : 0));
       if (longMetadata) {
         session.mark("long metadata");
       }

@@ -105,9 +105,13 @@ record ReadRequests(Session session, Topics topics, long startMs) {
             .setPartition(topics.anyPartition())
             .setLeaderEpoch(session.odd("future epoch") ? FUTURE_EPOCH : session.below(2) - 1);
     var request = new OffsetForLeaderEpochRequestData().setReplicaId(version >= 3 ? -1 : -2);
+    String name = topics.any();
+    if (partition.leaderEpoch() == 0 && topics.mayBeRecreated(name)) {
+      session.mark("earlier epoch");
+    }
     request
         .topics()
-        .add(new OffsetForLeaderTopic().setTopic(topics.any()).setPartitions(List.of(partition)));
+        .add(new OffsetForLeaderTopic().setTopic(name).setPartitions(List.of(partition)));
     session.compare(request, version, OffsetForLeaderEpochResponseData.class);
   }
 

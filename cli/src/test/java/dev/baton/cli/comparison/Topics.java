@@ -62,6 +62,11 @@ final class Topics {
     return session.name("passing" + session.below(3));
   }
 
+  /** In such a topic epoch 0 may be that of a deleted one, which Baton tells apart. */
+  boolean mayBeRecreated(String name) {
+    return name.startsWith(session.name("passing"));
+  }
+
   String any() {
     if (session.odd("illegal topic name")) {
       return session.pick(List.of("", "..", "a b", "x".repeat(250)));
