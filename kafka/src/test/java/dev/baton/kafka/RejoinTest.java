@@ -204,6 +204,19 @@ class RejoinTest extends OnFakeRealm {
   }
 
   @Test
+  void itIsToldNoEndBelowWhatAnotherMemberHasCommittedMeanwhile() throws IOException {
+    consumer.call(hello("sarama"), 3, ApiVersionsResponseData.class);
+    waitThere(READ_COMMITTED);
+    write(client, 0, batch(1));
+    realm.moveGroups();
+    rejoin(-1);
+
+    tell(consumer, 2);
+
+    assertThat(end(consumer, IsolationLevel.READ_UNCOMMITTED, 4)).isEqualTo(2);
+  }
+
+  @Test
   void itIsToldNoEndBelowWhatItHasBeenHanded() throws IOException {
     consumer.call(hello("sarama"), 3, ApiVersionsResponseData.class);
     waitThere(READ_COMMITTED);
@@ -261,14 +274,17 @@ class RejoinTest extends OnFakeRealm {
       for (String id : memberIds) {
         member.call(new JoinGroupRequestData().setMemberId(id), 5, JoinGroupResponseData.class);
       }
-      var told =
-          new OffsetFetchResponseTopic()
-              .setName(TOPIC)
-              .setPartitions(
-                  List.of(new OffsetFetchResponsePartition().setCommittedOffset(commit)));
-      realm.answerGroupsWith(new OffsetFetchResponseData().setTopics(List.of(told)), 4);
-      member.call(new OffsetFetchRequestData(), 4, OffsetFetchResponseData.class);
+      tell(member, commit);
     }
+  }
+
+  private void tell(RawClient member, long commit) throws IOException {
+    var told =
+        new OffsetFetchResponseTopic()
+            .setName(TOPIC)
+            .setPartitions(List.of(new OffsetFetchResponsePartition().setCommittedOffset(commit)));
+    realm.answerGroupsWith(new OffsetFetchResponseData().setTopics(List.of(told)), 4);
+    member.call(new OffsetFetchRequestData(), 4, OffsetFetchResponseData.class);
   }
 
   private static long end(FakeBroker node, String clientId, IsolationLevel level)

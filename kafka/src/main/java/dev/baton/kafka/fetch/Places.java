@@ -149,6 +149,10 @@ public final class Places {
       hush(question.getPlaceOf());
       return OptionalLong.empty();
     }
+    if (question.hasToldCommit()) {
+      raise(new Key(question.getPlaceOf(), partition), question.getToldCommit());
+      return OptionalLong.empty();
+    }
     if (question.hasWentOnFrom()) {
       wentOn(new Key(question.getPlaceOf(), partition), question.getWentOnFrom());
       return OptionalLong.empty();
@@ -163,6 +167,18 @@ public final class Places {
         .max(Comparator.comparingLong(Place::offset))
         .filter(highest -> highest.offset() == offset)
         .ifPresent(highest -> remove(key, highest::equals));
+  }
+
+  /** Another member may have read on meanwhile. A namesake's next fetch restores its own place. */
+  private synchronized void raise(Key key, long commit) {
+    List<Place> own = places.get(key);
+    if (own != null) {
+      own.replaceAll(
+          it ->
+              it.offset() < commit && Rejoins.goesByConnection(it.client())
+                  ? new Place(it.client(), it.isolationLevel(), commit, it.atMs(), it.offered())
+                  : it);
+    }
   }
 
   private synchronized void hush(String name) {

@@ -13,15 +13,13 @@ import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.ClientProfile;
 import dev.baton.kafka.wire.Exchange;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.LongSummaryStatistics;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a member's place when a change of leader or coordinator makes it rejoin its group.
@@ -78,8 +76,22 @@ public final class Rejoins {
     var gather = new Gather();
     ClientProfile profile = client.profile();
     // Sarama joins by another connection. A new group of its own has no place in any case.
-    if ((profile.hasRejoined() || goesByConnection(client)) && mayBeForced(profile)) {
-      uncommitted(commits).forEach(partition -> owe(Places.nameOf(client), partition, gather));
+    boolean owes = (profile.hasRejoined() || goesByConnection(client)) && mayBeForced(profile);
+    // What a namesake is owed outlasts the time in which a rejoin counts as forced.
+    boolean checksCommit =
+        goesByConnection(client)
+            && isWithin(AFTER_CHANGE_MS + OWN_PLACE_MS, leaders.lastChangeMs());
+    if (owes || checksCommit) {
+      String name = Places.nameOf(client);
+      offsetsIn(commits)
+          .forEach(
+              (partition, commit) -> {
+                if (commit < 0 && owes) {
+                  tellLeaders(partition, question(name).setHasRejoined(true), gather);
+                } else if (commit >= 0 && checksCommit) {
+                  tellLeaders(partition, question(name).setToldCommit(commit), gather);
+                }
+              });
     }
     gather.then(step);
   }
@@ -175,14 +187,14 @@ public final class Rejoins {
         });
   }
 
-  private void owe(String name, PartitionId partition, Gather gather) {
+  private void tellLeaders(PartitionId partition, Request.Barrier.Builder news, Gather gather) {
     var nodes = new HashSet<>(formerLeaders(partition));
     Route route = broker.route(partition);
     if (route != null) {
       nodes.add(route.getLeader());
     }
     for (int node : nodes) {
-      ask(node, partition, question(name).setHasRejoined(true), gather, _ -> {});
+      ask(node, partition, news, gather, _ -> {});
     }
   }
 
@@ -208,23 +220,27 @@ public final class Rejoins {
             }));
   }
 
-  private List<PartitionId> uncommitted(OffsetFetchResponseData commits) {
-    var partitions = new ArrayList<@Nullable PartitionId>();
+  /** Negative where there is no commit. */
+  private Map<PartitionId, Long> offsetsIn(OffsetFetchResponseData commits) {
+    var offsets = new LinkedHashMap<PartitionId, Long>();
     for (var topic : commits.topics()) {
-      topic.partitions().stream()
-          .filter(it -> it.committedOffset() < 0)
-          .forEach(it -> partitions.add(find(topic.name(), it.partitionIndex())));
+      topic
+          .partitions()
+          .forEach(it -> put(offsets, topic.name(), it.partitionIndex(), it.committedOffset()));
     }
     for (var topic : commits.groups().stream().flatMap(it -> it.topics().stream()).toList()) {
-      topic.partitions().stream()
-          .filter(it -> it.committedOffset() < 0)
-          .forEach(it -> partitions.add(find(topic.name(), it.partitionIndex())));
+      topic
+          .partitions()
+          .forEach(it -> put(offsets, topic.name(), it.partitionIndex(), it.committedOffset()));
     }
-    return partitions.stream().filter(Objects::nonNull).distinct().toList();
+    return offsets;
   }
 
-  private @Nullable PartitionId find(String topic, int index) {
-    return MetadataCache.partition(metadataCache.topic(topic), index);
+  private void put(Map<PartitionId, Long> offsets, String topic, int index, long offset) {
+    PartitionId partition = MetadataCache.partition(metadataCache.topic(topic), index);
+    if (partition != null) {
+      offsets.merge(partition, offset, Math::min);
+    }
   }
 
   private Set<Integer> formerLeaders(PartitionId partition) {
@@ -249,7 +265,7 @@ public final class Rejoins {
   }
 
   /** Sarama must be told no end below its own commit, and a namesake's place could be one. */
-  private static boolean goesByConnection(Client client) {
+  static boolean goesByConnection(Client client) {
     return client.profile().has(Trait.CHECKS_COMMIT_AGAINST_END);
   }
 
