@@ -11,7 +11,11 @@ rest to the catalog, which knew nothing of it. The balancer, for its part, took 
 **Fix.** Seeds also name the nodes that are down (`Introductions`). A node that has yet to serve is given no seats or
 leaders by the balancer, is the last choice as a new leg's leader, and hands on what it wins by election (`Handoff`).
 
-**Cost.** A node that wins an election in its first 10 s keeps that partition until its route or a link next changes.
+**What failed.** At first it handed on only when a route or a link changed. The model tester that reviewed the fix paused
+a leader for 1.5 s just after the node had joined, and what the node won then stayed stopped. So a node that has not served
+10 s after its admission looks again each second (`Replicas`).
+
+**Cost.** What it wins in those 10 s waits for the rest of them.
 
 **Test.** `PeersTest.aNewcomerIsAlsoToldOfNodesThatAreDown` and `JoiningStoriesTest`, which failed before. The tester's
 script now passes.

@@ -9,8 +9,11 @@ leaders of that topic, and refused their clients. A node with a new disk had no 
 **Cause.** Only the catalog's leader and its relays feed the copies. A node asked its neighbours, who had all it lacked,
 only to renew a lease, and only if it had a copy.
 
-**Fix.** While the catalog's leader is in another cluster and out of reach, each node asks one of its own cluster twice a
-second for what it lacks (`CatalogTeachers`). Committed entries may come from anyone, so no rule of safety is touched.
+**Fix.** While the catalog's leader is in another cluster, and out of reach or without a quorum, each node asks one of its own
+cluster twice a second for what it lacks (`CatalogTeachers`). Committed entries may come from anyone, so no rule of safety is touched.
+
+**What failed.** The first fix asked only whether that leader was up. The model tester that reviewed it stopped the other
+two members instead, and 3 of 12 partitions were stopped as before (`alsoWhileTheCatalogsLeaderRunsWithNoQuorum`).
 
 **Cost.** Those two small messages a second, during such an outage. A node that the catalog has never enlisted still does
 not serve until it is back.

@@ -1,8 +1,10 @@
 package dev.baton.core.call;
 
 import dev.baton.core.leg.Host;
+import dev.baton.core.leg.Quorum;
 import dev.baton.core.leg.Replicas;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.peer.NodeDirectory;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.Member;
 import dev.baton.core.proto.PeerMessage;
@@ -28,10 +30,22 @@ public record CatalogTeachers(Host host, Replicas replicas) {
     Route route = host.routes().get(PartitionId.CATALOG);
     if (route == null) {
       askAnyPeer(PeerMessage.newBuilder().setRouteRequest(RouteRequest.getDefaultInstance()));
-    } else if (!route.getLeg().getCluster().equals(host.cluster())
-        && !host.directory().isUp(route.getLeader())) {
+    } else if (!route.getLeg().getCluster().equals(host.cluster()) && !canFeedUs(route)) {
       askForFacts();
     }
+  }
+
+  /** A leader that has lost its quorum still runs, and the route still names it. */
+  private boolean canFeedUs(Route route) {
+    NodeDirectory directory = host.directory();
+    int leader = route.getLeader();
+    return directory.isUp(leader)
+        && Quorum.isReached(
+            route.getLeg(),
+            node ->
+                directory.isCut(leader, node)
+                    ? null
+                    : directory.participant(node, PartitionId.CATALOG));
   }
 
   void askForFacts() {

@@ -40,7 +40,7 @@ final class Handoff {
   private static final long MINORITY_WAIT_MS = 3_000;
 
   /** A node that has a copy of the catalog serves by then, even in a cut. */
-  private static final long LONGEST_START_MS = 10_000;
+  static final long LONGEST_START_MS = 10_000;
 
   private final Replica replica;
   private final Host host;

@@ -15,6 +15,7 @@ import dev.baton.core.port.Observer;
 import dev.baton.core.proto.FactsRequest;
 import dev.baton.core.proto.JournalRecord;
 import dev.baton.core.proto.Member;
+import dev.baton.core.proto.NodeState;
 import dev.baton.core.proto.PeerMessage;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Snapshot;
@@ -157,6 +158,15 @@ public final class Replicas {
   /** Lets all replicas act, now that the node knows its floors. */
   public void onAdmitted() {
     all().stream().filter(replica -> !replica.id().isControl()).forEach(Replica::start);
+    host.scheduler().after(Handoff.LONGEST_START_MS, this::handOnUntilServing);
+  }
+
+  /** No event tells a leader that its node is late to serve, or that a successor now does. */
+  private void handOnUntilServing() {
+    if (host.directory().nodeState().getStage() == NodeState.Stage.ADMITTED) {
+      all().stream().filter(replica -> replica.leadership() != null).forEach(Replica::retarget);
+      host.scheduler().after(RECHECK_MS, this::handOnUntilServing);
+    }
   }
 
   /** Creates a replica from a state, if this node has none and the partition needs it. */

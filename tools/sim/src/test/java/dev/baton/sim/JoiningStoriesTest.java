@@ -41,6 +41,27 @@ class JoiningStoriesTest extends OperatorStories {
     scenario.runUntil("it leads", () -> leads(blank) > 0);
   }
 
+  @Test
+  void itAlsoHandsOnWhatItWinsRightAfterItsStart() {
+    start(3, 3, 30);
+    finish(start(new MoveRequest(OLD, NEW, List.of("orders"), 0, 0)));
+    Machine blank = realm.cluster(NEW).getLast();
+    realm.cluster(OLD).forEach(Machine::kill);
+    blank.wipe();
+    keepCatalogFrom(blank);
+    blank.start();
+    scenario.runFor(2_000);
+    Machine paused = realm.cluster(NEW).getFirst();
+    paused.pause();
+    scenario.runUntil("it wins an election", () -> leads(blank) > 0);
+    paused.resume();
+
+    scenario.runFor(12_000);
+
+    assertThat(leads(blank)).isZero();
+    assertThat(blank.process().isServing()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itsClusterTeachesItWhatItHasMissed(boolean withNewDisk) {
@@ -53,6 +74,22 @@ class JoiningStoriesTest extends OperatorStories {
     scenario.createTopic("later", 1);
     scenario.runFor(1_000);
     realm.cluster(OLD).forEach(Machine::kill);
+    scenario.runFor(5_000);
+
+    absent.start();
+
+    scenario.runUntil("it serves", () -> absent.process().isServing());
+    assertThat(absent.process().broker().catalog().topic("later")).isNotNull();
+  }
+
+  @Test
+  void alsoWhileTheCatalogsLeaderRunsWithNoQuorum() {
+    start(3, 4);
+    Machine absent = realm.cluster(NEW).getLast();
+    absent.kill();
+    scenario.createTopic("later", 1);
+    scenario.runFor(1_000);
+    scenario.followers(PartitionId.CATALOG).forEach(Machine::kill);
     scenario.runFor(5_000);
 
     absent.start();
