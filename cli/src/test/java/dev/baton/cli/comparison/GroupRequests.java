@@ -58,6 +58,7 @@ final class GroupRequests {
     var member = session.oneIn(8) ? MemberRequests.Member.NONE : members.anyMember(group);
     String name = topics.any();
     var topic = new OffsetCommitRequestTopic().setName(name).setTopicId(topics.id(name));
+    int epoch = topics.epoch(topic.topicId());
     for (int count = 1 + session.below(2); count > 0; count--) {
       topic
           .partitions()
@@ -65,7 +66,7 @@ final class GroupRequests {
               new OffsetCommitRequestPartition()
                   .setPartitionIndex(topics.anyPartition())
                   .setCommittedOffset(++offset)
-                  .setCommittedLeaderEpoch(session.below(3) - 1)
+                  .setCommittedLeaderEpoch(topics.anyEpoch(name, 1))
                   .setCommittedMetadata(
                       session.oneIn(3) ? null : session.pick(List.of("", "note"))));
     }
@@ -81,6 +82,11 @@ final class GroupRequests {
     if (member.epoch() < 0 && session.odd("negative offset")) {
       topic.partitions().getLast().setCommittedOffset(-1 - session.below(2));
     }
+    boolean earlier = topics.mayBeRecreated(name) && !session.isOdd() && session.oneIn(2);
+    if (earlier) {
+      session.mark("earlier epoch");
+      topic.partitions().forEach(it -> it.setCommittedLeaderEpoch(0));
+    }
     var request =
         new OffsetCommitRequestData()
             .setGroupId(group)
@@ -91,20 +97,18 @@ final class GroupRequests {
       // Every seed shares the group without a name, so it commits only what is refused.
       topic.partitions().forEach(partition -> partition.setPartitionIndex(99));
     }
-    boolean future = topic.partitions().stream().anyMatch(it -> it.committedLeaderEpoch() > 0);
+    boolean future = topic.partitions().stream().anyMatch(it -> it.committedLeaderEpoch() > epoch);
     if (future) {
       session.mark("future epoch");
-    }
-    boolean recreated = topics.mayBeRecreated(name);
-    boolean earlier =
-        recreated && topic.partitions().stream().anyMatch(it -> it.committedLeaderEpoch() >= 0);
-    if (earlier) {
-      session.mark("earlier epoch");
     }
     session.compare(request, version, OffsetCommitResponseData.class);
     if (future || earlier) {
       // Whatever became of it, both brokers must hold the same for later reads.
-      topic.partitions().forEach(it -> it.setCommittedLeaderEpoch(recreated ? -1 : 0));
+      topic.partitions().forEach(it -> it.setCommittedLeaderEpoch(epoch));
+      // After a refusal, a partition that is named twice would seek back.
+      topic.partitions().stream()
+          .filter(it -> it.committedOffset() > 0)
+          .forEach(it -> it.setCommittedOffset(++offset));
       if (longMetadata) {
         session.mark("long metadata");
       }
@@ -135,7 +139,22 @@ final class GroupRequests {
         request.groups().add(group);
       }
     }
-    session.compare(request, version, OffsetFetchResponseData.class);
+    session.compare(request, version, OffsetFetchResponseData.class, this::countEpochsFromFirst);
+  }
+
+  private void countEpochsFromFirst(OffsetFetchResponseData answer) {
+    for (var topic : answer.topics()) {
+      int first = topics.epoch(topics.id(topic.name()));
+      topic.partitions().stream()
+          .filter(it -> it.committedLeaderEpoch() >= 0)
+          .forEach(it -> it.setCommittedLeaderEpoch(it.committedLeaderEpoch() - first));
+    }
+    for (var topic : answer.groups().stream().flatMap(it -> it.topics().stream()).toList()) {
+      int first = topics.epoch(topic.name().isEmpty() ? topic.topicId() : topics.id(topic.name()));
+      topic.partitions().stream()
+          .filter(it -> it.committedLeaderEpoch() >= 0)
+          .forEach(it -> it.setCommittedLeaderEpoch(it.committedLeaderEpoch() - first));
+    }
   }
 
   void deleteOffsets() {

@@ -100,15 +100,16 @@ record ReadRequests(Session session, Topics topics, long startMs) {
 
   void epochEnd() {
     short version = session.nextVersion(ApiKeys.OFFSET_FOR_LEADER_EPOCH);
+    String name = topics.any();
     var partition =
         new OffsetForLeaderPartition()
             .setPartition(topics.anyPartition())
-            .setLeaderEpoch(session.odd("future epoch") ? FUTURE_EPOCH : session.below(2) - 1);
-    var request = new OffsetForLeaderEpochRequestData().setReplicaId(version >= 3 ? -1 : -2);
-    String name = topics.any();
-    if (partition.leaderEpoch() == 0 && topics.mayBeRecreated(name)) {
+            .setLeaderEpoch(session.odd("future epoch") ? FUTURE_EPOCH : topics.anyEpoch(name, 0));
+    if (topics.mayBeRecreated(name) && !session.isOdd() && session.oneIn(3)) {
       session.mark("earlier epoch");
+      partition.setLeaderEpoch(0);
     }
+    var request = new OffsetForLeaderEpochRequestData().setReplicaId(version >= 3 ? -1 : -2);
     request
         .topics()
         .add(new OffsetForLeaderTopic().setTopic(name).setPartitions(List.of(partition)));

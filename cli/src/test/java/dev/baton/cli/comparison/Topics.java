@@ -86,6 +86,21 @@ final class Topics {
     return known.containsKey(name) ? known.get(name).partitions().size() : 0;
   }
 
+  /** Like an id, it is the broker's own: Baton's starts above that of a deleted namesake. */
+  int epoch(Uuid id) {
+    return known.values().stream()
+        .filter(topic -> topic.topicId().equals(id))
+        .mapToInt(topic -> topic.partitions().getFirst().leaderEpoch())
+        .findAny()
+        .orElse(0);
+  }
+
+  /** No epoch, the topic's own, or one of the next that it has yet to reach. */
+  int anyEpoch(String name, int later) {
+    int step = session.below(2 + later) - 1;
+    return step < 0 ? step : epoch(id(name)) + step;
+  }
+
   /** Call it after each request that may have changed a topic. */
   void changed() {
     if (lags) {
