@@ -83,6 +83,8 @@ final class ClientServices implements AutoCloseable {
   private final Leaders leaders;
   private final Shared shared;
   private final Shedder shedder;
+  private final Redirects redirects;
+  private final ProducerTraffic traffic;
   private final UnreadWrites unreadWrites;
   private final ForcedRefresh refresh;
   private final Rejoins rejoins;
@@ -98,7 +100,9 @@ final class ClientServices implements AutoCloseable {
     this.leaders = new Leaders(broker);
 
     this.shedder = new Shedder(broker, clients, leaders, shared.shedding());
-    this.unreadWrites = new UnreadWrites(broker, clients);
+    this.redirects = new Redirects(broker, metadataCache, leaders);
+    this.traffic = new ProducerTraffic(broker, clients, redirects, shared.shedding());
+    this.unreadWrites = new UnreadWrites(broker, clients, traffic);
     this.refresh = new ForcedRefresh(broker, clients, metadataCache, leaders, shared.shedding());
     this.rejoins = new Rejoins(broker, metadataCache, leaders, shared.places());
     addMetadataApis();
@@ -155,14 +159,7 @@ final class ClientServices implements AutoCloseable {
   }
 
   private void addDataApis() {
-    var redirects = new Redirects(broker, metadataCache, leaders);
-    var produce =
-        new ProduceApi(
-            broker,
-            metadataCache,
-            redirects,
-            new ProducerTraffic(broker, clients, redirects, shared.shedding()),
-            refresh);
+    var produce = new ProduceApi(broker, metadataCache, redirects, traffic, refresh);
     var ids = new ProducerIdApi(broker);
     var fetch =
         new FetchApi(

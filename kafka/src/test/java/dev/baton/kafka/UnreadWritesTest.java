@@ -36,6 +36,35 @@ class UnreadWritesTest extends OnFakeRealm {
   }
 
   @Test
+  void aNodeThatHasLedOnlyBrieflyAwaitsItsPredecessorAndIsAwaitedInTurn() throws Exception {
+    realm.stopClock();
+    try (var producer = new RawClient(realm.fresh, "app")) {
+      producer.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+      realm.move(Samples.TOPIC, 0);
+      producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
+      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(3).setLeaderEpoch(6));
+      producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
+      var replies = new ArrayList<Runnable>();
+      realm.run(() -> realm.fresh.heldReplies = replies);
+
+      producer.send(Samples.produce(0, Samples.batch(1)), 8);
+      realm.await(() -> replies.size() == 1);
+
+      assertThat(realm.get(() -> realm.fresh.lastRequest).getBarrier().getBehindWritesAt()).isOne();
+      var endWhenConfirmed = new CompletableFuture<Long>();
+      realm.run(
+          () ->
+              realm.fresh.intake.afterUnreadWrites(
+                  "app".hashCode(),
+                  () -> endWhenConfirmed.complete(realm.log(Samples.TOPIC, 0).endOffset)));
+      Thread.sleep(400);
+      realm.run(() -> realm.fresh.heldReplies = null);
+      realm.run(() -> replies.forEach(Runnable::run));
+      assertThat(endWhenConfirmed.get()).isOne();
+    }
+  }
+
+  @Test
   void itWaitsForNoUploadButThatProducersOwn() throws Exception {
     realm.stopClock();
     var confirmed = new ArrayList<String>();

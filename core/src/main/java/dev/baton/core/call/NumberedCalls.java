@@ -68,7 +68,7 @@ final class NumberedCalls {
 
   /** For how long the node's link may be down before its answers are given up. */
   long patienceMs(int node) {
-    return host.directory().isUp(node) || host.peers().isSilent(node) ? STALL_MS : REDIAL_MS;
+    return host.peers().isHeard(node) || host.peers().isSilent(node) ? STALL_MS : REDIAL_MS;
   }
 
   /** If the link is down, the call waits for it. */

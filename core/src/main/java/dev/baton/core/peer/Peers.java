@@ -277,6 +277,12 @@ public final class Peers {
     return !link.isHeard();
   }
 
+  /** Whether the node's heartbeats arrive. It may still be down, as it need not hear this one. */
+  public boolean isHeard(int node) {
+    Link link = directory.link(node);
+    return link != null && link.isHeard();
+  }
+
   /** Learns of a node by hearsay, and greets it. */
   public void introduce(NodeInfo node) {
     Link link = directory.learnOf(node);

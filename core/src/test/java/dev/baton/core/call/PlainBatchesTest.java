@@ -112,6 +112,18 @@ class PlainBatchesTest {
   }
 
   @Test
+  void andWhileItIsHeardButDoesNotHearThisNode() {
+    realm.setWeather((from, _) -> from == 2 ? List.of() : List.of(1));
+    realm.settle();
+    awaitOldLeader();
+
+    realm.scheduler.runFor(3_000);
+
+    assertThat(fresh.host.directory().isUp(1)).isFalse();
+    assertThat(released).isEmpty();
+  }
+
+  @Test
   void anOldLeaderThatIsGivenUpIsFencedUntilItConfirms() {
     realm.setWeather(SILENCE);
     awaitOldLeader();

@@ -1,7 +1,10 @@
 package dev.baton.kafka.routing;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import dev.baton.core.api.Broker;
 import dev.baton.core.model.PartitionId;
+import dev.baton.core.model.Routes;
 import dev.baton.core.proto.Route;
 import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
@@ -109,6 +112,19 @@ public final class Leaders implements AutoCloseable {
     return followed == null ? Set.of() : followed.partitions.get(id.index()).formerLeaders;
   }
 
+  /**
+   * The former leaders from which a producer may still be turning to this node, whether or not it
+   * leads by now.
+   */
+  public Set<Integer> predecessors(PartitionId id) {
+    followCatalog();
+    Followed followed = topics.get(id.topic());
+    Partition partition = followed == null ? null : followed.partitions.get(id.index());
+    return partition == null || broker.scheduler().nowMs() - partition.succeededAtMs >= NEWCOMERS_MS
+        ? Set.of()
+        : partition.predecessors;
+  }
+
   /** Whether clients have a reason to be here: a partition or a group shard. */
   public boolean leadsAnything() {
     followCatalog();
@@ -191,6 +207,8 @@ public final class Leaders implements AutoCloseable {
     @Nullable Route route;
     long leaderSinceMs;
     Set<Integer> formerLeaders = Set.of();
+    Set<Integer> predecessors = Set.of();
+    long succeededAtMs;
 
     Partition(Followed topic, PartitionId id) {
       this.topic = topic;
@@ -213,6 +231,17 @@ public final class Leaders implements AutoCloseable {
             former.addAll(formerLeaders);
           }
           formerLeaders = Set.copyOf(former);
+          // A member that has stalled may have led meanwhile, and never have seen that route.
+          boolean wasFormer = former.remove(self);
+          if (leads(now) || (!wasFormer && Routes.nodes(now.getLeg()).contains(self))) {
+            predecessors = Set.copyOf(former);
+            succeededAtMs = nowMs;
+          }
+          // One that leads again awaits this node, and the two must not wait for each other.
+          predecessors =
+              predecessors.stream()
+                  .filter(node -> node != now.getLeader())
+                  .collect(toUnmodifiableSet());
         }
         leaderSinceMs = nowMs;
         ledByNode.incrementAndGet(now.getLeader());

@@ -65,7 +65,7 @@ public final class ProducerTraffic {
   private final EarlyReconnects reconnects;
 
   /** Bounded by the requests that a connection may have in flight. */
-  private final Map<Arrival, List<Runnable>> waiting = new HashMap<>();
+  private final Map<Client, Map<PartitionId, List<Runnable>>> waiting = new HashMap<>();
 
   /** Those that have waited. Each is forgotten once no newcomer would wait any more. */
   private final Set<Arrival> admitted = new HashSet<>();
@@ -96,7 +96,7 @@ public final class ProducerTraffic {
   /** Starts the write of a batch without sequence numbers, after the client's earlier ones. */
   public void admit(Client client, PartitionId partition, Runnable write) {
     var arrival = new Arrival(client, partition);
-    List<Runnable> line = waiting.get(arrival);
+    List<Runnable> line = waiting.getOrDefault(client, Map.of()).get(partition);
     if (line != null) {
       line.add(write);
     } else if (redirects.expectsNewcomers(partition, broker.route(partition))
@@ -110,6 +110,12 @@ public final class ProducerTraffic {
     } else {
       write.run();
     }
+  }
+
+  /** Whether a batch waits here that a later leader must wait for in turn. */
+  boolean holdsForAnotherLeader(Client client) {
+    var lines = waiting.get(client);
+    return lines != null && lines.keySet().stream().anyMatch(redirects::isPassedOn);
   }
 
   /** Names the writer of a plain batch, if a later one of its may go another way meanwhile. */
@@ -151,10 +157,14 @@ public final class ProducerTraffic {
    */
   private Runnable hold(Arrival arrival, Runnable write) {
     List<Runnable> writes = new ArrayList<>(List.of(write));
-    waiting.put(arrival, writes);
+    var lines = waiting.computeIfAbsent(arrival.client(), _ -> new HashMap<>());
+    lines.put(arrival.partition(), writes);
     return () -> {
       if (!writes.isEmpty()) {
-        waiting.remove(arrival);
+        lines.remove(arrival.partition());
+        if (lines.isEmpty()) {
+          waiting.remove(arrival.client());
+        }
         writes.forEach(Runnable::run);
         writes.clear();
       }

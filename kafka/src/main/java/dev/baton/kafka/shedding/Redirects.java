@@ -129,11 +129,22 @@ public final class Redirects {
     }
     return isLedHere(route)
         ? route.getLeaderEpoch() > 0 && leaderAgeMs(partition) < Leaders.NEWCOMERS_MS
-        : isComingHere(route);
+        : isComingHere(route) || !leaders.predecessors(partition).isEmpty();
+  }
+
+  /** Whether a batch that comes here now is forwarded to another node. */
+  boolean isPassedOn(PartitionId partition) {
+    Route route = broker.route(partition);
+    return route != null && !isLedHere(route) && !isComingHere(route);
   }
 
   /** The other nodes at which a newcomer's earlier batches may be. */
   Set<Integer> formerLeaders(PartitionId partition) {
+    Set<Integer> predecessors = leaders.predecessors(partition);
+    if (isPassedOn(partition) && !predecessors.isEmpty()) {
+      // A later leader waits for this node, and not the other way round.
+      return predecessors;
+    }
     var nodes = new HashSet<>(leaders.formerLeaders(partition));
     Route route = broker.route(partition);
     if (route != null) {

@@ -37,9 +37,11 @@ public final class UnreadWrites {
   private final Mirror broker;
   private final Scheduler scheduler;
   private final Clients clients;
+  private final ProducerTraffic traffic;
   private Map<Integer, List<Runnable>> asked = new HashMap<>();
 
-  public UnreadWrites(Mirror broker, Clients clients) {
+  public UnreadWrites(Mirror broker, Clients clients, ProducerTraffic traffic) {
+    this.traffic = traffic;
     this.broker = broker;
     this.scheduler = broker.scheduler();
     this.clients = clients;
@@ -80,7 +82,7 @@ public final class UnreadWrites {
   }
 
   private void check(List<Client> candidates, long checksLeft, List<Runnable> round) {
-    List<Client> behind = candidates.stream().filter(UnreadWrites::mayHaveUnread).toList();
+    List<Client> behind = candidates.stream().filter(this::mayHaveUnread).toList();
     if (behind.isEmpty() || checksLeft == 0) {
       // Requests that have been read are yet to reach their handlers.
       scheduler.after(TURN_MS, () -> broker.ask((_, _) -> round.forEach(Runnable::run), _ -> {}));
@@ -101,7 +103,8 @@ public final class UnreadWrites {
     return RESEND_MS + Math.min(roundTripMs, LONGEST_ROUND_TRIP_MS);
   }
 
-  private static boolean mayHaveUnread(Client client) {
-    return !client.isClosed() && !client.profile().isIdempotentProducer() && client.hasBacklog();
+  private boolean mayHaveUnread(Client client) {
+    return traffic.holdsForAnotherLeader(client)
+        || (!client.isClosed() && !client.profile().isIdempotentProducer() && client.hasBacklog());
   }
 }
