@@ -94,12 +94,14 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 [What the fixes cost](cost-of-correctness.md) was also measured for all of them together.
 
 - [The journal passed its planned size on a small disk](bug-H11.md)
+- [A kafka-python member can hang in its login](bug-H9-kafka-python-hangs-in-login.md)
 - [A commit that fell to 0 was the bench's own](bug-W1-is-true-out-of-range.md)
 - [A batch that went wrong on its way to a disk was served](bug-W10-damaged-batch-served.md)
 - [After a recovery, an offset may hold another record](bug-W12-recover.md)
 - [After a recovery, the retry of a batch from the store was stored again](bug-W12-store-retry-twice.md)
 - [Abandon gave lost offsets to new records](bug-W13-abandon-skips.md)
 - [A cluster that was restored from backups served its old state](bug-W14-restored-cluster-serves-old-state.md)
+- [A librdkafka `assign` consumer rewound its own offset after a failover](bug-W3-assign-repeat-rewinds.md)
 - [A direct batch overtook forwarded ones when the old leader paused](bug-W5-pause-reorders.md)
 - [A drain made kafkajs report success for dropped messages](bug-W6-kafkajs-drain.md)
 - [Stopping a node fails the sends of idempotent Sarama 1.45](bug-W7-sarama-stop.md)
@@ -108,7 +110,10 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Through a blank survivor, `abandon` said that there was no such cluster](bug-abandon-by-blank-node-denies-cluster.md)
 - [Abandoning a third cluster ended the hold of another move](bug-abandon-ends-other-hold.md)
 - [After abandon, a disk that turned up served records that were given up](bug-abandon-found-disk-splits.md)
+- [`abandon` left out topics that the asked survivor had missed](bug-abandon-list-omits-later-topics.md)
 - [`abandon` took a cluster that was only cut off for lost](bug-abandon-of-a-cut-off-cluster.md)
+- [`abandon` restarted lost partitions on a cluster that a move had emptied](bug-abandon-picks-emptied-cluster.md)
+- [`abandon` was left to a node of the earlier release](bug-abandon-refers-to-earlier-build.md)
 - [Abandon started a partition at offsets that a recovery had given out](bug-abandon-reuses-recovered-offsets.md)
 - [`abandon` took a blank node's empty replica for a copy](bug-abandon-takes-blank-for-copy.md)
 - [`abandon` waited for a move that was waiting for it](bug-abandon-waits-for-move-that-waits.md)
@@ -117,11 +122,13 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [ACLs within the limits filled the catalog, and no node started again](bug-acl-hosts-fill-catalog.md)
 - [Adding an ACL closed the user's connections](bug-added-acl-closes-connection.md)
 - [An admin change could halt a healthy node](bug-admin-change-halts-node.md)
+- [After a move, aiokafka was told an end that was a minute old](bug-aiokafka-gets-stale-end.md)
 - [A relay kept an assignment for ever](bug-assignment-never-withdrawn.md)
+- [A member's assignors were not counted](bug-assignors-uncounted.md)
 - [Consumers that read a backlog killed every node](bug-backlog-readers-kill-cluster.md)
 - [Consumers with a backlog killed the source of a move](bug-backlog-readers-kill-source.md)
 - [A bad journal stopped writes on a disk that had room](bug-bad-journal-refuses-writes.md)
-- [All budgets together exceed a heap of 128 MiB](bug-budgets-exceed-tiny-heap.md)
+- [All budgets together exceeded a heap of 128 MiB](bug-budgets-exceed-tiny-heap.md)
 - [`move cancel` sent new topics to the cluster that everything had left](bug-cancel-sends-new-topics-to-left-cluster.md)
 - [Fetches with small limits read whole batches without bound](bug-catch-up-fetches-fill-heap.md)
 - [A deposed leader held its clients for as long as a cut lasted](bug-clients-stuck-on-deposed-leader.md)
@@ -131,6 +138,9 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Of two `move limit` commands at once, one was acknowledged and lost](bug-concurrent-limits-lost.md)
 - [One congested source slowed a whole move to a tenth](bug-congested-source-slows-move.md)
 - [Offsets that were copied with their leader epochs were refused, or stopped a Java group](bug-copied-offsets-refused.md)
+- [A move with `--copy-first` waited for broken links](bug-copy-first-waits-for-links.md)
+- [A crash at a first start could look like a restore](bug-crash-taken-for-restore.md)
+- [Nodes that were all short of CPU made a move worse](bug-crowded-nodes-judge-each-other.md)
 - [With logins on, a cluster that was cut from the catalog stopped after 30 s](bug-cut-cluster-loses-lease.md)
 - [A cut-off node served a deleted topic as its successor](bug-cut-node-serves-deleted-topic.md)
 - [A partition without a quorum slowed its node's healthy partitions](bug-dead-partition-stalls-node.md)
@@ -146,15 +156,19 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A group whose offsets had been deleted was never swept](bug-emptied-group-never-swept.md)
 - [An OffsetFetch with an epoch but no member logged an error](bug-epoch-without-member-logs-error.md)
 - [Errors and long waits that planned steps still cause](bug-errors-in-planned-steps.md)
+- [An evicted KIP-848 member's commit rewound its successor's](bug-evicted-member-rewinds-commit.md)
 - [A user's text in an exception could start a line of the log](bug-exception-forges-log-line.md)
 - [A failed fsync during a start exited with 1](bug-failed-fsync-at-start-exits-1.md)
 - [A restart trusted pages that had never reached the disk](bug-failed-writeback-then-restart.md)
 - [One large message killed the leader when many consumers waited for it](bug-fanout-heap.md)
 - [A Fetch answer passed its limit though no batch did](bug-fetch-over-max-bytes.md)
+- [A planned move stalls librdkafka without idempotence that has few requests in flight](bug-few-in-flight-stall-in-move.md)
 - [A forced refresh made idempotent librdkafka store records twice](bug-forced-refresh-doubles-librdkafka.md)
 - [A forgotten kafkajs producer never wrote again](bug-forgotten-producer-fails.md)
 - [A forgotten producer's new scheduled message failed](bug-forgotten-producer-scheduled-fails.md)
 - [A forgotten producer's retry was stored twice](bug-forgotten-retry-stored-twice.md)
+- [A lease could be renewed by a partition that had left the cluster](bug-forwarded-check-renews-lease.md)
+- [franz-go without acknowledgements stayed on a drained node, and lost messages when it stopped](bug-franz-go-without-acks-stays.md)
 - [A full leader kept a new disk empty](bug-full-leader-blocks-refill.md)
 - [A partition at its limits killed small nodes at each checkpoint](bug-full-partition-kills-checkpoint.md)
 - [A viewer's glob froze or halted nodes](bug-glob-freezes-node.md)
@@ -170,6 +184,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [kafka-go reported "Rebalance In Progress" in planned steps](bug-kafka-go-sync-refused.md)
 - [A drain gave up on kafka-python 2.0.2 before it had followed](bug-kafka-python-202-never-sent-on.md)
 - [A kafkajs retry rewound a committed offset](bug-kafkajs-retry-rewinds-commit.md)
+- [kafkajs drops a seek back just after it has had to rejoin](bug-kafkajs-seek-dropped.md)
 - [A broker left out of Metadata broke idempotent kafkajs](bug-kafkajs-unlisted-broker-fails-sends.md)
 - [A follower that kept stalling killed both healthy nodes](bug-lagging-follower-kills-majority.md)
 - [One very large batch stopped all but the smallest writes of its node](bug-large-batch-starves.md)
@@ -191,9 +206,11 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A target that kept the source's name became part of it](bug-linked-cluster-merges-by-name.md)
 - [A listing of groups was short when a node came back in the middle of it](bug-listing-short-as-node-returns.md)
 - [With one link down, a listing of groups was silently short](bug-listing-silently-short.md)
+- [`--local` asked only one side of a cut](bug-local-asks-one-side-of-a-cut.md)
 - [A kept admin client's resets and deletions were all refused](bug-long-lived-admin-refused.md)
 - [Lowering `max.message.bytes` stored a retried batch twice](bug-lowered-max-bytes-doubles-retry.md)
 - [The highest timestamp was wrong after DeleteRecords into a batch](bug-max-timestamp-after-delete.md)
+- [What a review suspected of memory and of clients' input](bug-memory-and-input-by-reading.md)
 - [A healthy member never counted as in sync again](bug-min-isr-never-rejoins.md)
 - [A valid `min.insync.replicas` was refused while one node restarted](bug-min-isr-refused-in-restart.md)
 - [With `min.insync.replicas=3`, one slow member held up every write](bug-min-isr-slow-member.md)
@@ -201,16 +218,21 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A missing segment halted the node](bug-missing-segment-halts.md)
 - [A mistyped `cluster` barred a node id](bug-mistyped-cluster-bars-node-id.md)
 - [`abandon` listed a gap that a survivor of the last release did not leave](bug-mixed-abandon-leaves-no-gap.md)
+- [A planned move failed franz-go's synchronous commit](bug-mixed-commit-refusal-fails-franz-go.md)
+- [A decommission can wait for good under a controller of the previous release](bug-mixed-decommission-waits-for-ever.md)
 - [In a realm of mixed builds, a later `recover` gave lost offsets to new records](bug-mixed-recover-reuses-offsets.md)
 - [After a quick move back, nodes turned producers away](bug-move-back-shuts-out-producer.md)
+- [A move to a small cluster stopped writes, and `status` called nothing unavailable](bug-move-below-min-isr-called-available.md)
 - [A planned move fenced a restarted static member](bug-move-fences-static-member.md)
 - [A planned move made a group forget its members' other assignors](bug-move-forgets-assignors.md)
+- [A move could kill a target with smaller heaps, or make it refuse batches](bug-move-kills-smaller-target.md)
 - [A planned move in mid-rebalance cost cooperative members their partitions](bug-move-loses-cooperative-partitions.md)
 - [Partitions were seated on nodes that had been called safe to stop](bug-move-seats-drained-nodes.md)
 - [A move made Sarama and kafkajs groups skip messages on partitions with no commit](bug-move-skips-uncommitted-partitions.md)
 - [Java members that closed during a planned move lost their leave](bug-move-swallows-leave.md)
 - [The new command could not slow or undo a move through nodes of 0.1.0](bug-new-command-cannot-steer-old-nodes.md)
 - [A node with an empty disk killed the nodes that filled it](bug-new-disk-kills-its-teachers.md)
+- [A node that was added during a cut never served, yet led partitions](bug-node-added-in-cut-never-serves.md)
 - [A node's own stall closed clients as too slow](bug-node-stall-closes-large-request.md)
 - [One OffsetFetch filled its coordinator's heap](bug-offset-fetch-fills-heap.md)
 - [Look-ups by time killed every node](bug-offsets-for-times-fills-heap.md)
@@ -218,6 +240,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A repeated commit rewound the offset once its member's epoch had risen](bug-old-epoch-commit-rewinds.md)
 - [PLAIN took the old password after a new one was set](bug-old-password-works-with-plain.md)
 - [A store outlived its journal, and was believed](bug-old-records-in-new-topic.md)
+- [One connection held a node's room for as long as it liked](bug-one-client-holds-room.md)
 - [One dead node in a target of five hung a move](bug-one-dead-target-node-hangs-move.md)
 - [One member that stayed behind put healthy ones out of sync](bug-one-laggard-puts-others-out-of-sync.md)
 - [With one link to the controller down, a topic could not be deleted](bug-one-link-blocks-deletion.md)
@@ -246,10 +269,15 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A recovery that was cut short listed nothing](bug-recover-cut-short-lists-nothing.md)
 - [Recover told waiting consumers that they were out of range](bug-recover-gives-false-out-of-range.md)
 - [Recover gave up records that every store still had](bug-recover-gives-up-whole-stores.md)
+- [`recover` destroyed topics on a cluster that was linked after the backup](bug-recover-ignores-later-linked-cluster.md)
 - [`recover` gave up records that stores with bad journals still had](bug-recover-ignores-set-aside-stores.md)
+- [A restored node left later topics out of the list of losses](bug-recover-list-omits-later-topics.md)
 - [Recover did not list the scheduled messages that it gave up](bug-recover-omits-scheduled-losses.md)
 - [Members differed after a recovery from bad journals](bug-recover-splits-after-bad-journals.md)
+- [`recover` never reached the survivor behind blank nodes](bug-recover-starves-behind-blank-nodes.md)
 - [After a recovery, an upgrade could not go back](bug-recovery-gap-halts-rollback.md)
+- [A consumer skipped a recreated topic's records if the leader epochs were equal](bug-recreated-topic-equal-epochs.md)
+- [The Go libraries could not commit in a topic that had once been recreated](bug-recreated-topic-refuses-go-commits.md)
 - [A running consumer skipped the first records of a recreated topic](bug-recreated-topic-silently-skipped.md)
 - [Creating a topic anew under a running Java group stopped the group for good](bug-recreated-topic-stalls-group.md)
 - [A running librdkafka consumer stopped, or skipped, when its topic was created anew](bug-recreated-topic-stalls-librdkafka.md)
@@ -259,13 +287,17 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A partition that was added again shared its identity with a lost one](bug-regrown-partition-splits.md)
 - [A restarted node released a hold while the target was down](bug-release-by-restarted-node.md)
 - [A decommissioned node that still ran held up recover, abandon and moves](bug-removed-node-blocks-recover.md)
+- [A decommissioned node's old feature level held up `recover`](bug-removed-node-holds-recover-at-level-3.md)
 - [A renewed node vouched for records that nobody had checked](bug-renewed-node-vouches-unchecked.md)
 - [A repair was kept only in memory](bug-repair-undone-by-kill.md)
 - [A repeated deletion called a credential gone while a cut-off cluster took it](bug-repeated-credential-deletion-says-gone.md)
 - [A request that repeats one name froze a node for minutes](bug-repeated-names-freeze-node.md)
 - [Repeating `move start` undid `move limit`](bug-repeated-start-lifts-limit.md)
 - [Each start of a full standby ate its reserve](bug-replay-eats-the-reserve.md)
+- [A restart forgot that a disk had been turned back](bug-restart-forgets-turned-back-disk.md)
 - [A node that restarted in a cut expired records by its old config](bug-restarted-node-expires-by-old-config.md)
+- [A restore after two recoveries lowered the leader epoch](bug-restore-lowers-leader-epoch.md)
+- [A cluster that was once restored could not go back a release all at once](bug-restored-cluster-cannot-go-back.md)
 - [Restored members voted before a witness had told them](bug-restored-members-vote-before-witness.md)
 - [A resumed upgrade skipped a node that ran the old build](bug-resumed-upgrade-skips-node.md)
 - [`retire` left a consumer behind that polls rarely](bug-retire-strands-rare-poller.md)
@@ -276,25 +308,34 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A refusal made Sarama 1.45 reorder messages](bug-sarama-145-refusal-reorders.md)
 - [Idempotent Sarama 1.45 failed sends in a move if `Version` was set](bug-sarama-145-version-refused.md)
 - [A backlog made Sarama exceed the size of a request](bug-sarama-burst-over-request-limit.md)
+- [Sarama was told an end below its commit, and read its partition again](bug-sarama-told-end-below-its-commit.md)
 - [Damage to a scheduled message spread, and passed for intact](bug-scheduled-damage-spreads.md)
 - [Scheduled messages filled a modest heap before their limit refused any](bug-scheduled-limit-ignores-heap.md)
 - [Scheduled messages for one time changed places when a clock stepped back](bug-scheduled-order-after-clock-step.md)
 - [A partition that is sealed as the clusters are cut apart waits out the cut](bug-seal-waits-out-a-cut.md)
 - [Deleting `origin` made a folder that was ever restored a lost disk](bug-second-copy-loses-restore-id.md)
-- [A second recovery from the same backup uses the same offsets](bug-second-restore-reuses-offsets.md)
+- [A second recovery from the same backup used the same offsets](bug-second-restore-reuses-offsets.md)
 - [A true seek back was refused just after a change of coordinator](bug-seek-back-refused.md)
+- [Skipped sequences filled the heap](bug-sequence-gaps-fill-heap.md)
 - [Broken links stopped a move where no source member reached every target](bug-several-links-stop-move.md)
 - [A dead member stayed while its coordinator kept changing](bug-short-terms-keep-dead-members.md)
 - [ACLs by host saw a signpost's address, and not its client's](bug-signpost-hides-address.md)
+- [Signposts sent a recovery from backups in a circle](bug-signposts-block-recover-from-backup.md)
 - [One slow node kept an upgrade by zones from ever stopping a zone](bug-slow-node-halts-upgrade-by-zones.md)
 - [Another client's slow upload stalled writes in a move](bug-slow-upload-stalls-moved-writes.md)
 - [Verdicts of slowness cascaded](bug-slow-verdicts-cascade.md)
 - [A clock that was 100 s ahead expired records at once](bug-small-clock-error-expires.md)
+- [A snapshot beside an emptied disk still made a quorum](bug-snapshot-and-blank-disk-lose-silently.md)
+- [While the catalog's cluster was away, a node that came back stopped healthy partitions](bug-stale-catalog-in-a-cut.md)
 - [A late retry of an ended epoch was stored again](bug-stale-epoch-retry-stored-twice.md)
+- [A new leader that stalled for 2 s reordered plain batches, with no error](bug-stalled-new-leader-reorders.md)
+- [A node whose links timed out reordered and doubled plain batches](bug-stalled-node-reorders-plain-batches.md)
 - [An overloaded move stored plain batches twice](bug-starved-node-doubles-plain-batches.md)
 - [A static member with no rebalance timeout flooded the log](bug-static-member-floods-log.md)
 - [The retry of a stored batch was called not stored](bug-stored-retry-called-not-stored.md)
-- [A node that already holds more than its heap can carry does not start](bug-stored-state-exceeds-heap.md)
+- [A node that already held more than its heap could carry did not start](bug-stored-state-exceeds-heap.md)
+- [A retry storm in mid-move stalls writes for over 3 s](bug-storm-stalls-a-move.md)
+- [The sweep could delete a group whose offsets were on partitions that it did not know](bug-sweep-misses-new-partitions.md)
 - [A third recovery used lost offsets again](bug-third-recovery-reuses-offsets.md)
 - [A look-up by time could search again for ever](bug-time-search-repeats-for-ever.md)
 - [A large record on one node's slow link stalled all the partitions that it led](bug-trickling-leader-stalls-partitions.md)
@@ -303,12 +344,17 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [Changes of users and ACLs went unrecorded, and a viewer could load the disks](bug-unaudited-access-and-viewers-rate.md)
 - [An unnamed plain producer held a drain for 6 minutes](bug-unnamed-producer-holds-drain.md)
 - [A former leader that could not reach its successor froze its consumer](bug-unreachable-leader-frozen-fetch.md)
+- [One partition out of reach stopped librdkafka consumers for good](bug-unreachable-partition-hangs-librdkafka.md)
+- [One partition out of reach made an aiokafka member skip its backlog](bug-unreachable-partition-makes-aiokafka-skip.md)
 - [A group with an odd id halted its coordinator at every sweep](bug-unwritable-group-halts-every-sweep.md)
 - [A store of an earlier release stayed set aside for ever](bug-upgrade-bad-journal-fills-disk.md)
+- [An upgrade from 0.1.0 can fail one asynchronous commit](bug-upgrade-from-first-release-fails-a-commit.md)
 - [Clocks that differ halted an upgrade](bug-upgrade-subtracts-wall-clocks.md)
+- [In mid-upgrade, a time beyond 366 days was acknowledged](bug-upgrade-takes-time-beyond-limit.md)
 - [`verify` did not read a journal that was checked just before](bug-verify-skips-journal.md)
 - [`verify` waited for good on a damaged pack](bug-verify-waits-for-room.md)
 - [A batch that waited in its leader was called not stored](bug-waiting-batch-called-not-stored.md)
+- [A move that waited for a drained target held up a decommission on its source](bug-waiting-move-holds-decommission.md)
 - [Look-ups of offsets failed after a planned move](bug-watermarks-refused-after-move.md)
 - [A wide classic group reached the limit on groups](bug-wide-classic-group-refused.md)
 - [Emptied source nodes counted as holders of a history](bug-wiped-source-counts-as-holder.md)

@@ -5,6 +5,7 @@ import dev.baton.kafka.routing.Leaders;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.ForcedRefresh;
 import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.Rejoins;
 import dev.baton.kafka.wire.Api;
 import dev.baton.kafka.wire.Client;
 import dev.baton.kafka.wire.Exchange;

@@ -18,6 +18,7 @@ import dev.baton.core.proto.Topic;
 import dev.baton.kafka.mirror.Mirror;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
+import dev.baton.kafka.shedding.Rejoins;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.OutgoingRecords;
 import java.util.HashSet;

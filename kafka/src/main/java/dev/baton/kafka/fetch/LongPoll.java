@@ -16,6 +16,7 @@ import dev.baton.kafka.mirror.ReadRoom.Loan;
 import dev.baton.kafka.routing.MetadataCache;
 import dev.baton.kafka.shedding.Redirects;
 import dev.baton.kafka.shedding.Redirects.Redirect;
+import dev.baton.kafka.shedding.Rejoins;
 import dev.baton.kafka.wire.ClientLibrary.Trait;
 import dev.baton.kafka.wire.Exchange;
 import dev.baton.kafka.wire.Limits;

@@ -76,21 +76,23 @@ final class Recovery {
         "every node is in service or removed",
         () -> {
           Incarnation server = scenario.anyServer();
-          var clusters = server.status().clusters().stream().filter(it -> !it.retired()).toList();
-          Stream<RealmStatus.NodeStatus> needed =
-              clusters.stream()
-                  .filter(this::isCramped)
-                  .flatMap(cluster -> cluster.nodes().stream())
-                  .filter(node -> node.duty().startsWith("drain"));
-          return Stream.concat(needed, clusters.stream().flatMap(it -> it.nodes().stream()))
-              .filter(node -> !node.duty().isEmpty())
+          return server.status().clusters().stream()
+              .filter(cluster -> !cluster.retired())
+              .flatMap(cluster -> nextToEnd(cluster).stream())
               .findFirst()
               .map(node -> node + " after " + endDuty(admin, server, node))
               .orElse(null);
         });
   }
 
-  /** Whether a leaving node's seats, here or in a move, may have no place but a drained node. */
+  private Optional<RealmStatus.NodeStatus> nextToEnd(RealmStatus.ClusterStatus cluster) {
+    boolean cramped = isCramped(cluster);
+    return cluster.nodes().stream()
+        .filter(node -> !node.duty().isEmpty())
+        .min(Comparator.comparing(node -> cramped && !node.duty().startsWith("drain")));
+  }
+
+  /** Whether a leaving node's seats may have no place but a drained node. */
   private boolean isCramped(RealmStatus.ClusterStatus cluster) {
     int widestLeg =
         Stream.concat(Stream.of(PartitionId.control(cluster.name())), clients.partitions().stream())

@@ -1,4 +1,4 @@
-package dev.baton.kafka.fetch;
+package dev.baton.kafka.shedding;
 
 import dev.baton.core.model.PartitionId;
 import dev.baton.core.proto.Request;

@@ -1,4 +1,4 @@
-package dev.baton.kafka.fetch;
+package dev.baton.kafka.shedding;
 
 import dev.baton.core.model.Gather;
 import dev.baton.core.model.PartitionId;
@@ -114,7 +114,7 @@ public final class Rejoins {
   }
 
   /** The same for a fetch that is refused, which makes only kafkajs rejoin. */
-  void beforeRefusing(Exchange fetch, PartitionId partition, Runnable step) {
+  public void beforeRefusing(Exchange fetch, PartitionId partition, Runnable step) {
     Client client = fetch.client();
     if (!mayRejoin(fetch) || fetch.version() != KAFKAJS_FETCH_VERSION || goesByConnection(client)) {
       step.run();
@@ -124,19 +124,19 @@ public final class Rejoins {
   }
 
   /** A fetch that began before this time is to get no records. */
-  long hushedUntilMs(Exchange fetch) {
+  public long hushedUntilMs(Exchange fetch) {
     return mayRejoin(fetch) ? places.hushedUntilMs(fetch.client()) : ClientProfile.NEVER;
   }
 
   /** Sarama may commit whatever it is handed, here or in a store of its own. */
-  void handed(Client client, PartitionId partition, long nextOffset) {
+  public void handed(Client client, PartitionId partition, long nextOffset) {
     if (goesByConnection(client)) {
       places.fetched(client, 0, partition, nextOffset, nextOffset);
     }
   }
 
   /** The end is -1 if it is not known. */
-  void fetched(
+  public void fetched(
       Exchange fetch, int isolationLevel, PartitionId partition, long offset, long endOffset) {
     Client client = fetch.client();
     if (offset < 0 || !mayRejoin(fetch)) {
@@ -157,7 +157,7 @@ public final class Rejoins {
   }
 
   /** Gives an offset within the log that the barrier describes, which is mostly its end. */
-  void findEnd(
+  public void findEnd(
       Exchange lookup, int isolationLevel, PartitionId partition, Reply log, LongConsumer done) {
     Client client = lookup.client();
     if (goesByConnection(client)) {
