@@ -303,6 +303,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [`retire` left a consumer behind that polls rarely](bug-retire-strands-rare-poller.md)
 - [A cluster that was retired during a cut took a removed user for ever](bug-retired-in-cut-keeps-revoked-user.md)
 - [`retire` called nodes of 0.1.0 signposts](bug-retired-old-build-is-no-signpost.md)
+- [Plain batches change places when a new leader stalls and its predecessor leads again](bug-returning-leader-reorders.md)
 - [Clients that asked for the same change at once were refused](bug-same-change-crowd-refused.md)
 - [Folders that moved to machines from the same image were taken for backups](bug-same-image-move-taken-for-restore.md)
 - [A refusal made Sarama 1.45 reorder messages](bug-sarama-145-refusal-reorders.md)

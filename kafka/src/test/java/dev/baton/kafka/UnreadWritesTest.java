@@ -11,6 +11,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old leader's port is asked whether it has passed on all of a producer's batches. */
 class UnreadWritesTest extends OnFakeRealm {
@@ -61,6 +62,26 @@ class UnreadWritesTest extends OnFakeRealm {
       realm.run(() -> realm.fresh.heldReplies = null);
       realm.run(() -> replies.forEach(Runnable::run));
       assertThat(endWhenConfirmed.get()).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The predecessor waits for this node, which therefore does not wait for it")
+  void itDoesSoIfThatPredecessorLeadsAgain() throws Exception {
+    realm.stopClock();
+    try (var producer = new RawClient(realm.fresh, "app")) {
+      producer.call(Samples.hello("librdkafka"), 3, ApiVersionsResponseData.class);
+      realm.move(Samples.TOPIC, 0);
+      producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
+      realm.reroute(Samples.TOPIC, 0, route -> route.setLeader(1).setLeaderEpoch(6));
+      producer.call(Samples.metadata(Samples.TOPIC), 13, MetadataResponseData.class);
+      var replies = new ArrayList<Runnable>();
+      realm.run(() -> realm.fresh.heldReplies = replies);
+
+      producer.send(Samples.produce(0, Samples.batch(1)), 8);
+      realm.await(() -> replies.size() == 1);
+
+      assertThat(realm.get(() -> realm.fresh.lastRequest).getBarrier().getBehindWritesAt()).isOne();
     }
   }
 

@@ -842,6 +842,7 @@ class RecoveryStoriesTest extends Stories {
     scenario.runFor(1_000);
     realm.cluster(OLD).forEach(Machine::powerOff);
     scenario.runFor(3_000);
+    keepCatalogFrom(absent);
     absent.start();
     realm.allBut(List.of(absent)).forEach(this::answerAsAnEarlierRelease);
     scenario.runFor(5_000);
