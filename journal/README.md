@@ -292,6 +292,7 @@ Each has who found it, how it showed, its cause, the fix with its cost, and the 
 - [A repair was kept only in memory](bug-repair-undone-by-kill.md)
 - [A repeated deletion called a credential gone while a cut-off cluster took it](bug-repeated-credential-deletion-says-gone.md)
 - [A request that repeats one name froze a node for minutes](bug-repeated-names-freeze-node.md)
+- [A join that named an assignor twice left its group unable to form](bug-repeated-protocol-stops-group.md)
 - [Repeating `move start` undid `move limit`](bug-repeated-start-lifts-limit.md)
 - [Each start of a full standby ate its reserve](bug-replay-eats-the-reserve.md)
 - [A restart forgot that a disk had been turned back](bug-restart-forgets-turned-back-disk.md)

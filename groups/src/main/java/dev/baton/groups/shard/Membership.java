@@ -212,6 +212,11 @@ public final class Membership {
     if (request.groupId().isEmpty()) {
       return Errors.INVALID_GROUP_ID;
     }
+    // Kafka's group counts each mention as a member, and can then choose no protocol.
+    if (request.protocols().stream().map(it -> it.name()).distinct().count()
+        < request.protocols().size()) {
+      return Errors.INCONSISTENT_GROUP_PROTOCOL;
+    }
     boolean allowed =
         request.sessionTimeoutMs() >= GroupSettings.KAFKA.classicGroupMinSessionTimeoutMs()
             && request.sessionTimeoutMs() <= GroupSettings.KAFKA.classicGroupMaxSessionTimeoutMs();
